@@ -1,0 +1,237 @@
+//! Ed25519 signatures of accounts and of validators' network keys.
+//!
+//! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
+//! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
+//! implementation; all others use ed25519-zebra, which is faster there.
+
+use std::fmt;
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as commonware;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use crate::Hash;
+
+const NAMESPACE: &[u8] = b"basalt";
+
+define_byte_array! {
+    /// An Ed25519 public key.
+    PublicKey, 32
+}
+define_byte_array! {
+    /// An Ed25519 signature.
+    Signature, 64
+}
+
+/// An Ed25519 secret key.
+#[derive(Clone)]
+pub struct SecretKey(commonware::SigningKey);
+
+impl SecretKey {
+    /// Expands an RFC 8032 seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(convert_bytes(seed))
+    }
+
+    /// Returns the matching public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key()[..].try_into().expect("a public key has 32 bytes"))
+    }
+
+    /// Signs `digest` deterministically.
+    pub fn sign(&self, digest: &Hash) -> Signature {
+        let signature = self.0.sign(NAMESPACE, &digest.0);
+        Signature(signature[..].try_into().expect("a signature has 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(public_key={})", self.get_public_key())
+    }
+}
+
+impl PublicKey {
+    /// Returns whether `signature` is this key's signature of `digest`.
+    pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
+        verify_batch(&[SignatureClaim {
+            public_key: *self,
+            digest: *digest,
+            signature: *signature,
+        }])
+    }
+
+    /// Returns whether this key may control an account. Nobody can sign for bytes that are not a
+    /// curve point, and under ZIP-215 anybody can sign for a point of small order.
+    pub fn is_usable(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+}
+
+/// The claim that `signature` is `public_key`'s signature of `digest`.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct SignatureClaim {
+    pub public_key: PublicKey,
+    pub digest: Hash,
+    pub signature: Signature,
+}
+
+/// Returns whether all `claims` hold.
+pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
+    if has_ifma() { verify_with_commonware(claims) } else { verify_with_zebra(claims) }
+}
+
+/// Returns the indexes of the `items` that fail `verify`, a batch check, by bisection.
+pub fn find_invalid_indexes<T>(items: &[T], verify: &impl Fn(&[T]) -> bool) -> Vec<usize> {
+    if items.is_empty() || verify(items) {
+        return Vec::new();
+    }
+    if items.len() == 1 {
+        return vec![0];
+    }
+    let (left, right) = items.split_at(items.len() / 2);
+    let mut indexes = find_invalid_indexes(left, verify);
+    indexes.extend(find_invalid_indexes(right, verify).iter().map(|index| index + left.len()));
+    indexes
+}
+
+/// Returns whether this CPU runs the AVX-512 IFMA implementation.
+pub fn has_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(Copying(bytes)).expect("decoding checks only the length")
+}
+
+fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
+    let items: Vec<(commonware::VerifyingKey, commonware::Signature, Hash)> = claims
+        .iter()
+        .map(|claim| {
+            (convert_bytes(&claim.public_key.0), convert_bytes(&claim.signature.0), claim.digest)
+        })
+        .collect();
+    // A batch has a fixed cost of about three single verifications.
+    if items.len() <= 3 {
+        return items
+            .iter()
+            .all(|(key, signature, digest)| key.verify(NAMESPACE, &digest.0, signature));
+    }
+    commonware::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &items,
+        |_, (public_key, signature, digest)| BatchEntry {
+            namespace: NAMESPACE,
+            message: &digest.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for claim in claims {
+        let message = [&[NAMESPACE.len() as u8], NAMESPACE, &claim.digest.0].concat();
+        let public_key = ed25519_zebra::VerificationKeyBytes::from(claim.public_key.0);
+        verifier.queue((public_key, ed25519_zebra::Signature::from(claim.signature.0), &message));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn build_claims(count: u8) -> Vec<SignatureClaim> {
+        let build_claim = |seed| {
+            let (key, digest) = (SecretKey::from_seed(&[seed; 32]), Hash([!seed; 32]));
+            SignatureClaim {
+                public_key: key.get_public_key(),
+                digest,
+                signature: key.sign(&digest),
+            }
+        };
+        (0..count).map(build_claim).collect()
+    }
+
+    fn assert_verdict(claim: SignatureClaim, expected: bool) {
+        for mut claims in [Vec::new(), build_claims(9)] {
+            claims.push(claim);
+            assert_eq!(verify_with_commonware(&claims), expected, "commonware, {claim:?}");
+            assert_eq!(verify_with_zebra(&claims), expected, "zebra, {claim:?}");
+        }
+    }
+
+    #[test]
+    fn both_implementations_accept_all_196_small_order_cases_of_zip_215() {
+        let mut encodings: Vec<[u8; 32]> =
+            EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
+        // The non-canonical y coordinates p and p + 1.
+        for low_byte in [0xed, 0xee] {
+            let mut bytes = [0xff; 32];
+            (bytes[0], bytes[31]) = (low_byte, 0x7f);
+            encodings.push(bytes);
+        }
+        for mut bytes in encodings.clone() {
+            bytes[31] ^= 0x80;
+            encodings.push(bytes);
+        }
+        encodings.sort();
+        encodings.dedup();
+        assert_eq!(encodings.len(), 14);
+        for key in &encodings {
+            assert!(!PublicKey(*key).is_usable());
+            for commitment in &encodings {
+                let signature = Signature([*commitment, [0; 32]].concat().try_into().unwrap());
+                let public_key = PublicKey(*key);
+                assert_verdict(
+                    SignatureClaim { public_key, digest: Hash([1; 32]), signature },
+                    true,
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn both_implementations_reject_a_non_canonical_scalar() {
+        let group_order: Hash =
+            "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010".parse().unwrap();
+        let mut claim = build_claims(1)[0];
+        assert_verdict(claim, true);
+        let mut carry = 0;
+        for (byte, addend) in claim.signature.0[32..].iter_mut().zip(group_order.0) {
+            carry += u16::from(*byte) + u16::from(addend);
+            (*byte, carry) = (carry as u8, carry >> 8);
+        }
+        assert_verdict(claim, false);
+    }
+
+    #[test]
+    fn finds_every_invalid_signature_of_a_batch() {
+        let mut claims = build_claims(20);
+        for index in [0, 7, 19] {
+            claims[index].digest.0[0] ^= 1;
+        }
+        assert_eq!(find_invalid_indexes(&claims, &verify_batch), [0, 7, 19]);
+    }
+
+    proptest! {
+        #[test]
+        fn both_implementations_reject_a_flipped_bit(bit_index in 0..512_usize) {
+            let mut claim = build_claims(1)[0];
+            claim.signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_verdict(claim, false);
+        }
+    }
+}

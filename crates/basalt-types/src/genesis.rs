@@ -1,0 +1,272 @@
+//! The genesis: everything that defines a chain. Its hash is the chain id.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, BlsPublicKey, BlsSignature, Hash, HashDomain, PublicKey, ShardId,
+    ValidatorId,
+};
+
+/// Version of the genesis format.
+pub const GENESIS_VERSION: u16 = 1;
+/// Maximum number of shards.
+pub const MAX_SHARD_COUNT: usize = 1024;
+/// Maximum number of validators.
+pub const MAX_VALIDATOR_COUNT: usize = 16_384;
+/// Maximum number of currencies. It bounds the size of a leaf.
+pub const MAX_CURRENCY_COUNT: usize = 32;
+/// Maximum number of accounts in one shard. It bounds the depth of the trie.
+pub const MAX_ACCOUNTS_PER_SHARD: u32 = 1 << 24;
+
+/// Limits and timings that all validators must agree on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Scheduled time between the starts of two heights.
+    pub block_interval_ms: u32,
+    /// Time from the start of a height until the proposer omits uncertified chunks.
+    pub endorsement_timeout_ms: u32,
+    /// A transaction may execute at heights `expiry_height - max_expiry_blocks ..= expiry_height`.
+    pub max_expiry_blocks: u32,
+    /// Maximum size of an encoded witness.
+    pub max_witness_bytes: u32,
+    /// Number of overdue credits that a chunk must apply. An inbox holds twice this number.
+    pub min_applied_credits: u32,
+    /// Maximum number of credits in one receipt batch.
+    pub max_batch_credits: u16,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            block_interval_ms: 1000,
+            endorsement_timeout_ms: 600,
+            max_expiry_blocks: 128,
+            max_witness_bytes: 8 << 20,
+            min_applied_credits: 4096,
+            max_batch_credits: 2048,
+        }
+    }
+}
+
+/// A permitted committee size and the number of its seats that certify a chunk.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct CommitteeSize {
+    pub seat_count: u16,
+    pub quorum: u16,
+}
+
+/// A currency with a fixed supply.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Currency {
+    /// 3 to 8 uppercase ASCII letters or digits.
+    pub code: String,
+    /// Number of decimal digits of the minor unit.
+    pub decimals: u8,
+    /// Sum of all balances and credits in flight. It is below 2^63, so no balance can overflow.
+    pub supply: Amount,
+    /// The account that holds the unissued supply.
+    pub treasury: AccountId,
+}
+
+/// A member of the validator set.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisValidator {
+    /// Signs endorsements and votes.
+    pub consensus_key: BlsPublicKey,
+    /// Proves possession of `consensus_key`.
+    pub possession_proof: BlsSignature,
+    /// Authenticates connections, proposals and witness parts.
+    pub network_key: PublicKey,
+    /// Voting weight.
+    pub stake: u64,
+    /// Validators of one region have short round trips. It affects routing, never safety.
+    pub region: String,
+    /// The shards that the validator stores, in ascending order.
+    pub shards: Vec<ShardId>,
+}
+
+/// The opening state of one shard.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct GenesisShard {
+    pub state_root: Hash,
+    pub account_count: u32,
+}
+
+/// The definition of a chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Equals [`GENESIS_VERSION`].
+    pub version: u16,
+    /// Distinguishes chains that are otherwise equal.
+    pub name: String,
+    /// Limits and timings.
+    pub parameters: Parameters,
+    /// Permitted committee sizes, in ascending order.
+    pub committee_sizes: Vec<CommitteeSize>,
+    /// Indexed by `CurrencyId`.
+    pub currencies: Vec<Currency>,
+    /// The registrar has one account per shard, with consecutive numbers from this one.
+    pub first_registrar_account: AccountId,
+    /// Indexed by `ShardId`.
+    pub shards: Vec<GenesisShard>,
+    /// Indexed by `ValidatorId`.
+    pub validators: Vec<GenesisValidator>,
+}
+
+/// A genesis that defines no usable chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum GenesisError {
+    #[error("{field} is {value}, expected {minimum} to {maximum}")]
+    OutOfRange { field: &'static str, value: u128, minimum: u64, maximum: u64 },
+    #[error("currency code {code:?} must be unique and have 3 to 8 uppercase letters or digits")]
+    CurrencyCode { code: String },
+    #[error("validator {validator} has a malformed or duplicate key")]
+    ValidatorKey { validator: ValidatorId },
+    #[error("validator {validator} has an invalid possession_proof")]
+    PossessionProof { validator: ValidatorId },
+    #[error(
+        "validator {validator} must list existing shards in ascending order, and not all shards"
+    )]
+    ValidatorShards { validator: ValidatorId },
+    #[error("shard {shard} has {replica_count} replicas, expected at least 2")]
+    ReplicaCount { shard: ShardId, replica_count: usize },
+}
+
+fn check_range(
+    field: &'static str,
+    value: impl TryInto<u128>,
+    minimum: u64,
+    maximum: u64,
+) -> Result<(), GenesisError> {
+    let value = value.try_into().unwrap_or(u128::MAX);
+    if value < minimum.into() || value > maximum.into() {
+        return Err(GenesisError::OutOfRange { field, value, minimum, maximum });
+    }
+    Ok(())
+}
+
+impl Genesis {
+    /// Returns the id that every signature of this chain covers.
+    pub fn compute_chain_id(&self) -> Hash {
+        Hash::from_value(HashDomain::Genesis, self)
+    }
+
+    /// Checks every rule except the proofs of possession.
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        check_range("version", self.version, GENESIS_VERSION.into(), GENESIS_VERSION.into())?;
+        check_range("shard count", self.shards.len(), 2, MAX_SHARD_COUNT as u64)?;
+        for shard in &self.shards {
+            check_range("account_count", shard.account_count, 1, MAX_ACCOUNTS_PER_SHARD.into())?;
+        }
+        let account_count: u64 =
+            self.shards.iter().map(|shard| u64::from(shard.account_count)).sum();
+        let last_start = account_count - self.shards.len() as u64;
+        check_range("first_registrar_account", self.first_registrar_account.0, 0, last_start)?;
+        self.validate_parameters()?;
+        self.validate_currencies()?;
+        self.validate_validators()
+    }
+
+    /// Checks every proof of possession, at about 1 ms per validator.
+    pub fn verify_possession_proofs(&self) -> Result<(), GenesisError> {
+        let is_invalid = |validator: &GenesisValidator| {
+            !validator.consensus_key.verify_possession(&validator.possession_proof)
+        };
+        match self.validators.iter().position(is_invalid) {
+            Some(index) => {
+                Err(GenesisError::PossessionProof { validator: ValidatorId(index as u16) })
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn validate_parameters(&self) -> Result<(), GenesisError> {
+        let parameters = &self.parameters;
+        let interval_ms = u64::from(parameters.block_interval_ms);
+        check_range("block_interval_ms", interval_ms, 10, 60_000)?;
+        check_range("endorsement_timeout_ms", parameters.endorsement_timeout_ms, 1, interval_ms)?;
+        check_range("max_expiry_blocks", parameters.max_expiry_blocks, 4, 4096)?;
+        check_range("max_witness_bytes", parameters.max_witness_bytes, 1 << 12, 8 << 20)?;
+        let min_applied_credits = u64::from(parameters.min_applied_credits);
+        check_range(
+            "min_applied_credits",
+            min_applied_credits,
+            2 * self.shards.len() as u64,
+            1 << 15,
+        )?;
+        check_range("max_batch_credits", parameters.max_batch_credits, 1, min_applied_credits)?;
+        check_range("committee_sizes length", self.committee_sizes.len(), 1, 8)?;
+        let mut min_seat_count = 1;
+        for size in &self.committee_sizes {
+            let seat_count = u64::from(size.seat_count);
+            check_range("seat_count", seat_count, min_seat_count, 4096)?;
+            check_range("quorum", size.quorum, 2 * seat_count / 3 + 1, seat_count)?;
+            min_seat_count = seat_count + 1;
+        }
+        Ok(())
+    }
+
+    fn validate_currencies(&self) -> Result<(), GenesisError> {
+        check_range("currency count", self.currencies.len(), 1, MAX_CURRENCY_COUNT as u64)?;
+        let mut codes = BTreeSet::new();
+        for Currency { code, decimals, supply, .. } in &self.currencies {
+            let is_well_formed = (3..=8).contains(&code.len())
+                && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+            if !is_well_formed || !codes.insert(code) {
+                return Err(GenesisError::CurrencyCode { code: code.clone() });
+            }
+            check_range("decimals", *decimals, 0, 18)?;
+            check_range("supply", supply.0, 1, i64::MAX as u64)?;
+        }
+        Ok(())
+    }
+
+    fn validate_validators(&self) -> Result<(), GenesisError> {
+        check_range("validator count", self.validators.len(), 4, MAX_VALIDATOR_COUNT as u64)?;
+        let (mut consensus_keys, mut network_keys) = (BTreeSet::new(), BTreeSet::new());
+        let mut replica_counts = vec![0; self.shards.len()];
+        for (index, entry) in self.validators.iter().enumerate() {
+            let validator = ValidatorId(index as u16);
+            check_range("stake", entry.stake, 1, u64::MAX)?;
+            if !consensus_keys.insert(entry.consensus_key)
+                || !network_keys.insert(entry.network_key)
+                || !entry.network_key.is_usable()
+            {
+                return Err(GenesisError::ValidatorKey { validator });
+            }
+            if entry.shards.len() >= self.shards.len()
+                || !entry.shards.is_sorted_by(|left, right| left < right)
+                || entry.shards.iter().any(|shard| shard.as_index() >= self.shards.len())
+            {
+                return Err(GenesisError::ValidatorShards { validator });
+            }
+            entry.shards.iter().for_each(|shard| replica_counts[shard.as_index()] += 1);
+        }
+        // JSON numbers are exact only below 2^53.
+        let total_stake: u128 = self.validators.iter().map(|entry| u128::from(entry.stake)).sum();
+        check_range("total stake", total_stake, 1, 1 << 53)?;
+        match replica_counts.iter().position(|&count| count < 2) {
+            Some(index) => Err(GenesisError::ReplicaCount {
+                shard: ShardId(index as u16),
+                replica_count: replica_counts[index],
+            }),
+            None => Ok(()),
+        }
+    }
+}
