@@ -1,0 +1,139 @@
+//! Decimal amounts in major units, as people write them.
+
+use basalt_types::{Amount, Currency};
+
+const DECIMAL_MARKS: [char; 2] = ['.', ','];
+const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '’'];
+
+/// Text that does not denote exactly one amount.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AmountError {
+    #[error("expected an unsigned decimal amount without a currency symbol, such as 1234.50")]
+    Malformed,
+    #[error(
+        "{separator:?} may be a decimal mark or a thousands separator; write the amount without \
+         thousands separators, with a decimal point and at most {decimals} decimals"
+    )]
+    Ambiguous { separator: char, decimals: u8 },
+    #[error("the amount has {digit_count} decimals, but {code} has {decimals}")]
+    TooManyDecimals { digit_count: usize, code: String, decimals: u8 },
+    #[error("the amount exceeds the limit of 2^63 - 1 minor units")]
+    TooLarge,
+}
+
+/// Formats `amount` in major units with a decimal point and no currency code, such as `1234.50`.
+pub fn format_amount(amount: Amount, currency: &Currency) -> String {
+    let decimals = usize::from(currency.decimals);
+    let mut text = format!("{:0width$}", amount.0, width = decimals + 1);
+    if decimals > 0 {
+        text.insert(text.len() - decimals, '.');
+    }
+    text
+}
+
+/// Parses an amount in major units of `currency`, and never rounds.
+///
+/// Accepts `1234.50`, `1234,50`, `1,234.50`, `1.234,50` and `1 234`. Rejects `1,234` as ambiguous,
+/// and `1.234` too unless the currency has at least three decimals.
+pub fn parse_amount(text: &str, currency: &Currency) -> Result<Amount, AmountError> {
+    let decimals = currency.decimals;
+    let (integer, fraction) = split_fraction(text.trim(), decimals)?;
+    let integer = remove_group_separators(integer).ok_or(AmountError::Malformed)?;
+    let fraction = fraction.trim_end_matches('0');
+    if fraction.len() > decimals.into() {
+        let (digit_count, code) = (fraction.len(), currency.code.clone());
+        return Err(AmountError::TooManyDecimals { digit_count, code, decimals });
+    }
+    let digits = format!("{integer}{fraction:0<width$}", width = decimals.into());
+    let minor_units: i64 = digits.parse().map_err(|_| AmountError::TooLarge)?;
+    Ok(Amount(minor_units.unsigned_abs()))
+}
+
+fn split_fraction(text: &str, decimals: u8) -> Result<(&str, &str), AmountError> {
+    let Some((integer, fraction)) = text.rsplit_once(DECIMAL_MARKS) else {
+        return Ok((text, ""));
+    };
+    let separator = char::from(text.as_bytes()[integer.len()]);
+    if integer.contains(separator) {
+        return Ok((text, ""));
+    }
+    if !is_digits(fraction) {
+        return Err(AmountError::Malformed);
+    }
+    let is_canonical = separator == '.' && decimals >= 3;
+    if fraction.len() == 3 && is_leading_group(integer) && !is_canonical {
+        return Err(AmountError::Ambiguous { separator, decimals });
+    }
+    Ok((if integer.is_empty() { "0" } else { integer }, fraction))
+}
+
+fn remove_group_separators(integer: &str) -> Option<String> {
+    let Some(separator) = integer.matches(GROUP_SEPARATORS).next() else {
+        return is_digits(integer).then(|| integer.to_owned());
+    };
+    let mut groups = integer.split(separator);
+    let is_well_formed = groups.next().is_some_and(is_leading_group)
+        && groups.all(|group| group.len() == 3 && is_digits(group));
+    is_well_formed.then(|| integer.replace(separator, ""))
+}
+
+fn is_leading_group(text: &str) -> bool {
+    is_digits(text) && text.len() <= 3 && !text.starts_with('0')
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_types::AccountId;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_currency(decimals: u8) -> Currency {
+        Currency { code: "USD".into(), decimals, supply: Amount(1), treasury: AccountId(0) }
+    }
+
+    #[test]
+    fn parses_unambiguous_forms() {
+        let currency = create_currency(2);
+        for text in ["1234.5", " 1234,50 ", "1,234.50", "1.234,50", "1 234,5", "1'234.5000"] {
+            assert_eq!(parse_amount(text, &currency), Ok(Amount(123_450)), "{text}");
+        }
+        assert_eq!(parse_amount("1,234,567", &currency), Ok(Amount(123_456_700)));
+        assert_eq!(parse_amount(".05", &currency), Ok(Amount(5)));
+    }
+
+    #[test]
+    fn rejects_ambiguous_forms() {
+        for (text, separator, decimals) in [("1,234", ',', 2), ("1.000", '.', 2), ("1,234", ',', 3)]
+        {
+            let expected = AmountError::Ambiguous { separator, decimals };
+            assert_eq!(parse_amount(text, &create_currency(decimals)), Err(expected));
+        }
+    }
+
+    #[test]
+    fn rejects_malformed_inexact_and_oversized_amounts() {
+        let currency = create_currency(2);
+        for text in ["", ".", "-1", "+1", "(1)", "$1", "1e3", "1.", "1.2.3", "12,34.50", "1 2"] {
+            assert_eq!(parse_amount(text, &currency), Err(AmountError::Malformed), "{text}");
+        }
+        let expected =
+            AmountError::TooManyDecimals { digit_count: 3, code: "USD".into(), decimals: 2 };
+        assert_eq!(parse_amount("0.125", &currency), Err(expected));
+        assert_eq!(parse_amount("92233720368547758.07", &currency), Ok(Amount(i64::MAX as u64)));
+        assert_eq!(parse_amount("92233720368547758.08", &currency), Err(AmountError::TooLarge));
+    }
+
+    proptest! {
+        #[test]
+        fn round_trips_formatted_amounts(bits: u64, shift in 1..64, decimals in 0..=18u8) {
+            let (amount, currency) = (Amount(bits >> shift), create_currency(decimals));
+            prop_assert_eq!(parse_amount(&format_amount(amount, &currency), &currency), Ok(amount));
+        }
+    }
+}

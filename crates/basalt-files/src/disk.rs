@@ -1,0 +1,88 @@
+//! Atomic, synced file writes and JSON files.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use basalt_types::Genesis;
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+use crate::{FileError, WithPath};
+
+/// Replaces `path` with `bytes`. After a crash the file has either its old or its new content.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let file = write_temporary_file(path, bytes, 0o666).with_path(path)?;
+    file.persist(path).map_err(io::Error::from).with_path(path)?;
+    sync_parent(path)
+}
+
+/// Atomically replaces `path` with the indented JSON of `value`.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let mut bytes = serde_json::to_vec_pretty(value).with_path(path)?;
+    bytes.push(b'\n');
+    write_atomically(path, &bytes)
+}
+
+/// Reads a JSON file, with or without a byte order mark.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let text = fs::read_to_string(path).with_path(path)?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).with_path(path)
+}
+
+/// Reads a `genesis.json` and checks every rule except the proofs of possession.
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    let genesis: Genesis = read_json(path)?;
+    genesis.validate().with_path(path)?;
+    Ok(genesis)
+}
+
+/// Creates the directory `path` and its missing ancestors, and syncs each new directory entry.
+pub fn create_directory(path: &Path) -> Result<(), FileError> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let missing_directories: Vec<&Path> = path.ancestors().take_while(is_missing).collect();
+    fs::create_dir_all(path).with_path(path)?;
+    missing_directories.into_iter().try_for_each(sync_parent)
+}
+
+pub(crate) fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Writes and syncs a temporary file in the directory of `path`. The umask applies to `mode`.
+pub(crate) fn write_temporary_file(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+) -> io::Result<NamedTempFile> {
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(get_parent(path))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+pub(crate) fn sync_parent(path: &Path) -> Result<(), FileError> {
+    File::open(get_parent(path)).and_then(|directory| directory.sync_all()).with_path(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaces_file_and_leaves_no_temporary_file() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("outer/inner");
+        create_directory(&directory).unwrap();
+        let path = directory.join("value.json");
+        write_json(&path, &[1, 2]).unwrap();
+        write_json(&path, &[3]).unwrap();
+        assert_eq!(read_json::<Vec<u8>>(&path).unwrap(), [3]);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,54 @@
+//! The error of every file operation in this crate.
+
+use std::path::{Path, PathBuf};
+
+use basalt_types::{GenesisError, Hash};
+
+use crate::CsvError;
+
+/// A file that cannot be read, written or parsed.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+#[allow(missing_docs)]
+pub struct FileError {
+    pub path: PathBuf,
+    pub kind: FileErrorKind,
+}
+
+/// The cause of a [`FileError`].
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum FileErrorKind {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    #[error(transparent)]
+    Csv(#[from] CsvError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(
+        "the key file has mode {mode:04o}, which gives other users access; run chmod 600 on it"
+    )]
+    KeyPermissions { mode: u32 },
+    #[error("a key file must contain exactly 64 hexadecimal digits")]
+    KeyFormat,
+    #[error("the file exists, and a key file is never overwritten")]
+    KeyExists,
+    #[error("version is {version}, expected {expected}")]
+    Version { version: u16, expected: u16 },
+    #[error("the genesis has chain id {chain_id}, expected {expected}")]
+    ChainId { chain_id: Hash, expected: Hash },
+}
+
+/// Adds a path to the error of a result.
+pub trait WithPath<T> {
+    /// Converts the error into a [`FileError`] that names `path`.
+    fn with_path(self, path: &Path) -> Result<T, FileError>;
+}
+
+impl<T, E: Into<FileErrorKind>> WithPath<T> for Result<T, E> {
+    fn with_path(self, path: &Path) -> Result<T, FileError> {
+        self.map_err(|error| FileError { path: path.to_owned(), kind: error.into() })
+    }
+}

@@ -1,0 +1,18 @@
+//! Files and text formats shared by the Basalt command-line tools: `network.json`, `genesis.json`,
+//! key files, CSV input, decimal amounts and the derived keys of test networks.
+
+mod amount;
+mod csv_reader;
+mod derived_keys;
+mod disk;
+mod error;
+mod key_file;
+mod network;
+
+pub use amount::{AmountError, format_amount, parse_amount};
+pub use csv_reader::{CsvError, CsvReader, CsvRow};
+pub use derived_keys::DerivedKeys;
+pub use disk::{create_directory, read_genesis, read_json, write_atomically, write_json};
+pub use error::{FileError, FileErrorKind, WithPath};
+pub use key_file::KeySeed;
+pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
