@@ -1,0 +1,173 @@
+//! Evaluation and sizing of multiproofs.
+
+use std::collections::BTreeSet;
+
+use basalt_types::Hash;
+
+use crate::{TrieUpdate, hash_nodes};
+
+/// A proof whose shape does not match its leaves.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ProofError {
+    #[error("a proof must cover at least one leaf")]
+    NoLeaves,
+    #[error("leaf indexes must be strictly ascending")]
+    UnsortedIndexes,
+    #[error("leaf index {index} must be below leaf_count {leaf_count}")]
+    IndexOutOfRange { index: u32, leaf_count: u32 },
+    #[error("the proof has {hash_count} hashes, expected more")]
+    MissingHashes { hash_count: usize },
+    #[error("the proof has {hash_count} hashes, expected {expected_count}")]
+    SurplusHashes { hash_count: usize, expected_count: usize },
+}
+
+pub(crate) fn validate_indexes(leaf_count: u32, indexes: &[u32]) -> Result<(), ProofError> {
+    if !indexes.is_sorted_by(|left, right| left < right) {
+        return Err(ProofError::UnsortedIndexes);
+    }
+    match indexes.last() {
+        Some(&index) if index >= leaf_count => {
+            Err(ProofError::IndexOutOfRange { index, leaf_count })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the root implied by `sorted_leaves` and `proof` in a trie of `leaf_count` leaves.
+/// The caller compares it with a trusted root.
+pub fn compute_root(
+    leaf_count: u32,
+    sorted_leaves: &[(u32, Hash)],
+    proof: &[Hash],
+) -> Result<Hash, ProofError> {
+    evaluate_proof(leaf_count, sorted_leaves, proof, |_, _| {})
+}
+
+/// Like [`compute_root`], but also returns every computed node, for [`crate::Trie::apply_update`].
+///
+/// A proof remains valid when its leaves change. If it covers the last leaf, it also remains valid
+/// when new leaves are appended to `sorted_leaves` and counted in `leaf_count`.
+pub fn compute_update(
+    leaf_count: u32,
+    sorted_leaves: &[(u32, Hash)],
+    proof: &[Hash],
+) -> Result<TrieUpdate, ProofError> {
+    let mut levels = Vec::new();
+    let root = evaluate_proof(leaf_count, sorted_leaves, proof, |indexes, hashes| {
+        levels.push(indexes.iter().copied().zip(hashes.iter().copied().map(Hash)).collect());
+    })?;
+    Ok(TrieUpdate { root, levels })
+}
+
+fn evaluate_proof(
+    leaf_count: u32,
+    sorted_leaves: &[(u32, Hash)],
+    proof: &[Hash],
+    mut visit_level: impl FnMut(&[u32], &[[u8; 32]]),
+) -> Result<Hash, ProofError> {
+    if sorted_leaves.is_empty() {
+        return Err(ProofError::NoLeaves);
+    }
+    let (mut indexes, mut hashes): (Vec<u32>, Vec<[u8; 32]>) =
+        sorted_leaves.iter().map(|(index, hash)| (*index, hash.0)).unzip();
+    validate_indexes(leaf_count, &indexes)?;
+    visit_level(&indexes, &hashes);
+
+    let hash_count = proof.len();
+    let mut siblings = proof.iter();
+    let mut pairs = vec![[[0; 32]; 2]; indexes.len()];
+    let mut level_width = leaf_count;
+    while level_width > 1 {
+        let (mut position, mut parent_count) = (0, 0);
+        while let Some(&index) = indexes.get(position) {
+            // Indexing by `side` avoids a branch that would be mispredicted for half of the nodes.
+            let (pair, side) = (&mut pairs[parent_count], index as usize & 1);
+            pair[side] = hashes[position];
+            position += 1;
+            if indexes.get(position) == Some(&(index ^ 1)) {
+                pair[1] = hashes[position];
+                position += 1;
+            } else if index ^ 1 < level_width {
+                pair[side ^ 1] = siblings.next().ok_or(ProofError::MissingHashes { hash_count })?.0;
+            } else {
+                pair[1] = [0; 32];
+            }
+            indexes[parent_count] = index / 2;
+            parent_count += 1;
+        }
+        indexes.truncate(parent_count);
+        hash_nodes(pairs[..parent_count].as_flattened().as_flattened().as_chunks().0, &mut hashes);
+        visit_level(&indexes, &hashes);
+        level_width = level_width.div_ceil(2);
+    }
+    match hash_count - siblings.len() {
+        expected_count if expected_count < hash_count => {
+            Err(ProofError::SurplusHashes { hash_count, expected_count })
+        }
+        _ => Ok(Hash(hashes[0])),
+    }
+}
+
+fn compute_depth(leaf_count: u32) -> u32 {
+    u64::from(leaf_count).next_power_of_two().ilog2()
+}
+
+/// Returns the length of the proof for the single leaf at `index`.
+pub fn count_path_hashes(leaf_count: u32, index: u32) -> usize {
+    let has_sibling = |level: &u32| ((index >> level) ^ 1) << level < leaf_count;
+    (0..compute_depth(leaf_count)).filter(has_sibling).count()
+}
+
+/// Returns an upper bound on the length of a proof for at most `proved_count` leaves.
+pub fn count_max_proof_hashes(leaf_count: u32, proved_count: usize) -> usize {
+    // Each computed inner node consumes at most one hash of the proof.
+    (0..compute_depth(leaf_count)).map(|depth| proved_count.min(1 << depth)).sum()
+}
+
+/// Tracks an upper bound on the length of a proof while leaves are added in any order. The bound
+/// exceeds the length only by the absent siblings at the right edge: at most one per level.
+#[derive(Clone, Debug)]
+pub struct ProofSizeCounter {
+    depth: u32,
+    indexes: BTreeSet<u32>,
+    hash_count: usize,
+}
+
+impl ProofSizeCounter {
+    /// Creates a counter for an empty set of leaves in a trie of `leaf_count` leaves.
+    pub fn new(leaf_count: u32) -> Self {
+        Self { depth: compute_depth(leaf_count), indexes: BTreeSet::new(), hash_count: 0 }
+    }
+
+    /// The bound for the current set.
+    pub fn hash_count(&self) -> usize {
+        self.hash_count
+    }
+
+    /// Adds the leaf at `index`, and returns whether it was absent.
+    pub fn insert(&mut self, index: u32) -> bool {
+        let Some(added_count) = self.count_added_hashes(index) else { return false };
+        self.hash_count = self.hash_count.strict_add_signed(added_count);
+        self.indexes.insert(index)
+    }
+
+    /// Removes the leaf at `index`, if present.
+    pub fn remove(&mut self, index: u32) {
+        if self.indexes.remove(&index) {
+            let added_count = self.count_added_hashes(index).expect("index was just removed");
+            self.hash_count = self.hash_count.strict_add_signed(-added_count);
+        }
+    }
+
+    /// Returns `None` if `index` is in the set. A new path needs one sibling for each level below
+    /// its junction with the nearest path, and replaces that path's sibling at the junction.
+    fn count_added_hashes(&self, index: u32) -> Option<isize> {
+        let lower = self.indexes.range(..index).next_back();
+        let neighbors = lower.into_iter().chain(self.indexes.range(index..).next());
+        match neighbors.map(|neighbor| neighbor ^ index).min() {
+            Some(difference) => Some(difference.checked_ilog2()? as isize - 1),
+            None => Some(self.depth as isize),
+        }
+    }
+}
