@@ -1,0 +1,181 @@
+//! Statements and events.
+
+use std::{fmt, str::FromStr};
+
+use basalt_types::{AccountId, Amount, DeclineReason, Height, TransactionId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ErrorCode, OperationJson, Problem, schema};
+
+/// A position in the history of a shard. It follows from finalized chunks, so all nodes agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// Height of the chunk.
+    pub height: Height,
+    /// Increases in execution order within the chunk, not necessarily by 1.
+    pub index: u32,
+}
+
+impl Cursor {
+    /// Returns the position before every event of `height`.
+    pub fn from_height_start(height: Height) -> Self {
+        Self { height, index: 0 }
+    }
+
+    /// Returns the position after every event of `height`.
+    pub fn from_height_end(height: Height) -> Self {
+        Self { height, index: u32::MAX }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.index)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        let cursor =
+            text.split_once('-').filter(|_| !text.contains('+')).and_then(|(height, index)| {
+                Some(Self { height: height.parse().ok()?, index: index.parse().ok()? })
+            });
+        let detail = "expected a cursor: two unsigned integers separated by a hyphen";
+        cursor.ok_or_else(|| Problem::new(ErrorCode::MalformedRequest, detail))
+    }
+}
+
+impl From<Cursor> for String {
+    fn from(cursor: Cursor) -> Self {
+        cursor.to_string()
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = Problem;
+
+    fn try_from(text: String) -> Result<Self, Problem> {
+        text.parse()
+    }
+}
+
+/// Whether money left or entered an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// The account is the sender.
+    Debit,
+    /// The account is the recipient.
+    Credit,
+}
+
+/// One change of an account's balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementEntry {
+    /// Position of the entry.
+    #[schema(value_type = schema::Cursor)]
+    pub cursor: Cursor,
+    /// Height at which the balance changed.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The transfer.
+    #[schema(value_type = schema::TransactionId)]
+    pub id: TransactionId,
+    /// Whether money left or entered the account.
+    pub direction: Direction,
+    /// The recipient of a debit, or the sender of a credit.
+    #[schema(value_type = schema::AccountId)]
+    pub counterparty: AccountId,
+    /// The currency code.
+    pub currency: String,
+    /// Minor units.
+    #[schema(value_type = schema::Amount)]
+    pub amount: Amount,
+    /// The sender's text.
+    pub reference: String,
+    /// The account's balance in `currency` after this entry.
+    #[schema(value_type = schema::Amount)]
+    pub balance: Amount,
+}
+
+/// One page of a statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementResponse {
+    /// The account.
+    #[schema(value_type = schema::AccountId)]
+    pub account: AccountId,
+    /// The finalized height of the answer.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The pages together list every entry from this height through `height`.
+    #[schema(value_type = u64)]
+    pub from_height: Height,
+    /// The entries. A page that is not the last may have fewer than `limit`.
+    pub entries: Vec<StatementEntry>,
+    /// The `cursor` of the next page. Absent on the last page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Cursor>)]
+    pub next_cursor: Option<Cursor>,
+}
+
+/// What happened to an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    /// A transfer debited the account.
+    Debit,
+    /// A transfer credited the account.
+    Credit,
+    /// A transaction of the account was declined.
+    Declined,
+    /// The account, a registrar, opened another account.
+    AccountOpened,
+    /// The account's key was replaced.
+    KeyRotated,
+}
+
+/// The data of a server-sent event named `transaction`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerEvent {
+    /// Position of the event. It is also the server-sent event's id.
+    #[schema(value_type = schema::Cursor)]
+    pub cursor: Cursor,
+    /// Height of the chunk that caused the event.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// What happened.
+    pub kind: EventKind,
+    /// The recipient for a credit, otherwise the sender.
+    #[schema(value_type = schema::AccountId)]
+    pub account: AccountId,
+    /// The transaction.
+    #[schema(value_type = schema::TransactionId)]
+    pub id: TransactionId,
+    /// The sender.
+    #[schema(value_type = schema::AccountId)]
+    pub from: AccountId,
+    /// What the transaction requested.
+    pub operation: OperationJson,
+    /// Present if `kind` is `declined`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::DeclineReason>)]
+    pub decline_reason: Option<DeclineReason>,
+    /// Present if `kind` is `account_opened`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::AccountId>)]
+    pub opened_account: Option<AccountId>,
+}
+
+/// The data of a server-sent event named `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeightEvent {
+    /// The stream has delivered every event through this height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+}

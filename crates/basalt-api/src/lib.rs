@@ -1,0 +1,45 @@
+//! The HTTP API of the Basalt ledger, shared by the server and its clients: routes, limits,
+//! requests, responses, error codes and proofs.
+//!
+//! Every ledger answer names the finalized height that it describes. A request with `min_height`
+//! is answered at that height or later. A request without it waits 1 to 2 blocks for a read barrier,
+//! so clients should always send the greatest height that they have seen.
+
+mod account;
+mod chain;
+mod encoded;
+mod history;
+pub mod limits;
+mod node;
+mod problem;
+mod proof;
+mod query;
+pub mod routes;
+pub mod schema;
+mod status;
+mod transaction;
+
+pub use account::{AccountResponse, NonceRange};
+pub use chain::{
+    BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,
+    CreditJson, ExecutedTransaction, HeadResponse, IncludedChunkJson, ReceiptBatchJson,
+    ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse,
+};
+pub use encoded::Encoded;
+pub use history::{
+    Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,
+};
+pub use node::{NodeRole, NodeStatusResponse, StoredShardStatus};
+pub use problem::{Disposition, ErrorCode, Problem};
+pub use proof::{AccountProof, ChunkProof, ShardProof, TransactionProof};
+pub use query::{
+    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, ReadQuery, StatementOrder,
+    StatementQuery, TransactionQuery, WaitStage,
+};
+pub use status::{
+    BatchItem, BatchResponse, StatusRequest, StatusResponse, TransactionResponse, TransactionState,
+    TransactionStatus,
+};
+pub use transaction::{
+    BatchRequest, BinaryBatch, OperationJson, SubmitRequest, TransactionJson, get_currency_code,
+};

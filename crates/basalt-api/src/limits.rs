@@ -1,0 +1,20 @@
+//! Limits on the size and duration of requests.
+
+/// Maximum size of a request body. Larger bodies get `request_too_large`.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// Maximum number of transactions in one batch.
+pub const MAX_BATCH_TRANSACTIONS: usize = 4096;
+/// Maximum number of ids in one status request.
+pub const MAX_STATUS_IDS: usize = 16_384;
+/// Maximum number of blocks in one range response.
+pub const MAX_RANGE_BLOCKS: u32 = 256;
+/// Maximum number of entries in one statement page.
+pub const MAX_STATEMENT_ENTRIES: u32 = 1000;
+/// Number of entries in a statement page if the request has no `limit`.
+pub const DEFAULT_STATEMENT_ENTRIES: u32 = 100;
+/// Maximum `timeout_ms` of a request that waits.
+pub const MAX_WAIT_MS: u32 = 30_000;
+/// `timeout_ms` of a request that waits and does not set it.
+pub const DEFAULT_WAIT_MS: u32 = 10_000;
+/// Time that a node waits to reach `min_height` before it answers `node_behind`.
+pub const MIN_HEIGHT_WAIT_MS: u32 = 2000;

@@ -1,0 +1,68 @@
+//! Diagnostics of one node. They are not ledger reads: their heights may trail the chain.
+
+use basalt_types::{Hash, Height, ShardId, ValidatorId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::schema;
+
+/// Whether a node has stake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// Votes, endorses and produces.
+    Validator,
+    /// Follows finalized blocks and serves the API.
+    Observer,
+}
+
+/// The local progress of a shard that the node stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredShardStatus {
+    /// The shard.
+    #[schema(value_type = u16)]
+    pub shard: ShardId,
+    /// Height of the node's state. Absent while the node syncs the shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub state_height: Option<Height>,
+    /// First height of the most recent contiguous range of indexed history.
+    #[schema(value_type = u64)]
+    pub history_from_height: Height,
+    /// Height of the latest indexed chunk.
+    #[schema(value_type = u64)]
+    pub history_to_height: Height,
+}
+
+/// The local condition of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatusResponse {
+    /// The software version.
+    pub version: String,
+    /// The hash of the genesis.
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
+    /// Whether the node has stake.
+    pub role: NodeRole,
+    /// The node's index in the genesis, unless it is an observer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub validator: Option<ValidatorId>,
+    /// The region whose replicas the node prefers.
+    pub region: String,
+    /// Whether the node has caught up, as `/readyz` reports.
+    pub is_ready: bool,
+    /// The protocol's description of its activity, for operators.
+    pub phase: String,
+    /// Number of peers with an open connection.
+    pub connected_peer_count: u32,
+    /// The latest finalized height that the node knows.
+    #[schema(value_type = u64)]
+    pub head_height: Height,
+    /// The oldest block that the node retains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub first_block_height: Option<Height>,
+    /// The shards that the node stores.
+    pub shards: Vec<StoredShardStatus>,
+}

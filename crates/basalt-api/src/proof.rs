@@ -1,0 +1,65 @@
+//! Proofs that a client can verify from the genesis alone.
+
+use basalt_types::{BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardSummary, Transaction};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Encoded, schema};
+
+/// Proves the summary of one shard as of a finalized block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardProof {
+    /// The block header.
+    #[schema(value_type = schema::Encoded)]
+    pub header: Encoded<BlockHeader>,
+    /// The precommits that finalize `header`.
+    #[schema(value_type = schema::Encoded)]
+    pub commit: Encoded<Commit>,
+    /// The shard's state root, account count and latest chunk.
+    #[schema(value_type = schema::Encoded)]
+    pub summary: Encoded<ShardSummary>,
+    /// Merkle path from `summary` to the header's `shards_root`.
+    #[schema(value_type = Vec<schema::Hash>)]
+    pub path: Vec<Hash>,
+}
+
+/// Proves an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountProof {
+    /// Proves the state root.
+    pub shard: ShardProof,
+    /// Merkle path from the account to the state root.
+    #[schema(value_type = Vec<schema::Hash>)]
+    pub path: Vec<Hash>,
+}
+
+/// Proves that a finalized block includes a chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChunkProof {
+    /// Proves the hash of the shard's latest chunk.
+    pub shard: ShardProof,
+    /// The header with that hash.
+    #[schema(value_type = schema::Encoded)]
+    pub chunk_header: Encoded<ChunkHeader>,
+}
+
+/// Proves the outcome of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionProof {
+    /// The chunk that executed the transaction.
+    pub debit: ChunkProof,
+    /// The signed fields.
+    #[schema(value_type = schema::Encoded)]
+    pub transaction: Encoded<Transaction>,
+    /// The recorded outcome.
+    #[schema(value_type = schema::Encoded)]
+    pub outcome: Encoded<Outcome>,
+    /// Position of the transaction in the chunk.
+    pub index: u32,
+    /// Merkle path from the outcome to the chunk's `outcomes_root`.
+    #[schema(value_type = Vec<schema::Hash>)]
+    pub path: Vec<Hash>,
+    /// For a credited cross-shard transfer, the destination's chunk that covers its batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit: Option<ChunkProof>,
+}

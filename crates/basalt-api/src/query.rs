@@ -1,0 +1,174 @@
+//! Query parameters. Unknown parameters are errors, so a misspelled one cannot go unnoticed.
+
+use basalt_types::{AccountId, Height, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Cursor, schema};
+
+/// Parameters of a request that has no other option than the height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+}
+
+/// The stage of a transaction that a request waits for. Every final state ends the wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitStage {
+    /// The transaction is in a finalized chunk.
+    Debit,
+    /// The recipient's credit is final too.
+    Credit,
+}
+
+/// Parameters for submitting or reading one transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TransactionQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// Delay the response until the transaction reaches this stage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait: Option<WaitStage>,
+    /// Limit of the wait, capped at 30,000. Then the response has the stage reached so far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u32>,
+    /// Whether to prove the outcome of an executed transaction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<bool>,
+}
+
+/// Parameters for reading an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// Answer at this height or later. Without it or `height`, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// Answer at exactly this retained height. It must not be below `min_height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub height: Option<Height>,
+    /// Whether to prove the answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<bool>,
+}
+
+/// Parameters for reading the head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HeadQuery {
+    /// Wait until this height is final. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// Limit of the wait, capped at 30,000. Then the response is `node_behind`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u32>,
+}
+
+/// Parameters for reading consecutive blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BlockRangeQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// The first height. Without it, the range ends at the head.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub from_height: Option<Height>,
+    /// Maximum number of blocks, clamped to 1 through 256. The default is 256.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// The order of the entries of a statement.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum StatementOrder {
+    /// Oldest entry first.
+    #[default]
+    Ascending,
+    /// Newest entry first.
+    Descending,
+}
+
+/// Parameters for reading one page of a statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StatementQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// The lowest height to list. The default is the start of the retained history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub from_height: Option<Height>,
+    /// Continue after this position: the `next_cursor` of the preceding page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<schema::Cursor>)]
+    pub cursor: Option<Cursor>,
+    /// The default is `ascending`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<StatementOrder>,
+    /// Maximum number of entries, clamped to 1 through 1,000. The default is 100.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// Parameters of an event stream. Exactly one of `shard` and `account` is required.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventsQuery {
+    /// Stream every event of this shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u16>)]
+    pub shard: Option<ShardId>,
+    /// Stream the events of this account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<schema::AccountId>)]
+    pub account: Option<AccountId>,
+    /// Resume after this event. The `Last-Event-ID` header takes precedence.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<schema::Cursor>)]
+    pub cursor: Option<Cursor>,
+    /// Without a cursor, start at this height. The default is the height after the head.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub from_height: Option<Height>,
+    /// Lower bound of that head. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+}

@@ -1,0 +1,99 @@
+//! Paths and media types. Constants are path templates; `format_*` functions fill them in.
+
+use basalt_types::{AccountId, Height, ShardId, TransactionId};
+
+/// Selects the canonical binary encoding: of the request in `Content-Type`, and of the response in
+/// `Accept`. Errors are always JSON.
+pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";
+/// Media type of a [`crate::Problem`].
+pub const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
+
+/// `POST` [`crate::SubmitRequest`], [`crate::TransactionQuery`] -> [`crate::TransactionResponse`].
+pub const TRANSACTIONS: &str = "/v1/transactions";
+/// `POST` [`crate::BatchRequest`] or [`crate::BinaryBatch`], [`crate::ReadQuery`] ->
+/// [`crate::BatchResponse`] (JSON or binary).
+pub const TRANSACTION_BATCH: &str = "/v1/transactions/batch";
+/// `POST` [`crate::StatusRequest`], [`crate::ReadQuery`] -> [`crate::StatusResponse`] (each JSON or
+/// binary).
+pub const TRANSACTION_STATUS: &str = "/v1/transactions/status";
+/// `GET` [`crate::TransactionQuery`] -> [`crate::TransactionResponse`].
+pub const TRANSACTION: &str = "/v1/transactions/{id}";
+/// `GET` [`crate::AccountQuery`] -> [`crate::AccountResponse`].
+pub const ACCOUNT: &str = "/v1/accounts/{id}";
+/// `GET` [`crate::StatementQuery`] -> [`crate::StatementResponse`].
+pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
+/// `GET` [`crate::EventsQuery`] -> server-sent events named `transaction` ([`crate::LedgerEvent`]),
+/// `height` ([`crate::HeightEvent`]) and, last, `problem` ([`crate::Problem`]).
+pub const EVENTS: &str = "/v1/events";
+/// `GET` [`crate::HeadQuery`] -> [`crate::HeadResponse`].
+pub const HEAD: &str = "/v1/head";
+/// `GET` [`crate::BlockRangeQuery`] -> [`crate::BlockRangeResponse`].
+pub const BLOCKS: &str = "/v1/blocks";
+/// `GET` -> [`crate::BlockResponse`], or a binary `FinalizedBlock`.
+pub const BLOCK: &str = "/v1/blocks/{height}";
+/// `GET` [`crate::ReadQuery`] -> [`crate::ShardListResponse`].
+pub const SHARDS: &str = "/v1/shards";
+/// `GET` -> [`crate::ChunkResponse`], or a binary `Chunk`.
+pub const CHUNK: &str = "/v1/shards/{shard}/chunks/{height}";
+/// `GET` -> [`crate::SnapshotListResponse`].
+pub const SNAPSHOTS: &str = "/v1/shards/{shard}/snapshots";
+/// `GET` -> the bytes of one snapshot part.
+pub const SNAPSHOT_PART: &str = "/v1/shards/{shard}/snapshots/{height}/parts/{index}";
+/// `GET` -> [`crate::CheckpointListResponse`].
+pub const CHECKPOINTS: &str = "/v1/checkpoints";
+/// `GET` -> the encoded chain state after a block.
+pub const CHECKPOINT: &str = "/v1/checkpoints/{height}";
+/// `GET` -> `Genesis` as JSON.
+pub const GENESIS: &str = "/v1/genesis";
+/// `GET` -> [`crate::NodeStatusResponse`].
+pub const NODE_STATUS: &str = "/v1/status";
+/// `GET` -> 200 while the process serves requests.
+pub const HEALTH: &str = "/healthz";
+/// `GET` -> 200 if the node has caught up, otherwise `node_behind`.
+pub const READINESS: &str = "/readyz";
+/// `GET` -> metrics in the OpenMetrics text format.
+pub const METRICS: &str = "/metrics";
+/// `GET` -> the OpenAPI description.
+pub const OPENAPI: &str = "/openapi.json";
+/// `GET` -> the HTML status page.
+pub const STATUS_PAGE: &str = "/";
+
+/// Fills in [`TRANSACTION`].
+pub fn format_transaction_path(id: &TransactionId) -> String {
+    format!("{TRANSACTIONS}/{id}")
+}
+
+/// Fills in [`ACCOUNT`].
+pub fn format_account_path(account: AccountId) -> String {
+    format!("/v1/accounts/{account}")
+}
+
+/// Fills in [`STATEMENT`].
+pub fn format_statement_path(account: AccountId) -> String {
+    format!("/v1/accounts/{account}/statement")
+}
+
+/// Fills in [`BLOCK`].
+pub fn format_block_path(height: Height) -> String {
+    format!("{BLOCKS}/{height}")
+}
+
+/// Fills in [`CHUNK`].
+pub fn format_chunk_path(shard: ShardId, height: Height) -> String {
+    format!("{SHARDS}/{shard}/chunks/{height}")
+}
+
+/// Fills in [`SNAPSHOTS`].
+pub fn format_snapshots_path(shard: ShardId) -> String {
+    format!("{SHARDS}/{shard}/snapshots")
+}
+
+/// Fills in [`SNAPSHOT_PART`].
+pub fn format_snapshot_part_path(shard: ShardId, height: Height, index: u32) -> String {
+    format!("{SHARDS}/{shard}/snapshots/{height}/parts/{index}")
+}
+
+/// Fills in [`CHECKPOINT`].
+pub fn format_checkpoint_path(height: Height) -> String {
+    format!("{CHECKPOINTS}/{height}")
+}

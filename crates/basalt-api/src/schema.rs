@@ -1,0 +1,32 @@
+//! OpenAPI schemas of the values that JSON carries as strings.
+
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+
+macro_rules! define_text_schema {
+    ($($name:ident, $pattern:literal, $description:literal;)*) => {$(
+        #[doc = $description]
+        pub struct $name;
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> RefOr<Schema> {
+                let text = ObjectBuilder::new().schema_type(Type::String);
+                text.pattern(Some($pattern)).description(Some($description)).into()
+            }
+        }
+
+        impl utoipa::ToSchema for $name {}
+    )*};
+}
+
+define_text_schema! {
+    AccountId, "^[Bb][Pp][0-9]{2}-[0-9]+$", "An account number with MOD 97-10 check digits, such as `BP95-1`.";
+    Amount, "^[0-9]+$", "An unsigned 64-bit number of minor units.";
+    Nonce, "^[0-9]+$", "An unsigned 64-bit number that a sender uses once.";
+    Hash, "^[0-9a-fA-F]{64}$", "A BLAKE3 hash.";
+    PublicKey, "^[0-9a-fA-F]{64}$", "An Ed25519 public key.";
+    Signature, "^[0-9a-fA-F]{128}$", "An Ed25519 signature.";
+    TransactionId, "^[0-9a-fA-F]{96}$", "Expiry height (8 bytes), sender (8 bytes) and hash of a transaction.";
+    Encoded, "^([0-9a-fA-F]{2})*$", "The canonical binary encoding of a value, in hexadecimal.";
+    Cursor, "^[0-9]+-[0-9]+$", "A position in the history of a shard. It is valid on every node.";
+    DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full)$", "Why a transaction only used its nonce.";
+}

@@ -1,0 +1,203 @@
+//! The status of transactions.
+
+use basalt_types::{AccountId, DeclineReason, Height, Outcome, TransactionId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{OperationJson, Problem, TransactionProof, WaitStage, schema};
+
+/// How far a transaction has progressed.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionState {
+    /// Submissions only: a replica queued the transaction. It is not saved yet.
+    Accepted,
+    /// Items of a batch only: the item's `error` gives the cause.
+    Refused,
+    /// Not executed through the response's height, and not expired. A node may or may not have it.
+    Pending,
+    /// The debit is final, and the credit will follow.
+    Debited,
+    /// Final: the debit and the credit are both in finalized blocks.
+    Credited,
+    /// Final: the account was opened or the key was replaced.
+    Applied,
+    /// Final: executed without any effect other than using the nonce.
+    Declined,
+    /// Final: never executed, and the expiry height is finalized.
+    Expired,
+    /// Items of a status response only: the history is unavailable at present. Ask again.
+    Unknown,
+}
+
+impl TransactionState {
+    /// Returns whether the state can never change.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Credited | Self::Applied | Self::Declined | Self::Expired)
+    }
+
+    /// Returns whether the transaction is in a finalized chunk.
+    pub fn is_executed(self) -> bool {
+        matches!(self, Self::Debited | Self::Credited | Self::Applied | Self::Declined)
+    }
+
+    /// Returns whether this state ends a wait for `stage`.
+    pub fn has_reached(self, stage: WaitStage) -> bool {
+        self.is_final() || (self == Self::Debited && stage == WaitStage::Debit)
+    }
+}
+
+/// The state of a transaction with its recorded outcome.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct TransactionStatus {
+    /// How far the transaction has progressed.
+    pub state: TransactionState,
+    /// Height of the chunk that executed the transaction, whatever its outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub debit_height: Option<Height>,
+    /// Height of the chunk that credited the recipient.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub credit_height: Option<Height>,
+    /// Present if `state` is `declined`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::DeclineReason>)]
+    pub decline_reason: Option<DeclineReason>,
+    /// The account that the transaction opened.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::AccountId>)]
+    pub opened_account: Option<AccountId>,
+}
+
+impl From<TransactionState> for TransactionStatus {
+    fn from(state: TransactionState) -> Self {
+        Self {
+            state,
+            debit_height: None,
+            credit_height: None,
+            decline_reason: None,
+            opened_account: None,
+        }
+    }
+}
+
+impl TransactionStatus {
+    /// Builds the status of a transaction that executed at `debit_height`. `credit_height` applies
+    /// only to a transfer that was not declined.
+    pub fn from_outcome(
+        outcome: Outcome,
+        is_transfer: bool,
+        debit_height: Height,
+        credit_height: Option<Height>,
+    ) -> Self {
+        let build_status = |state| Self { debit_height: Some(debit_height), ..Self::from(state) };
+        match outcome {
+            Outcome::Declined(reason) => {
+                Self { decline_reason: Some(reason), ..build_status(TransactionState::Declined) }
+            }
+            Outcome::Opened(account) => {
+                Self { opened_account: Some(account), ..build_status(TransactionState::Applied) }
+            }
+            Outcome::Applied if !is_transfer => build_status(TransactionState::Applied),
+            Outcome::Applied if credit_height.is_none() => build_status(TransactionState::Debited),
+            Outcome::Applied => Self { credit_height, ..build_status(TransactionState::Credited) },
+        }
+    }
+}
+
+/// The result of submitting or reading one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionResponse {
+    /// The transaction.
+    #[schema(value_type = schema::TransactionId)]
+    pub id: TransactionId,
+    /// The finalized height of the answer. Absent only if `state` is `accepted`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub height: Option<Height>,
+    /// The status as of `height`.
+    #[serde(flatten)]
+    pub status: TransactionStatus,
+    /// What the transaction did, once it has executed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation: Option<OperationJson>,
+    /// Present on request, once the transaction has executed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<TransactionProof>,
+}
+
+/// The result of one transaction of a batch.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct BatchItem {
+    /// The transaction.
+    #[schema(value_type = schema::TransactionId)]
+    pub id: TransactionId,
+    /// `accepted`, `refused`, or the recorded outcome of an earlier submission.
+    #[serde(flatten)]
+    pub status: TransactionStatus,
+    /// Present if `state` is `refused`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
+/// The results of a batch.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct BatchResponse {
+    /// The finalized height of the answer, if a result depends on the ledger's history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub height: Option<Height>,
+    /// One result per transaction, in request order.
+    pub results: Vec<BatchItem>,
+}
+
+/// Asks for the status of many transactions.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct StatusRequest {
+    /// At most 16,384 ids, of any shards.
+    #[schema(value_type = Vec<schema::TransactionId>)]
+    pub ids: Vec<TransactionId>,
+}
+
+/// The status of many transactions at one height.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct StatusResponse {
+    /// The finalized height of the answer.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// One status per id, in request order.
+    pub statuses: Vec<TransactionStatus>,
+}

@@ -1,0 +1,149 @@
+//! Signed transactions in JSON, and the bodies that submit them.
+
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Nonce, Operation, PublicKey, Reference,
+    Signature, SignedTransaction, Transaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ErrorCode, Problem, schema};
+
+/// Returns the code of `currency`, or `#` and its index if the genesis has no such currency.
+pub fn get_currency_code(spec: &ChainSpec, currency: CurrencyId) -> String {
+    let entry = spec.genesis().currencies.get(currency.as_index());
+    entry.map_or_else(|| format!("#{currency}"), |entry| entry.code.clone())
+}
+
+/// What a transaction does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum OperationJson {
+    /// Moves money from the sender to another account.
+    Transfer {
+        /// The recipient.
+        #[schema(value_type = schema::AccountId)]
+        to: AccountId,
+        /// A currency code of the genesis.
+        currency: String,
+        /// Minor units.
+        #[schema(value_type = schema::Amount)]
+        amount: Amount,
+        /// Text of at most 64 UTF-8 bytes, shown on both statements.
+        #[serde(default)]
+        #[schema(value_type = String, max_length = 64)]
+        reference: Reference,
+    },
+    /// Opens an account on the sender's shard. The sender must be a registrar account.
+    OpenAccount {
+        /// The key of the new account.
+        #[schema(value_type = schema::PublicKey)]
+        public_key: PublicKey,
+    },
+    /// Replaces the sender's key.
+    RotateKey {
+        /// The new key.
+        #[schema(value_type = schema::PublicKey)]
+        public_key: PublicKey,
+    },
+}
+
+impl OperationJson {
+    /// Converts from the wire type.
+    pub fn from_operation(spec: &ChainSpec, operation: &Operation) -> Self {
+        match operation.clone() {
+            Operation::Transfer { to, currency, amount, reference } => Self::Transfer {
+                to,
+                currency: get_currency_code(spec, currency),
+                amount,
+                reference,
+            },
+            Operation::OpenAccount { public_key } => Self::OpenAccount { public_key },
+            Operation::RotateKey { public_key } => Self::RotateKey { public_key },
+        }
+    }
+
+    /// Converts to the wire type. Fails if the genesis has no such currency.
+    pub fn to_operation(&self, spec: &ChainSpec) -> Result<Operation, Problem> {
+        Ok(match self.clone() {
+            Self::Transfer { to, currency, amount, reference } => {
+                let currency = spec.find_currency(&currency).ok_or_else(|| {
+                    let detail = format!("currency {currency:?} is not in the genesis");
+                    Problem::new(ErrorCode::MalformedRequest, detail)
+                })?;
+                Operation::Transfer { to, currency, amount, reference }
+            }
+            Self::OpenAccount { public_key } => Operation::OpenAccount { public_key },
+            Self::RotateKey { public_key } => Operation::RotateKey { public_key },
+        })
+    }
+}
+
+/// A signed transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransactionJson {
+    /// The sender.
+    #[schema(value_type = schema::AccountId)]
+    pub from: AccountId,
+    /// Single-use per sender, in any order.
+    #[schema(value_type = schema::Nonce)]
+    pub nonce: Nonce,
+    /// The last height at which the transaction may execute.
+    #[schema(value_type = u64)]
+    pub expiry_height: Height,
+    /// What the transaction does.
+    pub operation: OperationJson,
+    /// The sender's signature of the transaction hash.
+    #[schema(value_type = schema::Signature)]
+    pub signature: Signature,
+}
+
+impl TransactionJson {
+    /// Converts from the wire type.
+    pub fn from_signed(spec: &ChainSpec, signed: &SignedTransaction) -> Self {
+        let Transaction { from, nonce, expiry_height, ref operation } = signed.transaction;
+        let operation = OperationJson::from_operation(spec, operation);
+        Self { from, nonce, expiry_height, operation, signature: signed.signature }
+    }
+
+    /// Converts to the wire type. Fails if the genesis has no such currency.
+    pub fn to_signed(&self, spec: &ChainSpec) -> Result<SignedTransaction, Problem> {
+        let Self { from, nonce, expiry_height, signature, .. } = *self;
+        let operation = self.operation.to_operation(spec)?;
+        let transaction = Transaction { from, nonce, expiry_height, operation };
+        Ok(SignedTransaction { transaction, signature })
+    }
+}
+
+/// Submits one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    /// The chain that the transaction was signed for.
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
+    /// The transaction.
+    pub transaction: TransactionJson,
+}
+
+/// Submits independent transactions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchRequest {
+    /// The chain that the transactions were signed for.
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
+    /// At most 4,096 transactions, of any shards.
+    pub transactions: Vec<TransactionJson>,
+}
+
+/// The binary form of [`BatchRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BinaryBatch {
+    /// The chain that the transactions were signed for.
+    pub chain_id: Hash,
+    /// At most 4,096 transactions, of any shards.
+    pub transactions: Vec<SignedTransaction>,
+}
