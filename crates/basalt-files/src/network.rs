@@ -62,7 +62,7 @@ pub struct NetworkNode {
     /// Voting weight, 0 for an observer.
     #[serde(default)]
     pub stake: u64,
-    /// Process id, present while `basalt localnet` runs.
+    /// Process id at the last start of `basalt localnet`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
 }

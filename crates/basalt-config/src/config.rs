@@ -1,0 +1,193 @@
+//! `config.toml` and command-line overrides of its values.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    str::FromStr,
+};
+
+use basalt_types::{PublicKey, ShardId};
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+use crate::ConfigError;
+
+/// Default port of the HTTP API.
+pub const DEFAULT_API_PORT: u16 = 7100;
+/// Default port for connections from other nodes.
+pub const DEFAULT_PEER_PORT: u16 = 7101;
+
+/// The content of `config.toml`. Every key is optional, and an unknown key is an error.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The HTTP listener.
+    pub api: ApiConfig,
+    /// Log output.
+    pub log: LogConfig,
+    /// Thread counts.
+    pub threads: ThreadConfig,
+    /// Present if and only if the node is an observer.
+    pub observer: Option<ObserverConfig>,
+    /// Retention and tuning. The protocol defines and checks these keys.
+    pub protocol: Table,
+    /// Limits of the HTTP API. The gateway defines and checks these keys.
+    pub gateway: Table,
+    /// Connections to other nodes.
+    pub network: NetworkConfig,
+}
+
+/// The `[api]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Defaults to loopback, because any client of the API can read every balance.
+    pub listen_address: SocketAddr,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into() }
+    }
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    /// Accepts mutually authenticated connections from other nodes.
+    pub listen_address: SocketAddr,
+    /// Network keys of the observers that may connect. Entry `i` has peer id `validator_count + i`.
+    pub allowed_observers: Vec<PublicKey>,
+    /// `host:port` of every validator, indexed by validator id.
+    pub validator_addresses: Vec<String>,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            allowed_observers: Vec::new(),
+            validator_addresses: Vec::new(),
+        }
+    }
+}
+
+/// The `[observer]` table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ObserverConfig {
+    /// The shards that the observer stores. It routes requests for all others.
+    pub shards: Vec<ShardId>,
+}
+
+/// The `[threads]` table. The node derives an absent count from the number of cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadConfig {
+    /// Threads that build and validate chunks and verify signatures.
+    pub worker_count: Option<NonZeroUsize>,
+    /// Threads that serve peer connections and the HTTP API.
+    pub io_count: Option<NonZeroUsize>,
+}
+
+/// The `[log]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    /// Format of each line.
+    pub format: LogFormat,
+    /// A level or `tracing` filter directives, such as `info,basalt_network=debug`.
+    pub filter: String,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self { format: LogFormat::Text, filter: "info".into() }
+    }
+}
+
+/// Format of a log line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// A `table.key=value` assignment. A value that is not valid TOML is taken as a string.
+#[derive(Clone, Debug)]
+pub struct ConfigOverride {
+    table: String,
+    key: String,
+    value: Value,
+}
+
+impl FromStr for ConfigOverride {
+    type Err = ConfigError;
+
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        let (path, value) = text.split_once('=').ok_or(ConfigError::OverrideFormat)?;
+        let (table, key) = path.trim().split_once('.').ok_or(ConfigError::OverrideFormat)?;
+        let value = value.trim().parse().unwrap_or_else(|_| value.trim().into());
+        Ok(Self { table: table.into(), key: key.into(), value })
+    }
+}
+
+impl std::fmt::Display for ConfigOverride {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}.{}={}", self.table, self.key, self.value)
+    }
+}
+
+impl NodeConfig {
+    /// Returns the configuration with one value replaced.
+    pub fn apply_override(self, assignment: &ConfigOverride) -> Result<Self, ConfigError> {
+        let mut tables = Table::try_from(self).expect("the configuration is a TOML table");
+        let table = tables.entry(&assignment.table).or_insert_with(|| Table::new().into());
+        let table = table.as_table_mut().expect("every top-level value is a table");
+        table.insert(assignment.key.clone(), assignment.value.clone());
+        tables.try_into().map_err(|cause| ConfigError::Toml {
+            origin: format!("--set {assignment}"),
+            cause: Box::new(cause),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apply_overrides(assignments: &[&str]) -> Result<NodeConfig, ConfigError> {
+        let apply_text = |config: NodeConfig, text: &&str| config.apply_override(&text.parse()?);
+        assignments.iter().try_fold(NodeConfig::default(), apply_text)
+    }
+
+    #[test]
+    fn binds_api_to_loopback_by_default() {
+        assert!(toml::from_str::<NodeConfig>("").unwrap().api.listen_address.ip().is_loopback());
+    }
+
+    #[test]
+    fn applies_typed_and_unquoted_overrides() {
+        let assignments = [
+            "api.listen_address=0.0.0.0:80",
+            "observer.shards=[1]",
+            "protocol.retention_blocks = 9",
+        ];
+        let config = apply_overrides(&assignments).unwrap();
+        assert_eq!(config.api.listen_address.to_string(), "0.0.0.0:80");
+        assert_eq!(config.observer, Some(ObserverConfig { shards: vec![ShardId(1)] }));
+        assert_eq!(config.protocol["retention_blocks"], Value::Integer(9));
+    }
+
+    #[test]
+    fn rejects_unknown_keys_and_invalid_values() {
+        for text in ["api.port=1", "apis.port=1", "threads.io_count=0"] {
+            let message = apply_overrides(&[text]).unwrap_err().to_string();
+            assert!(message.starts_with(&format!("--set {text}: ")), "{message}");
+        }
+        assert!(matches!(apply_overrides(&["port=1"]), Err(ConfigError::OverrideFormat)));
+    }
+}

@@ -1,0 +1,14 @@
+//! The home directory of a node and its `config.toml`.
+
+mod config;
+mod error;
+mod home;
+mod lock;
+
+pub use config::{
+    ApiConfig, ConfigOverride, DEFAULT_API_PORT, DEFAULT_PEER_PORT, LogConfig, LogFormat,
+    NetworkConfig, NodeConfig, ObserverConfig, ThreadConfig,
+};
+pub use error::ConfigError;
+pub use home::{GENESIS_FILE_NAME, Home, LoadedHome, NodeRole};
+pub use lock::ProcessLock;
