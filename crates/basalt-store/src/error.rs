@@ -1,0 +1,30 @@
+//! The errors of the store.
+
+use std::io::ErrorKind;
+
+use basalt_types::{Hash, Height};
+
+/// The result of a store operation.
+pub type Result<T> = std::result::Result<T, StoreError>;
+
+/// A failure after which a node must stop. Missing or corrupt data is not an error.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum StoreError {
+    #[error("cannot {operation} {path}: {message}")]
+    Io { operation: &'static str, path: String, kind: ErrorKind, message: String },
+    #[error("the store refuses writes after an earlier failure: {cause}")]
+    Poisoned { cause: Box<StoreError> },
+    #[error("{path} is in use by another process")]
+    Locked { path: String },
+    #[error("{path} belongs to chain {actual}, expected chain {expected}")]
+    WrongChain { path: String, actual: Hash, expected: Hash },
+    #[error("{path} has format version {version}, this program supports {supported_version}")]
+    UnsupportedVersion { path: String, version: u32, supported_version: u32 },
+    #[error("a record of {byte_count} bytes for {path} exceeds the limit of {max_bytes} bytes")]
+    RecordTooLarge { path: String, byte_count: usize, max_bytes: usize },
+    #[error("{path} has no snapshot download at height {height}")]
+    UnknownDownload { path: String, height: Height },
+    #[error("the snapshot download {path} lacks {missing_part_count} parts")]
+    IncompleteDownload { path: String, missing_part_count: usize },
+}

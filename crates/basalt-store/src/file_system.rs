@@ -1,0 +1,153 @@
+//! The file operations that the store needs, and their implementation on a real disk.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Size of the unit that a disk writes either completely or not at all.
+pub const SECTOR_BYTES: usize = 512;
+
+/// Exclusive access to a file system, released on drop.
+pub type FileSystemLock = Box<dyn Send + Sync>;
+
+/// A directory tree. Paths are relative, separated by `/`, and empty for the root.
+pub trait FileSystem: Send + Sync {
+    /// Durably creates the root if it is missing, and locks it. Fails with
+    /// [`io::ErrorKind::WouldBlock`] while another lock exists.
+    fn lock(&self) -> io::Result<FileSystemLock>;
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Creates an empty file, replacing any file at `path`.
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Removes a file. Open handles stay readable.
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Atomically renames a file within its directory, replacing any file at `new_path`.
+    fn rename_file(&self, path: &str, new_path: &str) -> io::Result<()>;
+    /// Creates a directory in an existing one, unless it exists.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns the names in a directory, in ascending order.
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Makes all creations, renames and removals in a directory durable.
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns the name of `path` for error messages.
+    fn describe_path(&self, path: &str) -> String;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Returns the size in bytes.
+    fn get_size(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Shortens the file to `size` bytes.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes the contents and the size durable, but not the directory entry.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Returns the directory that contains `path`.
+pub(crate) fn get_parent(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(parent, _)| parent)
+}
+
+/// A directory of the operating system's file system.
+#[derive(Clone, Debug)]
+pub struct DiskFileSystem {
+    root: PathBuf,
+}
+
+impl DiskFileSystem {
+    /// Uses the directory `root`, which [`crate::Store::open`] creates if it is missing.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+}
+
+fn create_directories_synced(directory: &Path) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
+    create_directories_synced(parent)?;
+    fs::create_dir_all(directory)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl FileSystem for DiskFileSystem {
+    fn lock(&self) -> io::Result<FileSystemLock> {
+        create_directories_synced(&std::path::absolute(&self.root)?)?;
+        let directory = fs::File::open(&self.root)?;
+        directory.try_lock()?;
+        Ok(Box::new(DirectoryLock(directory)))
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.root.join(path))?))
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(true);
+        Ok(Arc::new(options.open(self.root.join(path))?))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn rename_file(&self, path: &str, new_path: &str) -> io::Result<()> {
+        fs::rename(self.root.join(path), self.root.join(new_path))
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        fs::create_dir_all(self.root.join(path))
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn describe_path(&self, path: &str) -> String {
+        self.root.join(path).display().to_string()
+    }
+}
+
+struct DirectoryLock(fs::File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing alone would leave the lock with a child process between its fork and its exec.
+        let _ = self.0.unlock();
+    }
+}
+
+impl File for fs::File {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

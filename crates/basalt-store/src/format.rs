@@ -1,0 +1,52 @@
+//! The header of every file, and checksums.
+
+/// Version of all file formats.
+pub const FORMAT_VERSION: u32 = 1;
+/// Size of a file header: the magic, the format version and a checksum of both.
+pub(crate) const FILE_HEADER_BYTES: usize = 16;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+
+/// The first bytes of a file, which identify its type.
+pub(crate) type Magic = &'static [u8; 8];
+
+/// Computes CRC-32 checksums that also cover a context, such as the chain id and the location, so
+/// that intact data in the wrong location is invalid.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Checksummer(u32);
+
+impl Checksummer {
+    /// Returns a checksummer that also covers `context`.
+    pub fn with_context(self, context: &[u8]) -> Self {
+        Self(self.compute_checksum(context))
+    }
+
+    /// Returns the CRC-32 of the context followed by `bytes`.
+    pub fn compute_checksum(self, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.0);
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+
+    /// Appends the checksum of `bytes[start..]` to `bytes`.
+    pub fn append_checksum(self, bytes: &mut Vec<u8>, start: usize) {
+        bytes.extend(self.compute_checksum(&bytes[start..]).to_le_bytes());
+    }
+
+    /// Returns `bytes` without the trailing checksum, if that checksum is valid.
+    pub fn strip_checksum(self, bytes: &[u8]) -> Option<&[u8]> {
+        let (payload, checksum) = bytes.split_last_chunk()?;
+        (self.compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some(payload)
+    }
+}
+
+pub(crate) fn encode_file_header(magic: Magic) -> Vec<u8> {
+    let mut header = [magic.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
+    Checksummer::default().append_checksum(&mut header, 0);
+    header
+}
+
+/// Returns the format version in the header at the start of `bytes`, unless the header is corrupt.
+pub(crate) fn decode_file_header(magic: Magic, bytes: &[u8]) -> Option<u32> {
+    let header = Checksummer::default().strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
+    Some(u32::from_le_bytes(header.strip_prefix(magic)?.try_into().ok()?))
+}

@@ -1,0 +1,27 @@
+//! The durable state of a node: the vote log, record logs and state snapshots.
+//!
+//! Every method blocks and is thread-safe, and no read waits for an fsync. Corrupt data is reported
+//! as absent. A failed write poisons the store: the state of the page cache is then unknown, so
+//! every later write fails until the store is opened again.
+//!
+//! The fault model: a power loss keeps any subset of the unsynced sectors and directory changes,
+//! each 512-byte sector and each rename being atomic, and any stored byte may later be corrupted.
+
+mod error;
+mod file_system;
+mod format;
+mod memory_file_system;
+mod record_file;
+mod record_log;
+mod store;
+mod volume;
+mod vote_log;
+
+pub use error::{Result, StoreError};
+pub use file_system::{DiskFileSystem, File, FileSystem, FileSystemLock, SECTOR_BYTES};
+pub use format::FORMAT_VERSION;
+pub use memory_file_system::MemoryFileSystem;
+pub use record_file::MAX_RECORD_BYTES;
+pub use record_log::RecordLog;
+pub use store::{ShardStore, Store, StoreOptions};
+pub use vote_log::VoteLog;

@@ -1,0 +1,169 @@
+//! The data directory of one node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basalt_types::encoding::decode;
+use basalt_types::{Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Hash, Height, ShardId};
+
+use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
+use crate::record_log::SegmentLimits;
+use crate::volume::Volume;
+use crate::{FileSystem, RecordLog, Result, StoreError, VoteLog};
+
+const CHAIN_ID_PATH: &str = "chain-id";
+const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
+const SHARDS_DIRECTORY: &str = "shards";
+
+/// Segment sizes. A segment is the unit of pruning, and opening reads one segment of each log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreOptions {
+    /// Segment size of the block, chunk and credit detail logs.
+    pub history_segment_bytes: u32,
+    /// Segment size of the endorsed chunk log.
+    pub endorsed_segment_bytes: u32,
+    /// Segment size of the checkpoint log.
+    pub checkpoint_segment_bytes: u32,
+    /// Maximum number of records in any segment, so that logs of small records are pruned too.
+    pub max_segment_records: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            history_segment_bytes: 32 << 20,
+            endorsed_segment_bytes: 16 << 20,
+            checkpoint_segment_bytes: 256 << 10,
+            max_segment_records: 1024,
+        }
+    }
+}
+
+impl StoreOptions {
+    fn get_limits(&self, byte_count: u32) -> SegmentLimits {
+        SegmentLimits { byte_count, record_count: self.max_segment_records }
+    }
+}
+
+/// All durable data of a node. It holds an exclusive lock on its file system.
+pub struct Store {
+    votes: VoteLog,
+    blocks: RecordLog<Height, FinalizedBlock>,
+    checkpoints: RecordLog<Height, Vec<u8>>,
+    endorsed_chunks: RecordLog<(ShardId, ChunkPointer), Chunk>,
+    shards: BTreeMap<ShardId, ShardStore>,
+}
+
+impl Store {
+    /// Opens or creates the store, and truncates torn tails. Everything that it then returns is
+    /// durable. Data of shards outside `shards` is left unchanged.
+    ///
+    /// Refuses a store of another chain or format version, and one that is already open.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        chain_id: &Hash,
+        shards: &[ShardId],
+        options: StoreOptions,
+    ) -> Result<Self> {
+        let volume = &Volume::lock(file_system, chain_id)?;
+        check_chain_id(volume, chain_id)?;
+        let history_limits = options.get_limits(options.history_segment_bytes);
+        let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);
+        let endorsed_limits = options.get_limits(options.endorsed_segment_bytes);
+        volume.open_directory(SHARDS_DIRECTORY)?;
+        let open_shard = |&shard| Ok((shard, ShardStore::open(volume, shard, history_limits)?));
+        let store = Self {
+            votes: VoteLog::open(volume)?,
+            blocks: RecordLog::open(volume, "blocks", history_limits)?,
+            checkpoints: RecordLog::open(volume, "checkpoints", checkpoint_limits)?,
+            endorsed_chunks: RecordLog::open(volume, "endorsed-chunks", endorsed_limits)?,
+            shards: shards.iter().map(open_shard).collect::<Result<_>>()?,
+        };
+        volume.sync_directory(SHARDS_DIRECTORY)?;
+        volume.sync_directory("")?;
+        Ok(store)
+    }
+
+    /// Returns the record of what this validator has signed.
+    pub fn votes(&self) -> &VoteLog {
+        &self.votes
+    }
+
+    /// Returns the finalized blocks.
+    pub fn blocks(&self) -> &RecordLog<Height, FinalizedBlock> {
+        &self.blocks
+    }
+
+    /// Returns the encoded chain states, by the height of the block that commits to each.
+    pub fn checkpoints(&self) -> &RecordLog<Height, Vec<u8>> {
+        &self.checkpoints
+    }
+
+    /// Returns the chunks that this validator has endorsed.
+    pub fn endorsed_chunks(&self) -> &RecordLog<(ShardId, ChunkPointer), Chunk> {
+        &self.endorsed_chunks
+    }
+
+    /// Returns the data of `shard`, if it was passed to [`Self::open`].
+    pub fn get_shard(&self, shard: ShardId) -> Option<&ShardStore> {
+        self.shards.get(&shard)
+    }
+
+    /// Returns the data of every open shard, in shard order.
+    pub fn iter_shards(&self) -> impl Iterator<Item = &ShardStore> {
+        self.shards.values()
+    }
+}
+
+/// Compares the stored chain id with `expected`, and stores it if it is missing or corrupt. That is
+/// safe because the checksums of all other files cover the chain id.
+fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
+    if let Some(file) = volume.open_file(CHAIN_ID_PATH)?
+        && let bytes = file.read_contents()?
+        && volume.check_header(CHAIN_ID_PATH, CHAIN_ID_MAGIC, &bytes)?
+        && let Some(payload) = Checksummer::default().strip_checksum(&bytes[FILE_HEADER_BYTES..])
+        && let Ok(actual) = decode::<Hash>(payload)
+    {
+        if actual == *expected {
+            return Ok(());
+        }
+        let path = volume.describe_path("");
+        return Err(StoreError::WrongChain { path, actual, expected: *expected });
+    }
+    let mut bytes = [&encode_file_header(CHAIN_ID_MAGIC), expected.0.as_slice()].concat();
+    Checksummer::default().append_checksum(&mut bytes, FILE_HEADER_BYTES);
+    volume.replace_file(CHAIN_ID_PATH, &bytes).map(drop)
+}
+
+/// The data of one stored shard.
+pub struct ShardStore {
+    shard: ShardId,
+    chunks: RecordLog<Height, Chunk>,
+    credit_details: RecordLog<Height, CreditDetails>,
+}
+
+impl ShardStore {
+    fn open(volume: &Arc<Volume>, shard: ShardId, limits: SegmentLimits) -> Result<Self> {
+        let directory = format!("{SHARDS_DIRECTORY}/{shard}");
+        volume.open_directory(&directory)?;
+        let chunks = RecordLog::open(volume, &format!("{directory}/chunks"), limits)?;
+        let credit_details = RecordLog::open(volume, &format!("{directory}/credits"), limits)?;
+        volume.sync_directory(&directory)?;
+        Ok(Self { shard, chunks, credit_details })
+    }
+
+    /// Returns the id of the shard.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// Returns the shard's finalized chunks.
+    pub fn chunks(&self) -> &RecordLog<Height, Chunk> {
+        &self.chunks
+    }
+
+    /// Returns the transfers behind the incoming batches of each chunk.
+    pub fn credit_details(&self) -> &RecordLog<Height, CreditDetails> {
+        &self.credit_details
+    }
+}

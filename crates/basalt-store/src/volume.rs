@@ -1,0 +1,195 @@
+//! Access to the file system of one store: errors name the file, and a failed write poisons all
+//! later writes.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, OnceLock};
+
+use basalt_types::Hash;
+
+use crate::file_system::get_parent;
+use crate::format::{Checksummer, Magic, decode_file_header};
+use crate::{
+    FORMAT_VERSION, File, FileSystem, FileSystemLock, MAX_RECORD_BYTES, Result, StoreError,
+};
+
+/// A locked file system that holds the data of one chain.
+pub(crate) struct Volume {
+    file_system: Arc<dyn FileSystem>,
+    chain_checksummer: Checksummer,
+    first_write_error: OnceLock<StoreError>,
+    _lock: FileSystemLock,
+}
+
+fn build_io_error(operation: &'static str, path: String, error: &io::Error) -> StoreError {
+    StoreError::Io { operation, path, kind: error.kind(), message: error.to_string() }
+}
+
+/// Maps an error of `kind` to `None`.
+fn allow_error<T>(result: io::Result<T>, kind: ErrorKind) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Volume {
+    pub fn lock(file_system: Arc<dyn FileSystem>, chain_id: &Hash) -> Result<Arc<Self>> {
+        let path = file_system.describe_path("");
+        let lock = file_system.lock().map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => StoreError::Locked { path },
+            _ => build_io_error("lock", path, &error),
+        })?;
+        Ok(Arc::new(Self {
+            file_system,
+            chain_checksummer: Checksummer::default().with_context(&chain_id.0),
+            first_write_error: OnceLock::new(),
+            _lock: lock,
+        }))
+    }
+
+    /// Returns a checksummer that covers the chain id and `path`.
+    pub fn get_checksummer(&self, path: &str) -> Checksummer {
+        self.chain_checksummer.with_context(path.as_bytes())
+    }
+
+    pub fn describe_path(&self, path: &str) -> String {
+        self.file_system.describe_path(path)
+    }
+
+    /// Logs that `path` has corrupt data, and the `consequence`.
+    pub fn report_corruption(&self, path: &str, consequence: &str) {
+        tracing::warn!(path = self.describe_path(path), consequence, "torn or corrupt data");
+    }
+
+    /// Returns whether `bytes` start with an intact file header. Refuses other format versions.
+    pub fn check_header(&self, path: &str, magic: Magic, bytes: &[u8]) -> Result<bool> {
+        match decode_file_header(magic, bytes) {
+            Some(version) if version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
+                path: self.describe_path(path),
+                version,
+                supported_version: FORMAT_VERSION,
+            }),
+            version => Ok(version.is_some()),
+        }
+    }
+
+    pub fn check_record_size(&self, path: &str, byte_count: usize) -> Result<()> {
+        if byte_count <= MAX_RECORD_BYTES {
+            return Ok(());
+        }
+        let path = self.describe_path(path);
+        Err(StoreError::RecordTooLarge { path, byte_count, max_bytes: MAX_RECORD_BYTES })
+    }
+
+    fn map_error<T>(
+        &self,
+        operation: &'static str,
+        path: &str,
+        result: io::Result<T>,
+    ) -> Result<T> {
+        result.map_err(|error| build_io_error(operation, self.describe_path(path), &error))
+    }
+
+    /// Fails if any earlier write has failed.
+    pub fn check_writable(&self) -> Result<()> {
+        match self.first_write_error.get() {
+            Some(cause) => Err(StoreError::Poisoned { cause: Box::new(cause.clone()) }),
+            None => Ok(()),
+        }
+    }
+
+    fn run_write<T>(
+        &self,
+        operation: &'static str,
+        path: &str,
+        write: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T> {
+        self.check_writable()?;
+        self.map_error(operation, path, write()).inspect_err(|error| {
+            self.first_write_error.get_or_init(|| error.clone());
+        })
+    }
+
+    /// Opens the file at `path`, if it exists.
+    pub fn open_file(self: &Arc<Self>, path: &str) -> Result<Option<VolumeFile>> {
+        let result = allow_error(self.file_system.open_file(path), ErrorKind::NotFound);
+        let file = self.map_error("open", path, result)?;
+        Ok(file.map(|file| VolumeFile { volume: self.clone(), path: path.into(), file }))
+    }
+
+    pub fn create_file(self: &Arc<Self>, path: &str) -> Result<VolumeFile> {
+        let file = self.run_write("create", path, || self.file_system.create_file(path))?;
+        Ok(VolumeFile { volume: self.clone(), path: path.into(), file })
+    }
+
+    /// Atomically and durably sets the contents of `path` to `bytes`.
+    pub fn replace_file(self: &Arc<Self>, path: &str, bytes: &[u8]) -> Result<VolumeFile> {
+        let mut file = self.create_file(&format!("{path}.temporary"))?;
+        file.write_bytes(0, bytes)?;
+        file.rename_synced(path)?;
+        Ok(file)
+    }
+
+    /// Removes the file at `path`, if it exists.
+    pub fn remove_file(&self, path: &str) -> Result<()> {
+        let remove = || allow_error(self.file_system.remove_file(path), ErrorKind::NotFound);
+        self.run_write("remove", path, remove).map(drop)
+    }
+
+    /// Creates the directory if it is missing and returns the names in it. The caller must sync its
+    /// parent.
+    pub fn open_directory(&self, path: &str) -> Result<Vec<String>> {
+        self.run_write("create", path, || self.file_system.create_directory(path))?;
+        self.map_error("list", path, self.file_system.list_directory(path))
+    }
+
+    pub fn sync_directory(&self, path: &str) -> Result<()> {
+        self.run_write("sync", path, || self.file_system.sync_directory(path))
+    }
+}
+
+/// An open file of a [`Volume`].
+#[derive(Clone)]
+pub(crate) struct VolumeFile {
+    pub volume: Arc<Volume>,
+    pub path: String,
+    file: Arc<dyn File>,
+}
+
+impl VolumeFile {
+    pub fn get_size(&self) -> Result<u64> {
+        self.volume.map_error("read", &self.path, self.file.get_size())
+    }
+
+    /// Reads `byte_count` bytes at `offset`. Returns `None` if the file ends earlier.
+    pub fn read_bytes(&self, offset: u64, byte_count: usize) -> Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; byte_count];
+        let result = self.file.read_bytes(offset, &mut bytes).map(|()| bytes);
+        self.volume.map_error("read", &self.path, allow_error(result, ErrorKind::UnexpectedEof))
+    }
+
+    pub fn read_contents(&self) -> Result<Vec<u8>> {
+        Ok(self.read_bytes(0, self.get_size()? as usize)?.unwrap_or_default())
+    }
+
+    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.volume.run_write("write", &self.path, || self.file.write_bytes(offset, bytes))
+    }
+
+    pub fn truncate(&self, size: u64) -> Result<()> {
+        self.volume.run_write("truncate", &self.path, || self.file.truncate(size))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.volume.run_write("sync", &self.path, || self.file.sync())
+    }
+
+    /// Syncs the contents, renames the file and syncs its directory.
+    pub fn rename_synced(&mut self, new_path: &str) -> Result<()> {
+        self.sync()?;
+        let rename = || self.volume.file_system.rename_file(&self.path, new_path);
+        self.volume.run_write("rename", &self.path, rename)?;
+        self.path = new_path.into();
+        self.volume.sync_directory(get_parent(new_path))
+    }
+}
