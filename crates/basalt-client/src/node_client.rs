@@ -1,0 +1,308 @@
+//! A typed client of one node: one method per endpoint, without retries or verification.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_api::{
+    AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
+    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, HeightEvent, LedgerEvent,
+    NodeStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery,
+    StatementResponse, StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse,
+    limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
+    routes::{self, BINARY_MEDIA_TYPE},
+};
+use basalt_types::{
+    AccountId, Chunk, FinalizedBlock, Genesis, Hash, Height, ShardId, SignedTransaction,
+    TransactionId, encoding,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use eventsource_stream::Eventsource;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use reqwest::{Method, RequestBuilder, Response, header};
+use serde::de::DeserializeOwned;
+
+use crate::NodeError;
+
+/// A longer response body is an [`NodeError::InvalidResponse`].
+const MAX_RESPONSE_BYTES: usize = 64 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Ends an event stream whose node has stopped sending. It exceeds [`MAX_WAIT_MS`].
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Builds a connection pool for [`NodeClient`]s to share. It uses no proxy and follows no redirect.
+pub fn build_http_client() -> Result<reqwest::Client, NodeError> {
+    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    Ok(builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()?)
+}
+
+/// One server-sent event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// A transaction affected the shard or account.
+    Transaction(LedgerEvent),
+    /// The stream has delivered every event through this height.
+    Height(Height),
+}
+
+/// A client of one node. Clones share the connection pool.
+#[derive(Clone, Debug)]
+pub struct NodeClient {
+    http_client: reqwest::Client,
+    api_url: Arc<str>,
+    timeout: Duration,
+}
+
+impl NodeClient {
+    /// Creates a client of the node at `api_url`, such as `http://127.0.0.1:8000`.
+    pub fn new(http_client: reqwest::Client, api_url: &str) -> Self {
+        let api_url = api_url.trim_end_matches('/').into();
+        Self { http_client, api_url, timeout: DEFAULT_REQUEST_TIMEOUT }
+    }
+
+    /// Sets the timeout of each request, 10 s by default. A query's server-side wait is added.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The node's base URL.
+    pub fn api_url(&self) -> &str {
+        &self.api_url
+    }
+
+    /// Submits one transaction.
+    pub async fn submit_transaction(
+        &self,
+        body: &SubmitRequest,
+        query: TransactionQuery,
+    ) -> Result<TransactionResponse, NodeError> {
+        let request = self.build_request(Method::POST, routes::TRANSACTIONS, get_wait_ms(query));
+        fetch_json(request.query(&query).json(body)).await
+    }
+
+    /// Submits independent transactions in the binary encoding. Returns one result for each.
+    pub async fn submit_batch(
+        &self,
+        chain_id: &Hash,
+        transactions: &[SignedTransaction],
+        query: ReadQuery,
+    ) -> Result<BatchResponse, NodeError> {
+        let response: BatchResponse =
+            self.post_binary(routes::TRANSACTION_BATCH, query, &(chain_id, transactions)).await?;
+        check_item_count(response.results.len(), transactions.len())?;
+        Ok(response)
+    }
+
+    /// Reads the status of one transaction.
+    pub async fn get_transaction(
+        &self,
+        id: &TransactionId,
+        query: TransactionQuery,
+    ) -> Result<TransactionResponse, NodeError> {
+        let path = routes::format_transaction_path(id);
+        fetch_json(self.build_request(Method::GET, &path, get_wait_ms(query)).query(&query)).await
+    }
+
+    /// Reads one status for each of `ids`.
+    pub async fn get_statuses(
+        &self,
+        ids: &[TransactionId],
+        query: ReadQuery,
+    ) -> Result<StatusResponse, NodeError> {
+        let response: StatusResponse =
+            self.post_binary(routes::TRANSACTION_STATUS, query, &ids).await?;
+        check_item_count(response.statuses.len(), ids.len())?;
+        Ok(response)
+    }
+
+    /// Reads an account.
+    pub async fn get_account(
+        &self,
+        account: AccountId,
+        query: AccountQuery,
+    ) -> Result<AccountResponse, NodeError> {
+        fetch_json(self.build_get(&routes::format_account_path(account)).query(&query)).await
+    }
+
+    /// Reads one page of an account's statement.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementResponse, NodeError> {
+        fetch_json(self.build_get(&routes::format_statement_path(account)).query(&query)).await
+    }
+
+    /// Opens an event stream. After an error, resume it from the cursor of the last event.
+    pub async fn stream_events(
+        &self,
+        query: EventsQuery,
+    ) -> Result<BoxStream<'static, Result<StreamEvent, NodeError>>, NodeError> {
+        let url = format!("{}{}", self.api_url, routes::EVENTS);
+        let response = send_request(self.http_client.get(url).query(&query)).await?;
+        let events = response.bytes_stream().eventsource();
+        let events = events.map_err(|error| NodeError::Transport(error.to_string()));
+        Ok(events.try_filter_map(async |event| parse_event(&event.event, &event.data)).boxed())
+    }
+
+    /// Reads the latest finalized header, waiting for `query.min_height` if necessary.
+    pub async fn get_head(&self, query: HeadQuery) -> Result<HeadResponse, NodeError> {
+        let wait_ms = query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS);
+        fetch_json(self.build_request(Method::GET, routes::HEAD, wait_ms).query(&query)).await
+    }
+
+    /// Reads the summaries of consecutive blocks.
+    pub async fn list_blocks(
+        &self,
+        query: BlockRangeQuery,
+    ) -> Result<BlockRangeResponse, NodeError> {
+        fetch_json(self.build_get(routes::BLOCKS).query(&query)).await
+    }
+
+    /// Reads a block with its commit.
+    pub async fn get_block(&self, height: Height) -> Result<FinalizedBlock, NodeError> {
+        fetch_binary(self.build_get(&routes::format_block_path(height))).await
+    }
+
+    /// Reads the overview of all shards.
+    pub async fn list_shards(&self, query: ReadQuery) -> Result<ShardListResponse, NodeError> {
+        fetch_json(self.build_get(routes::SHARDS).query(&query)).await
+    }
+
+    /// Reads a finalized chunk.
+    pub async fn get_chunk(&self, shard: ShardId, height: Height) -> Result<Chunk, NodeError> {
+        fetch_binary(self.build_get(&routes::format_chunk_path(shard, height))).await
+    }
+
+    /// Lists the retained snapshots of `shard`.
+    pub async fn list_snapshots(&self, shard: ShardId) -> Result<SnapshotListResponse, NodeError> {
+        fetch_json(self.build_get(&routes::format_snapshots_path(shard))).await
+    }
+
+    /// Reads one part of a snapshot.
+    pub async fn get_snapshot_part(
+        &self,
+        shard: ShardId,
+        height: Height,
+        index: u32,
+    ) -> Result<Vec<u8>, NodeError> {
+        fetch_bytes(self.build_get(&routes::format_snapshot_part_path(shard, height, index))).await
+    }
+
+    /// Lists the retained checkpoints.
+    pub async fn list_checkpoints(&self) -> Result<CheckpointListResponse, NodeError> {
+        fetch_json(self.build_get(routes::CHECKPOINTS)).await
+    }
+
+    /// Reads the encoded chain state after the block at `height`.
+    pub async fn get_checkpoint(&self, height: Height) -> Result<Vec<u8>, NodeError> {
+        fetch_bytes(self.build_get(&routes::format_checkpoint_path(height))).await
+    }
+
+    /// Reads the genesis.
+    pub async fn get_genesis(&self) -> Result<Genesis, NodeError> {
+        fetch_json(self.build_get(routes::GENESIS)).await
+    }
+
+    /// Reads the node's diagnostics.
+    pub async fn get_node_status(&self) -> Result<NodeStatusResponse, NodeError> {
+        fetch_json(self.build_get(routes::NODE_STATUS)).await
+    }
+
+    /// Succeeds if the process serves requests.
+    pub async fn check_health(&self) -> Result<(), NodeError> {
+        fetch_bytes(self.build_get(routes::HEALTH)).await.map(drop)
+    }
+
+    /// Succeeds if the node has caught up with the chain.
+    pub async fn check_readiness(&self) -> Result<(), NodeError> {
+        fetch_bytes(self.build_get(routes::READINESS)).await.map(drop)
+    }
+
+    /// Reads the node's metrics in the OpenMetrics text format.
+    pub async fn get_metrics(&self) -> Result<String, NodeError> {
+        let body = fetch_bytes(self.build_get(routes::METRICS)).await?;
+        String::from_utf8(body).map_err(NodeError::from_invalid_response)
+    }
+
+    fn build_request(&self, method: Method, path: &str, wait_ms: u32) -> RequestBuilder {
+        let timeout = self.timeout + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into());
+        self.http_client.request(method, format!("{}{path}", self.api_url)).timeout(timeout)
+    }
+
+    fn build_get(&self, path: &str) -> RequestBuilder {
+        self.build_request(Method::GET, path, 0)
+    }
+
+    async fn post_binary<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        query: ReadQuery,
+        body: &impl BorshSerialize,
+    ) -> Result<T, NodeError> {
+        let request = self.build_request(Method::POST, path, 0).query(&query);
+        let request = request.header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE);
+        fetch_binary(request.body(encoding::encode(body))).await
+    }
+}
+
+fn get_wait_ms(query: TransactionQuery) -> u32 {
+    query.wait.map_or(0, |_| query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS))
+}
+
+fn check_item_count(item_count: usize, expected: usize) -> Result<(), NodeError> {
+    if item_count == expected {
+        return Ok(());
+    }
+    Err(NodeError::InvalidResponse(format!("item count is {item_count}, expected {expected}")))
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
+    serde_json::from_slice(body).map_err(NodeError::from_invalid_response)
+}
+
+fn parse_event(name: &str, data: &str) -> Result<Option<StreamEvent>, NodeError> {
+    let data = data.as_bytes();
+    match name {
+        "transaction" => Ok(Some(StreamEvent::Transaction(parse_json(data)?))),
+        "height" => Ok(Some(StreamEvent::Height(parse_json::<HeightEvent>(data)?.height))),
+        "problem" => Err(NodeError::Problem(parse_json(data)?)),
+        _ => Ok(None),
+    }
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    Err(match parse_json(&read_body(response).await?) {
+        Ok(problem) => NodeError::Problem(problem),
+        Err(_) => NodeError::InvalidResponse(format!("HTTP {status} without problem details")),
+    })
+}
+
+async fn read_body(mut response: Response) -> Result<Vec<u8>, NodeError> {
+    let mut body = Vec::new();
+    while let Some(bytes) = response.chunk().await? {
+        if body.len() + bytes.len() > MAX_RESPONSE_BYTES {
+            let cause = format!("the body exceeds {MAX_RESPONSE_BYTES} bytes");
+            return Err(NodeError::InvalidResponse(cause));
+        }
+        body.extend_from_slice(&bytes);
+    }
+    Ok(body)
+}
+
+async fn fetch_bytes(request: RequestBuilder) -> Result<Vec<u8>, NodeError> {
+    read_body(send_request(request).await?).await
+}
+
+async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, NodeError> {
+    parse_json(&fetch_bytes(request).await?)
+}
+
+async fn fetch_binary<T: BorshDeserialize>(request: RequestBuilder) -> Result<T, NodeError> {
+    let body = fetch_bytes(request.header(header::ACCEPT, BINARY_MEDIA_TYPE)).await?;
+    encoding::decode(&body).map_err(NodeError::from_invalid_response)
+}
