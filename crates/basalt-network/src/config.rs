@@ -1,0 +1,59 @@
+//! Parameters of a mesh.
+
+use std::net::SocketAddr;
+
+use basalt_types::{Hash, PublicKey};
+
+pub(crate) const PRIORITY_COUNT: usize = Priority::ALL.len();
+/// Added to the length of each queued message, so that byte limits also bound empty messages.
+pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
+
+/// Transmission order of messages to one peer, highest priority first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Votes, endorsements and proposals.
+    Consensus,
+    /// Witness parts and other data with a deadline in the current height.
+    Witness,
+    /// Forwarded transactions.
+    Transactions,
+    /// Bulk transfers and queries.
+    Sync,
+}
+
+impl Priority {
+    /// All priorities, highest first. The index of each is its wire encoding.
+    pub const ALL: [Self; 4] = [Self::Consensus, Self::Witness, Self::Transactions, Self::Sync];
+
+    pub(crate) fn as_label(self) -> &'static str {
+        ["consensus", "witness", "transactions", "sync"][self as usize]
+    }
+}
+
+/// The identity and location of a validator.
+#[derive(Clone, Debug)]
+pub struct ValidatorEndpoint {
+    /// The network key from the genesis.
+    pub public_key: PublicKey,
+    /// `host:port`, resolved at each dial.
+    pub address: String,
+}
+
+/// The members of a mesh and the local node's identity in it.
+#[derive(Clone)]
+pub struct NetworkConfig {
+    /// Peers with another chain id fail the handshake.
+    pub chain_id: Hash,
+    /// RFC 8032 seed of the local key. A node whose key is not in `validators` is an observer.
+    pub secret_seed: [u8; 32],
+    /// Where to accept connections. An observer needs none.
+    pub listen_address: Option<SocketAddr>,
+    /// Indexed by `PeerId`.
+    pub validators: Vec<ValidatorEndpoint>,
+    /// Keys of the observers that may connect. Their `PeerId`s follow those of the validators.
+    pub observers: Vec<PublicKey>,
+    /// Longer outbound messages are dropped. A peer that sends one is disconnected.
+    pub max_message_bytes: u32,
+    /// TCP congestion control algorithm. The system default applies if the kernel refuses it.
+    pub congestion_control: Option<String>,
+}

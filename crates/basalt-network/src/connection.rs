@@ -1,0 +1,217 @@
+//! Moves messages between the queues and one established connection.
+//!
+//! This drives rustls directly, because its stream adapter reads 4 kB per system call.
+
+use std::{
+    cell::RefCell,
+    io::{self, BufRead, IoSlice, Write},
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Instant,
+};
+
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::TcpStream,
+};
+
+use crate::{
+    frame::{FrameDecoder, FrameError},
+    network::Mesh,
+    outbound::Fragment,
+    peer::Peer,
+    tls::TlsStream,
+};
+
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// Reads, and writes, after which a connection yields to the other tasks of its thread.
+const MAX_OPERATIONS_PER_POLL: usize = 4;
+
+thread_local! {
+    /// Shared by all connections of a thread, so it stays in cache and idle connections own none.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+}
+
+/// The reason why an established connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    #[error("closed by the peer")]
+    Closed,
+    #[error("replaced by a newer connection")]
+    Replaced,
+    #[error("the peer held the largest share of the exhausted reassembly budget")]
+    Evicted,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+}
+
+impl ConnectionError {
+    pub fn as_label(&self) -> &'static str {
+        match self {
+            Self::Io(error) if error.kind() == io::ErrorKind::TimedOut => "timeout",
+            Self::Closed | Self::Io(_) => "closed",
+            Self::Replaced => "replaced",
+            Self::Evicted => "evicted",
+            Self::Tls(_) | Self::Frame(_) => "malformed",
+        }
+    }
+}
+
+type PollResult = Poll<Result<(), ConnectionError>>;
+
+pub(crate) struct Connection<'a> {
+    mesh: &'a Mesh,
+    peer: &'a Peer,
+    socket: TcpStream,
+    session: rustls::Connection,
+    decoder: FrameDecoder,
+    /// The usage last reported to the reassembly budget.
+    reassembly_bytes: usize,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(mesh: &'a Mesh, peer: &'a Peer, stream: TlsStream) -> Self {
+        let (socket, mut session): (_, rustls::Connection) = match stream {
+            TlsStream::Client(stream) => {
+                let (socket, session) = stream.into_inner();
+                (socket, session.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, session) = stream.into_inner();
+                (socket, session.into())
+            }
+        };
+        // `poll_write` bounds this buffer: it encrypts one batch at a time.
+        session.set_buffer_limit(None);
+        let decoder = FrameDecoder::new(mesh.max_message_bytes);
+        Self { mesh, peer, socket, session, decoder, reassembly_bytes: 0 }
+    }
+
+    /// Exchanges messages until the connection fails.
+    pub async fn exchange_messages(&mut self) -> ConnectionError {
+        // The last read of the handshake may have included messages.
+        if let Err(error) = self.deliver_plaintext() {
+            return error;
+        }
+        std::future::poll_fn(|context| match self.poll_repeatedly(context, Self::poll_write) {
+            Poll::Pending => self.poll_repeatedly(context, Self::poll_read),
+            failure => failure,
+        })
+        .await
+    }
+
+    fn poll_repeatedly(
+        &mut self,
+        context: &mut Context<'_>,
+        operation: impl Fn(&mut Self, &mut Context<'_>) -> PollResult,
+    ) -> Poll<ConnectionError> {
+        for _ in 0..MAX_OPERATIONS_PER_POLL {
+            if let Err(error) = ready!(operation(self, context)) {
+                return Poll::Ready(error);
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn poll_write(&mut self, context: &mut Context<'_>) -> PollResult {
+        ready!(self.socket.poll_write_ready(context))?;
+        if !self.session.wants_write() {
+            let (now, metrics) = (Instant::now(), &self.mesh.metrics);
+            let fragments = self.peer.outbound.lock().take_fragments(context.waker(), now, metrics);
+            if fragments.is_empty() {
+                return Poll::Pending;
+            }
+            let slices: Vec<_> =
+                fragments.iter().flat_map(Fragment::as_slices).map(IoSlice::new).collect();
+            let byte_count = self.session.writer().write_vectored(&slices)?;
+            if byte_count < slices.iter().map(|slice| slice.len()).sum() {
+                return Poll::Ready(Err(rustls::Error::EncryptError.into()));
+            }
+        }
+        match self.session.write_tls(&mut SocketWriter(&self.socket)) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                Poll::Ready(Err(error.into()))
+            }
+            _ => Poll::Ready(Ok(())),
+        }
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>) -> PollResult {
+        ready!(self.socket.poll_read_ready(context))?;
+        ready!(self.mesh.inbound.lock().poll_capacity(self.peer.id, context));
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            // Unlike `try_read`, this clears readiness after a short read and saves a system call.
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            Poll::Ready(self.process_ciphertext(buffer.filled()))
+        })
+    }
+
+    fn process_ciphertext(&mut self, mut ciphertext: &[u8]) -> Result<(), ConnectionError> {
+        loop {
+            if self.session.read_tls(&mut ciphertext)? == 0 {
+                return Err(ConnectionError::Closed);
+            }
+            self.deliver_plaintext()?;
+            if ciphertext.is_empty() {
+                self.report_reassembly_usage();
+                return Ok(());
+            }
+        }
+    }
+
+    fn deliver_plaintext(&mut self) -> Result<(), ConnectionError> {
+        let mut remaining_bytes = self.session.process_new_packets()?.plaintext_bytes_to_read();
+        let mut reader = self.session.reader();
+        while remaining_bytes > 0 {
+            let mut plaintext = reader.fill_buf()?;
+            let byte_count = plaintext.len();
+            while let Some((header, payload)) = self.decoder.decode_next(&mut plaintext)? {
+                self.mesh.dispatch_frame(self.peer.id, header, payload);
+            }
+            reader.consume(byte_count);
+            remaining_bytes -= byte_count;
+        }
+        Ok(())
+    }
+
+    fn report_reassembly_usage(&mut self) {
+        let byte_count = self.decoder.count_buffered_bytes();
+        if std::mem::replace(&mut self.reassembly_bytes, byte_count) == byte_count {
+            return;
+        }
+        let mut budget = self.mesh.reassembly_budget.lock();
+        budget.set_usage(self.peer.id, byte_count);
+        if let Some(peer) = budget.find_peer_to_evict() {
+            self.mesh.peers[peer.as_index()].eviction.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        self.mesh.reassembly_budget.lock().set_usage(self.peer.id, 0);
+    }
+}
+
+/// Adapts a non-blocking socket to the `Write` interface that rustls requires.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.try_write_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

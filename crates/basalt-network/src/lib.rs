@@ -1,0 +1,31 @@
+//! A full mesh of mutually authenticated TLS connections that carries byte messages.
+//!
+//! - Each pair of peers shares one TCP connection. Both ends prove a pinned Ed25519 key and agree
+//!   on the wire version and the chain id.
+//! - Delivery is at most once, and in order within one [`Priority`]. A message is lost when it
+//!   expires, when a queue overflows or when its connection fails. The caller retries.
+//! - Large messages are fragmented, so a message of higher priority overtakes them.
+//! - An idle connection has no timer and no I/O buffer besides that of rustls. The kernel detects
+//!   silent peers.
+
+mod config;
+mod connection;
+mod frame;
+mod inbound;
+mod listener;
+mod metrics;
+mod network;
+mod outbound;
+mod peer;
+mod reassembly_budget;
+mod request;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+pub use config::{NetworkConfig, Priority, ValidatorEndpoint};
+pub use inbound::InboundMessage;
+pub use network::{Network, NetworkDriver, NetworkError};
+pub use request::{InboundRequest, RequestError};
+pub use tls::WIRE_VERSION;

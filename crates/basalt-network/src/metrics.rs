@@ -1,0 +1,75 @@
+//! Prometheus metrics of the mesh.
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+
+use crate::config::{PRIORITY_COUNT, Priority};
+
+type CounterFamily<const N: usize> = Family<[(&'static str, &'static str); N], Counter>;
+
+/// One counter per priority, resolved once so that counting a message takes no lock.
+struct PriorityCounters {
+    family: CounterFamily<1>,
+    counters: [Counter; PRIORITY_COUNT],
+}
+
+impl Default for PriorityCounters {
+    fn default() -> Self {
+        let family = CounterFamily::default();
+        let counters = Priority::ALL
+            .map(|priority| family.get_or_create_owned(&[("priority", priority.as_label())]));
+        Self { family, counters }
+    }
+}
+
+/// The traffic in one direction.
+#[derive(Default)]
+pub(crate) struct TrafficMetrics {
+    messages: PriorityCounters,
+    bytes: PriorityCounters,
+}
+
+impl TrafficMetrics {
+    pub fn record_message(&self, priority: Priority, byte_count: usize) {
+        self.messages.counters[priority as usize].inc();
+        self.bytes.counters[priority as usize].inc_by(byte_count as u64);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct NetworkMetrics {
+    pub sent: TrafficMetrics,
+    pub received: TrafficMetrics,
+    pub connected_peers: Gauge,
+    pub dials: Counter,
+    pub handshake_failures: Counter,
+    pub disconnections: CounterFamily<1>,
+    dropped_messages: CounterFamily<2>,
+}
+
+impl NetworkMetrics {
+    pub fn record_drop(&self, priority: Priority, cause: &'static str) {
+        let labels = [("priority", priority.as_label()), ("cause", cause)];
+        self.dropped_messages.get_or_create(&labels).inc();
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("network");
+        for (name, help, family) in [
+            ("sent_messages", "Messages sent", &self.sent.messages.family),
+            ("sent_bytes", "Payload bytes sent", &self.sent.bytes.family),
+            ("received_messages", "Messages received", &self.received.messages.family),
+            ("received_bytes", "Payload bytes received", &self.received.bytes.family),
+            ("disconnections", "Established connections that ended", &self.disconnections),
+        ] {
+            registry.register(name, help, family.clone());
+        }
+        registry.register("dropped_messages", "Unsent messages", self.dropped_messages.clone());
+        registry.register("connected_peers", "Connected peers", self.connected_peers.clone());
+        registry.register("dials", "Outbound connection attempts", self.dials.clone());
+        let handshake_failures = self.handshake_failures.clone();
+        registry.register("handshake_failures", "Failed TLS handshakes", handshake_failures);
+    }
+}

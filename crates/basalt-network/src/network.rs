@@ -1,0 +1,254 @@
+//! The handle of the mesh and the state that its tasks share.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use basalt_types::{PeerId, PublicKey, SecretKey};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::{sync::Notify, task::JoinSet};
+
+use crate::{
+    config::{NetworkConfig, Priority},
+    frame::{FrameKind, Header},
+    inbound::{InboundMessage, InboundQueue},
+    listener::run_listener,
+    metrics::NetworkMetrics,
+    outbound::OutboundBudget,
+    peer::{DialTarget, Peer, is_primary_dialer, run_peer},
+    reassembly_budget::ReassemblyBudget,
+    request::{PendingRequests, RequestError, RequestInbox},
+    socket,
+    tls::Authenticator,
+};
+
+const MAX_PEER_COUNT: usize = u16::MAX as usize;
+/// Minimum time between two warnings about failed handshakes.
+const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A mesh that cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum NetworkError {
+    #[error("cannot listen for peers on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("network key {public_key} belongs to more than one validator or observer")]
+    DuplicateKey { public_key: PublicKey },
+    #[error("peer_count {peer_count} exceeds the limit of {MAX_PEER_COUNT}")]
+    TooManyPeers { peer_count: usize },
+    #[error("cannot configure TLS")]
+    Tls(#[from] rustls::Error),
+}
+
+pub(crate) struct Mesh {
+    /// Indexed by `PeerId`. The entry of the local node is unused.
+    pub peers: Vec<Peer>,
+    pub max_message_bytes: u32,
+    pub authenticator: Authenticator,
+    pub inbound: Mutex<InboundQueue>,
+    pub reassembly_budget: Mutex<ReassemblyBudget>,
+    pub pending_requests: PendingRequests,
+    pub request_inbox: RequestInbox,
+    pub metrics: NetworkMetrics,
+    local_id: Option<PeerId>,
+    outbound_budget: OutboundBudget,
+    message_arrived: Notify,
+    last_handshake_warning: Mutex<Option<Instant>>,
+}
+
+impl Mesh {
+    pub fn enqueue_frame(
+        &self,
+        recipients: &[PeerId],
+        header: Header,
+        payload: Bytes,
+        expires_at: Instant,
+    ) {
+        if header.message_bytes > self.max_message_bytes {
+            return self.metrics.record_drop(header.priority, "oversized");
+        }
+        if let Some(local_id) = self.local_id.filter(|id| recipients.contains(id)) {
+            self.dispatch_frame(local_id, header, payload.clone());
+        }
+        let Some(message) = self.outbound_budget.allocate_message(header, payload, expires_at)
+        else {
+            return self.metrics.record_drop(header.priority, "total_queue_full");
+        };
+        let now = Instant::now();
+        for recipient in recipients.iter().filter(|&&id| Some(id) != self.local_id) {
+            let Some(peer) = self.peers.get(recipient.as_index()) else {
+                self.metrics.record_drop(header.priority, "unknown_peer");
+                continue;
+            };
+            let writer = peer.outbound.lock().push(message.clone(), now, &self.metrics);
+            if let Some(writer) = writer {
+                writer.wake();
+            }
+        }
+    }
+
+    pub fn dispatch_frame(&self, from: PeerId, header: Header, payload: Bytes) {
+        let Header { priority, request_id, .. } = header;
+        self.metrics.received.record_message(priority, payload.len());
+        let complete_request =
+            |result| self.pending_requests.complete_request((from, request_id), result);
+        match header.kind {
+            FrameKind::Message => {
+                self.inbound.lock().push(InboundMessage { from, priority, payload });
+                self.message_arrived.notify_one();
+            }
+            FrameKind::Request => self.request_inbox.admit_request(from, header, payload),
+            FrameKind::Response => complete_request(Ok(payload)),
+            FrameKind::Refusal => complete_request(Err(RequestError::Refused { peer: from })),
+        }
+    }
+
+    /// Counts a failed outbound handshake, and warns if it indicates a wrong configuration.
+    pub fn report_handshake_failure(&self, peer: PeerId, address: &str, error: &io::Error) {
+        self.metrics.handshake_failures.inc();
+        let mut last_warning = self.last_handshake_warning.lock();
+        if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other)
+            && last_warning.is_none_or(|time| time.elapsed() > HANDSHAKE_WARNING_INTERVAL)
+        {
+            *last_warning = Some(Instant::now());
+            tracing::warn!(
+                %peer, address, %error,
+                "handshake rejected: compare the genesis, version and allowed keys of both nodes"
+            );
+        } else {
+            tracing::debug!(%peer, address, %error, "outbound handshake failed");
+        }
+    }
+}
+
+/// Owns the tasks of a mesh. Dropping it closes the listener and all connections.
+pub struct NetworkDriver {
+    tasks: JoinSet<()>,
+}
+
+impl NetworkDriver {
+    /// Closes the listener and all connections, and waits until they are closed.
+    pub async fn shut_down(mut self) {
+        self.tasks.shutdown().await;
+    }
+}
+
+/// A cloneable handle for sending and receiving, usable from any thread or runtime.
+#[derive(Clone)]
+pub struct Network {
+    pub(crate) mesh: Arc<Mesh>,
+}
+
+impl Network {
+    /// Starts listening and dialing on the current tokio runtime.
+    pub fn start(config: &NetworkConfig) -> Result<(Self, NetworkDriver), NetworkError> {
+        let mut peers_by_key = index_peer_keys(config)?;
+        let peer_count = peers_by_key.len();
+        socket::raise_file_limit(peer_count);
+        let local_key = SecretKey::from_seed(&config.secret_seed).get_public_key();
+        let local_id = peers_by_key.remove(&local_key);
+        let authenticator = Authenticator::new(config, local_key, peers_by_key)?;
+        let peer_ids = (0..peer_count as u16).map(PeerId);
+        let mesh = Arc::new_cyclic(|mesh| Mesh {
+            peers: peer_ids.clone().map(|id| build_peer(config, local_id, id)).collect(),
+            max_message_bytes: config.max_message_bytes,
+            authenticator,
+            inbound: Mutex::new(InboundQueue::new(peer_count)),
+            reassembly_budget: Mutex::new(ReassemblyBudget::new(peer_count)),
+            pending_requests: PendingRequests::new(),
+            request_inbox: RequestInbox::new(mesh.clone(), peer_count),
+            metrics: NetworkMetrics::default(),
+            local_id,
+            outbound_budget: OutboundBudget::default(),
+            message_arrived: Notify::new(),
+            last_handshake_warning: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        if let Some(address) = config.listen_address {
+            let listener = socket::bind_listener(address)
+                .map_err(|source| NetworkError::Listen { address, source })?;
+            tasks.spawn(run_listener(mesh.clone(), listener));
+        }
+        for id in peer_ids.filter(|&id| Some(id) != local_id) {
+            tasks.spawn(run_peer(mesh.clone(), id));
+        }
+        Ok((Self { mesh }, NetworkDriver { tasks }))
+    }
+
+    /// Queues `payload` for each recipient, without copying or blocking. A message for a
+    /// disconnected peer waits until `expires_at`. The local validator is a valid recipient.
+    pub fn send_message(
+        &self,
+        recipients: &[PeerId],
+        priority: Priority,
+        payload: Bytes,
+        expires_at: Instant,
+    ) {
+        let header = Header::new(priority, FrameKind::Message, 0, &payload);
+        self.mesh.enqueue_frame(recipients, header, payload, expires_at);
+    }
+
+    /// Returns the next received message, if there is one.
+    pub fn try_receive_message(&self) -> Option<InboundMessage> {
+        self.mesh.inbound.lock().pop()
+    }
+
+    /// Waits for the next message. This is cancel safe, and meant for a single consumer.
+    pub async fn receive_message(&self) -> InboundMessage {
+        tokio::task::coop::consume_budget().await;
+        loop {
+            if let Some(message) = self.try_receive_message() {
+                return message;
+            }
+            self.mesh.message_arrived.notified().await;
+        }
+    }
+
+    /// Returns whether a connection to `peer` is established.
+    pub fn is_connected(&self, peer: PeerId) -> bool {
+        let peer = self.mesh.peers.get(peer.as_index());
+        peer.is_some_and(|peer| peer.is_connected.load(Ordering::SeqCst))
+    }
+
+    /// Returns the number of established connections.
+    pub fn count_connected_peers(&self) -> usize {
+        self.mesh.metrics.connected_peers.get() as usize
+    }
+
+    /// Adds the metrics of the mesh to `registry`, under the prefix `network`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.mesh.metrics.register(registry);
+    }
+}
+
+pub(crate) fn index_peer_keys(
+    config: &NetworkConfig,
+) -> Result<HashMap<PublicKey, PeerId>, NetworkError> {
+    let peer_count = config.validators.len() + config.observers.len();
+    if peer_count > MAX_PEER_COUNT {
+        return Err(NetworkError::TooManyPeers { peer_count });
+    }
+    let validator_keys = config.validators.iter().map(|validator| &validator.public_key);
+    let mut peers_by_key = HashMap::with_capacity(peer_count);
+    for (&public_key, index) in validator_keys.chain(&config.observers).zip(0..) {
+        if peers_by_key.insert(public_key, PeerId(index)).is_some() {
+            return Err(NetworkError::DuplicateKey { public_key });
+        }
+    }
+    Ok(peers_by_key)
+}
+
+fn build_peer(config: &NetworkConfig, local_id: Option<PeerId>, id: PeerId) -> Peer {
+    let local_validator = local_id.filter(|local| local.as_index() < config.validators.len());
+    let dial_target = config.validators.get(id.as_index()).map(|validator| DialTarget {
+        address: validator.address.clone(),
+        is_primary: local_validator.is_none_or(|local| is_primary_dialer(local, id)),
+    });
+    Peer::new(id, dial_target)
+}

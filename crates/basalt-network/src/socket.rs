@@ -1,0 +1,91 @@
+//! TCP sockets and their options.
+
+use std::{io, mem::MaybeUninit, net::SocketAddr, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Idle time before the kernel probes a connection.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
+/// A connection fails when data or a probe is unacknowledged for this long. That also caps TCP's
+/// retransmission backoff, which would otherwise outlast a partition by as long as it lasted.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Time after which both ends have noticed a broken connection, with slack for coarse timers.
+pub(crate) const FAILURE_DETECTION_TIME: Duration =
+    KEEPALIVE_IDLE_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
+/// Covers one retransmission of the SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+/// Unsent data in the kernel cannot be overtaken, so the backlog stays in the priority queues.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
+const LISTEN_BACKLOG: u32 = 4096;
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On outbound sockets, this keeps an ephemeral port from blocking a restarting listener.
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Resolves `host_and_port` and connects to the first of its addresses that answers.
+pub(crate) async fn connect_stream(host_and_port: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    for address in tokio::net::lookup_host(host_and_port).await? {
+        let attempt = async {
+            tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await?
+        };
+        match attempt.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn configure_stream(
+    stream: &TcpStream,
+    congestion_control: Option<&str>,
+) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
+    socket.set_tcp_keepalive(&keepalive.with_interval(ACKNOWLEDGEMENT_TIMEOUT).with_retries(1))?;
+    #[cfg(target_os = "linux")]
+    {
+        socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        if let Some(algorithm) = congestion_control
+            && let Err(error) = socket.set_tcp_congestion(algorithm.as_bytes())
+        {
+            static LOG_ONCE: std::sync::Once = std::sync::Once::new();
+            LOG_ONCE.call_once(|| {
+                tracing::info!(algorithm, %error, "using the default TCP congestion control");
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether `stream` is open and has no unread data.
+pub(crate) fn is_open_and_idle(stream: &TcpStream) -> bool {
+    let result = SockRef::from(stream).peek(&mut [MaybeUninit::uninit()]);
+    result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+}
+
+/// Raises the soft limit on open files to the hard limit.
+pub(crate) fn raise_file_limit(peer_count: usize) {
+    // A peer can have a connection and a handshake. The rest is for storage and API clients.
+    let required_limit = 2 * peer_count as u64 + 1024;
+    match rlimit::increase_nofile_limit(u64::MAX) {
+        Ok(limit) if limit >= required_limit => {}
+        Ok(limit) => tracing::warn!(limit, required_limit, "the limit on open files is too low"),
+        Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
+    }
+}

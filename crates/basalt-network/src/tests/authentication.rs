@@ -1,0 +1,121 @@
+//! Which connections a node accepts and keeps.
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use super::*;
+use crate::{
+    NetworkError,
+    frame::{FrameKind, Header},
+    listener::EXTRA_PENDING_HANDSHAKES,
+};
+
+fn start_first_validator() -> (TestMesh, TestNode) {
+    let mesh = TestMesh::new(3);
+    let node = TestNode::start(&mesh.build_config(0));
+    (mesh, node)
+}
+
+async fn get_dial_error(config: &NetworkConfig, claimed_index: u8) -> String {
+    dial_raw_stream(config, claimed_index).await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn rejects_dialer_with_unknown_key() {
+    let (mesh, _node) = start_first_validator();
+    assert_eq!(
+        get_dial_error(&mesh.build_config(9), 9).await,
+        "received fatal alert: AccessDenied"
+    );
+}
+
+#[tokio::test]
+async fn rejects_dialer_without_secret_of_claimed_key() {
+    let (mesh, _node) = start_first_validator();
+    assert_eq!(
+        get_dial_error(&mesh.build_config(9), 1).await,
+        "received fatal alert: DecryptError"
+    );
+}
+
+#[tokio::test]
+async fn rejects_dialer_of_another_chain() {
+    let (mesh, _node) = start_first_validator();
+    let config = NetworkConfig { chain_id: Hash([2; 32]), ..mesh.build_config(1) };
+    assert_eq!(get_dial_error(&config, 1).await, "received fatal alert: NoApplicationProtocol");
+}
+
+#[tokio::test]
+async fn rejects_listener_with_unexpected_key() {
+    let (mesh, _node) = start_first_validator();
+    let mut config = mesh.build_config(1);
+    config.validators[0].public_key = derive_public_key(9);
+    let expected = "invalid peer certificate: ApplicationVerificationFailure";
+    assert_eq!(get_dial_error(&config, 1).await, expected);
+    config.validators[2].public_key = derive_public_key(0);
+    assert_eq!(get_dial_error(&config, 1).await, "reached peer 2, expected 0");
+}
+
+#[tokio::test]
+async fn rejects_observer_with_validator_key() {
+    let key = derive_public_key(1);
+    let config = NetworkConfig { observers: vec![key], ..TestMesh::new(2).build_config(0) };
+    let result = Network::start(&config);
+    assert!(matches!(result, Err(NetworkError::DuplicateKey { public_key }) if public_key == key));
+}
+
+#[tokio::test]
+async fn exchanges_messages_with_listed_observer() {
+    let mesh = TestMesh::new(2);
+    let observers = vec![derive_public_key(8), derive_public_key(9)];
+    let validator = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
+    let observer = TestNode::start(&mesh.build_config(9));
+    observer.send_message(0, Priority::Sync, "subscribe");
+    assert_eq!(validator.receive_message().await, (3, "subscribe".into()));
+    validator.send_message(3, Priority::Consensus, "block");
+    assert_eq!(observer.receive_message().await, (0, "block".into()));
+}
+
+#[tokio::test]
+async fn disconnects_peer_after_oversized_or_malformed_frame() {
+    let (mesh, node) = start_first_validator();
+    let mut oversized = Header::new(Priority::Sync, FrameKind::Message, 0, &[]);
+    oversized.message_bytes = MAX_MESSAGE_BYTES + 1;
+    for header in [oversized.encode(), [0xff; 10]] {
+        let mut stream = dial_raw_stream(&mesh.build_config(1), 1).await.unwrap();
+        stream.write_all(&header).await.unwrap();
+        assert!(run_with_timeout(stream.read_u8()).await.is_err());
+    }
+    assert_eq!(node.count_disconnections("malformed"), 2);
+    assert_eq!(node.network.try_receive_message(), None);
+}
+
+#[tokio::test]
+async fn replaces_stale_connection() {
+    let (mesh, node) = start_first_validator();
+    // Validator 0 is the secondary dialer for validator 1 and the primary for validator 2.
+    for index in [1, 2] {
+        let config = mesh.build_config(index);
+        let _stale_stream = dial_raw_stream(&config, index).await.unwrap();
+        let restarted = TestNode::start(&config);
+        wait_until(|| restarted.network.is_connected(PeerId(0))).await;
+        node.send_message(index.into(), Priority::Consensus, "vote");
+        assert_eq!(restarted.receive_message().await, (0, "vote".into()));
+    }
+    assert_eq!(node.count_disconnections("replaced"), 2);
+}
+
+#[tokio::test]
+async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
+    let (mesh, node) = start_first_validator();
+    let config = mesh.build_config(1);
+    let mut idle_sockets = Vec::new();
+    for _ in 0..config.validators.len() + EXTRA_PENDING_HANDSHAKES {
+        idle_sockets.push(TcpStream::connect(&config.validators[0].address).await.unwrap());
+    }
+    let _stream = dial_raw_stream(&config, 1).await.unwrap();
+    assert!(node.network.is_connected(PeerId(1)));
+    assert!(!socket::is_open_and_idle(&idle_sockets[0]));
+}

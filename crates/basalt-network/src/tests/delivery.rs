@@ -1,0 +1,92 @@
+//! Message delivery, ordering and reconnection.
+
+use super::*;
+use crate::frame::FRAGMENT_BYTES;
+
+#[tokio::test]
+async fn delivers_messages_of_boundary_sizes_in_order() {
+    let (_mesh, [sender, receiver]) = TestMesh::start_connected().await;
+    let payloads = [0, 1, FRAGMENT_BYTES, FRAGMENT_BYTES + 1, MAX_MESSAGE_BYTES as usize]
+        .map(|length| (0..length).map(|index| (index % 251) as u8).collect::<Bytes>());
+    sender.send_message(1, Priority::Witness, vec![0; MAX_MESSAGE_BYTES as usize + 1]);
+    payloads.iter().for_each(|payload| sender.send_message(1, Priority::Witness, payload.clone()));
+    for payload in payloads {
+        assert!(receiver.receive_message().await.1 == payload, "length {}", payload.len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn loses_no_multicast_when_all_peers_dial_at_once() {
+    let mesh = TestMesh::new(16);
+    let configs: Vec<_> = (0..16).map(|index| mesh.build_config(index)).collect();
+    let nodes: Vec<_> = configs.iter().map(TestNode::start).collect();
+    let recipients: Vec<_> = (0..16).map(PeerId).collect();
+    let expires_at = Instant::now() + TEST_TIMEOUT;
+    for node in &nodes {
+        node.network.send_message(&recipients, Priority::Consensus, "vote".into(), expires_at);
+    }
+    for node in &nodes {
+        let mut senders = Vec::new();
+        for _ in &recipients {
+            senders.push(PeerId(node.receive_message().await.0));
+        }
+        senders.sort();
+        assert_eq!(senders, recipients);
+    }
+}
+
+#[tokio::test]
+async fn delivers_vote_before_earlier_bulk_message() {
+    let (_mesh, [sender, receiver]) = TestMesh::start_connected().await;
+    sender.send_message(1, Priority::Sync, vec![0; MAX_MESSAGE_BYTES as usize]);
+    sender.send_message(1, Priority::Consensus, "vote");
+    assert_eq!(receiver.receive_message().await.1.len(), 4);
+    assert_eq!(receiver.receive_message().await.1.len(), MAX_MESSAGE_BYTES as usize);
+}
+
+#[tokio::test]
+async fn delivers_only_unexpired_messages_after_restart() {
+    let (mesh, [sender, receiver]) = TestMesh::start_connected().await;
+    receiver.driver.shut_down().await;
+    wait_until(|| !sender.network.is_connected(PeerId(1))).await;
+    sender.network.send_message(&[PeerId(1)], Priority::Sync, "expired".into(), Instant::now());
+    sender.send_message(1, Priority::Sync, "current");
+    let receiver = TestNode::start(&mesh.build_config(1));
+    assert_eq!(receiver.receive_message().await, (0, "current".into()));
+}
+
+#[tokio::test]
+async fn redials_until_validator_listens() {
+    let mesh = TestMesh::new(1);
+    let observer = TestNode::start(&mesh.build_config(9));
+    observer.send_message(0, Priority::Sync, "subscribe");
+    wait_until(|| observer.network.mesh.metrics.dials.get() >= 2).await;
+    let observers = vec![derive_public_key(9)];
+    let validator = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
+    assert_eq!(validator.receive_message().await, (1, "subscribe".into()));
+}
+
+#[tokio::test]
+async fn reads_other_peers_while_flooding_peer_is_paused() {
+    let (_mesh, [receiver, flooder, voter]) = TestMesh::start_connected().await;
+    (0..400).for_each(|_| flooder.send_message(0, Priority::Consensus, vec![0; 10_000]));
+    let context = std::task::Context::from_waker(std::task::Waker::noop());
+    let inbound = &receiver.network.mesh.inbound;
+    wait_until(|| inbound.lock().poll_capacity(PeerId(1), &context).is_pending()).await;
+    // The probe above displaced the waker of the connection. A write makes it register again.
+    receiver.send_message(1, Priority::Sync, "wake");
+
+    voter.send_message(0, Priority::Consensus, "vote");
+    // The request follows the vote on one connection, so its arrival implies that of the vote.
+    tokio::select! {
+        _ = receiver.network.receive_request() => {}
+        result = voter.network.send_request(PeerId(0), Priority::Sync, Bytes::new(), TEST_TIMEOUT) => {
+            panic!("the request ended with {result:?} before it was received")
+        }
+    }
+    let mut senders = Vec::new();
+    for _ in 0..401 {
+        senders.push(receiver.receive_message().await.0);
+    }
+    assert_eq!(senders[..3], [1, 2, 1]);
+}

@@ -1,0 +1,118 @@
+//! Tests of whole meshes over loopback, and their fixtures.
+
+mod authentication;
+mod delivery;
+mod requests;
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use basalt_types::{Hash, PeerId, PublicKey, SecretKey};
+use bytes::Bytes;
+use tokio::net::TcpSocket;
+
+use crate::{
+    Network, NetworkConfig, NetworkDriver, Priority, ValidatorEndpoint,
+    network::index_peer_keys,
+    socket,
+    tls::{Authenticator, TlsStream},
+};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_MESSAGE_BYTES: u32 = 4 << 20;
+
+fn derive_public_key(index: u8) -> PublicKey {
+    SecretKey::from_seed(&[index; 32]).get_public_key()
+}
+
+async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("TEST_TIMEOUT elapsed")
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    run_with_timeout(async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+}
+
+/// The addresses of a validator set. Bound sockets that never listen reserve the ports.
+struct TestMesh {
+    reservations: Vec<TcpSocket>,
+}
+
+impl TestMesh {
+    fn new(validator_count: usize) -> Self {
+        let reserve_port = |_| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket
+        };
+        Self { reservations: (0..validator_count).map(reserve_port).collect() }
+    }
+
+    /// An `index` beyond the validators gives an observer.
+    fn build_config(&self, index: u8) -> NetworkConfig {
+        let mut addresses = self.reservations.iter().map(|socket| socket.local_addr().unwrap());
+        let validators = addresses.clone().zip(0..).map(|(address, index)| ValidatorEndpoint {
+            public_key: derive_public_key(index),
+            address: address.to_string(),
+        });
+        NetworkConfig {
+            chain_id: Hash([1; 32]),
+            secret_seed: [index; 32],
+            validators: validators.collect(),
+            listen_address: addresses.nth(index.into()),
+            observers: Vec::new(),
+            max_message_bytes: MAX_MESSAGE_BYTES,
+            congestion_control: Some("bbr".into()),
+        }
+    }
+
+    async fn start_connected<const N: usize>() -> (Self, [TestNode; N]) {
+        let mesh = Self::new(N);
+        let nodes = std::array::from_fn(|index| TestNode::start(&mesh.build_config(index as u8)));
+        wait_until(|| nodes.iter().all(|node| node.network.count_connected_peers() == N - 1)).await;
+        (mesh, nodes)
+    }
+}
+
+struct TestNode {
+    network: Network,
+    driver: NetworkDriver,
+}
+
+impl TestNode {
+    fn start(config: &NetworkConfig) -> Self {
+        let (network, driver) = Network::start(config).unwrap();
+        Self { network, driver }
+    }
+
+    fn send_message(&self, recipient: u16, priority: Priority, payload: impl Into<Bytes>) {
+        let expires_at = Instant::now() + TEST_TIMEOUT;
+        self.network.send_message(&[PeerId(recipient)], priority, payload.into(), expires_at);
+    }
+
+    async fn receive_message(&self) -> (u16, Bytes) {
+        let message = run_with_timeout(self.network.receive_message()).await;
+        (message.from.0, message.payload)
+    }
+
+    fn count_disconnections(&self, cause: &'static str) -> u64 {
+        self.network.mesh.metrics.disconnections.get_or_create(&[("cause", cause)]).get()
+    }
+}
+
+/// Dials validator 0 and presents the public key of `claimed_index`, without starting a mesh.
+async fn dial_raw_stream(config: &NetworkConfig, claimed_index: u8) -> io::Result<Box<TlsStream>> {
+    let peers_by_key = index_peer_keys(config).unwrap();
+    let authenticator =
+        Authenticator::new(config, derive_public_key(claimed_index), peers_by_key).unwrap();
+    let stream = socket::connect_stream(&config.validators[0].address).await?;
+    authenticator.authenticate_outbound(stream, PeerId(0)).await
+}

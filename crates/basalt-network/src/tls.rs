@@ -1,0 +1,225 @@
+//! The handshake: TLS 1.3 with pinned raw Ed25519 keys (RFC 7250) on both ends.
+//!
+//! The ALPN protocol name holds the wire version and the chain id. Sessions are never resumed.
+
+use std::{collections::HashMap, io, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use basalt_types::{PeerId, PublicKey};
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{
+        CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
+    },
+    pki_types::{CertificateDer, ServerName, UnixTime},
+    server::{
+        AlwaysResolvesServerRawPublicKeys,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
+    version::TLS13,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{config::NetworkConfig, socket};
+
+/// Version of the peer protocol. Peers with different versions do not connect.
+pub const WIRE_VERSION: u16 = 1;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// DER encoding of an Ed25519 PKCS #8 private key up to the seed (RFC 8410).
+const SECRET_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+
+/// Accepts exactly the keys of the configured peers.
+#[derive(Debug)]
+struct PinnedKeys {
+    peers_by_key: HashMap<PublicKey, PeerId>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl PinnedKeys {
+    fn find_peer(&self, encoded_key: &[u8]) -> Result<PeerId, Error> {
+        let key = encoded_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
+        let peer = self.peers_by_key.get(&PublicKey(key.ok_or(CertificateError::BadEncoding)?));
+        Ok(*peer.ok_or(CertificateError::ApplicationVerificationFailure)?)
+    }
+
+    fn identify_peer(&self, session: &CommonState) -> Result<PeerId, Error> {
+        // rustls rejects a different protocol name, but not an absent one.
+        session.alpn_protocol().ok_or(Error::NoApplicationProtocol)?;
+        let key = session.peer_certificates().and_then(<[_]>::first);
+        self.find_peer(key.ok_or(Error::NoCertificatesPresented)?)
+    }
+}
+
+/// Defines the methods that the client and server verifier traits have in common.
+macro_rules! define_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _key: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = key.as_ref().into();
+            verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for PinnedKeys {
+    define_signature_methods!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.find_peer(key).map(|_| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for PinnedKeys {
+    define_signature_methods!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.find_peer(key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+/// Turns TCP connections into authenticated streams.
+pub(crate) struct Authenticator {
+    pinned_keys: Arc<PinnedKeys>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    congestion_control: Option<String>,
+}
+
+impl Authenticator {
+    pub fn new(
+        config: &NetworkConfig,
+        local_key: PublicKey,
+        peers_by_key: HashMap<PublicKey, PeerId>,
+    ) -> Result<Self, Error> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519],
+            ..aws_lc_rs::default_provider()
+        });
+        let algorithms = provider.signature_verification_algorithms;
+        let pinned_keys = Arc::new(PinnedKeys { peers_by_key, algorithms });
+        let secret_key = [SECRET_KEY_PREFIX, &config.secret_seed].concat();
+        let identity = Arc::new(CertifiedKey::new(
+            vec![[PUBLIC_KEY_PREFIX, &local_key.0].concat().into()],
+            aws_lc_rs::sign::any_eddsa_type(&secret_key.into())?,
+        ));
+        let protocols = vec![format!("basalt/{WIRE_VERSION}/{}", config.chain_id).into_bytes()];
+
+        let client_identity = AlwaysResolvesClientRawPublicKeys::new(identity.clone());
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(pinned_keys.clone())
+            .with_client_cert_resolver(Arc::new(client_identity));
+        client.alpn_protocols = protocols.clone();
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(pinned_keys.clone())
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+        server.alpn_protocols = protocols;
+        server.send_tls13_tickets = 0;
+
+        Ok(Self {
+            pinned_keys,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            congestion_control: config.congestion_control.clone(),
+        })
+    }
+
+    /// Authenticates `expected_peer` and waits until it calls [`confirm_stream`].
+    pub async fn authenticate_outbound(
+        &self,
+        stream: TcpStream,
+        expected_peer: PeerId,
+    ) -> io::Result<Box<TlsStream>> {
+        socket::configure_stream(&stream, self.congestion_control.as_deref())?;
+        let handshake = async {
+            // The key identifies the server. An IP address as the name suppresses SNI.
+            let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+            let mut stream = self.connector.connect(server_name, stream).await?;
+            let peer =
+                self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
+            if peer != expected_peer {
+                return Err(io::Error::other(format!(
+                    "reached peer {peer}, expected {expected_peer}"
+                )));
+            }
+            stream.read_u8().await?;
+            Ok(Box::new(stream.into()))
+        };
+        // Boxing keeps the handshake state out of the long-lived task of the caller.
+        timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
+    }
+
+    pub async fn authenticate_inbound(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(PeerId, Box<TlsStream>)> {
+        socket::configure_stream(&stream, self.congestion_control.as_deref())?;
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(stream)).await??;
+        let peer = self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
+        Ok((peer, Box::new(stream.into())))
+    }
+}
+
+/// Tells the dialer that its key is accepted and that `stream` now carries the pair's messages.
+pub(crate) async fn confirm_stream(stream: &mut TlsStream) -> io::Result<()> {
+    stream.write_u8(0).await?;
+    stream.flush().await
+}
