@@ -1,0 +1,202 @@
+//! Accounts, their leaf hashes and their proofs.
+
+use std::io::{self, Read, Write};
+
+use basalt_trie::{LeafHasher, ProofError, compute_root};
+use basalt_types::encoding::{build_invalid_data, read_varint, write_varints};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, MAX_CURRENCY_COUNT, Nonce, Operation,
+    Parameters, PublicKey, ShardSummary, Transaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+use crate::{NonceError, NonceSet, append_encoded};
+
+/// An account's balances, indexed by currency, without trailing zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Balances(SmallVec<[u64; 3]>);
+
+impl Balances {
+    /// Returns the balance in `currency`.
+    pub fn get(&self, currency: CurrencyId) -> Amount {
+        Amount(self.0.get(currency.as_index()).copied().unwrap_or(0))
+    }
+
+    /// Replaces the balance in `currency`.
+    pub fn set(&mut self, currency: CurrencyId, amount: Amount) {
+        if self.0.len() <= currency.as_index() {
+            self.0.resize(currency.as_index() + 1, 0);
+        }
+        self.0[currency.as_index()] = amount.0;
+        while self.0.last() == Some(&0) {
+            self.0.pop();
+        }
+    }
+
+    /// Iterates over the nonzero balances in currency order.
+    pub fn iter(&self) -> impl Iterator<Item = (CurrencyId, Amount)> {
+        let nonzero = self.0.iter().enumerate().filter(|(_, amount)| **amount > 0);
+        nonzero.map(|(index, &amount)| (CurrencyId(index as u8), Amount(amount)))
+    }
+}
+
+impl BorshSerialize for Balances {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_varints(&self.0, writer)
+    }
+}
+
+impl BorshDeserialize for Balances {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let balance_count: usize = read_varint(reader)?;
+        if balance_count > MAX_CURRENCY_COUNT {
+            return Err(build_invalid_data("balance_count exceeds MAX_CURRENCY_COUNT"));
+        }
+        let mut amounts = SmallVec::new();
+        for _ in 0..balance_count {
+            amounts.push(read_varint(reader)?);
+        }
+        if amounts.last() == Some(&0) {
+            return Err(build_invalid_data("the last balance must not be zero"));
+        }
+        Ok(Self(amounts))
+    }
+}
+
+/// The part of an account that only its own transactions read. A credit needs only its hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Authority {
+    pub public_key: PublicKey,
+    pub nonces: NonceSet,
+}
+
+impl Authority {
+    /// Uses the nonce of `transaction` at `height`, and replaces the key if it is a rotation.
+    pub(crate) fn apply_transaction(
+        &mut self,
+        transaction: &Transaction,
+        height: Height,
+        parameters: &Parameters,
+    ) -> Result<(), NonceError> {
+        self.nonces.insert(transaction.nonce, height, parameters.max_expiry_blocks)?;
+        if let Operation::RotateKey { public_key } = transaction.operation {
+            self.public_key = public_key;
+        }
+        Ok(())
+    }
+}
+
+/// One leaf of a shard's state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Account {
+    pub authority: Authority,
+    pub balances: Balances,
+}
+
+impl Account {
+    /// Creates an account with no used nonce.
+    pub fn new(
+        public_key: PublicKey,
+        opening_balances: impl IntoIterator<Item = (CurrencyId, Amount)>,
+    ) -> Self {
+        let mut balances = Balances::default();
+        opening_balances.into_iter().for_each(|(currency, amount)| balances.set(currency, amount));
+        Self { authority: Authority { public_key, nonces: NonceSet::default() }, balances }
+    }
+
+    /// The key that signs the account's transactions.
+    pub fn public_key(&self) -> PublicKey {
+        self.authority.public_key
+    }
+
+    /// Returns the balance in `currency`.
+    pub fn get_balance(&self, currency: CurrencyId) -> Amount {
+        self.balances.get(currency)
+    }
+
+    /// Returns the highest used nonce, or `None` if the account has executed no transaction.
+    pub fn get_highest_used_nonce(&self) -> Option<Nonce> {
+        self.authority.nonces.get_highest_used()
+    }
+
+    /// Returns the account's leaf in its shard's `state_root`.
+    pub fn compute_leaf_hash(&self) -> Hash {
+        hash_accounts(std::slice::from_ref(self))[0]
+    }
+}
+
+/// Hashes `domain` and each value's encoding, padded with zeros to a multiple of 64 bytes.
+fn hash_padded<T: BorshSerialize>(
+    domain: HashDomain,
+    values: impl Iterator<Item = T>,
+) -> Vec<Hash> {
+    let mut hasher = LeafHasher::with_capacity(values.size_hint().1.unwrap_or(0));
+    for value in values {
+        hasher.push(|buffer| append_encoded(buffer, &(domain as u8, value)));
+    }
+    hasher.finalize()
+}
+
+pub(crate) fn hash_authorities<'a>(authorities: impl Iterator<Item = &'a Authority>) -> Vec<Hash> {
+    hash_padded(HashDomain::AccountAuthority, authorities)
+}
+
+/// Returns the leaf hash of each pair of authority hash and balances.
+pub(crate) fn hash_leaves<'a>(leaves: impl Iterator<Item = (Hash, &'a Balances)>) -> Vec<Hash> {
+    hash_padded(HashDomain::AccountLeaf, leaves)
+}
+
+pub(crate) fn hash_accounts(accounts: &[Account]) -> Vec<Hash> {
+    let authority_hashes = hash_authorities(accounts.iter().map(|account| &account.authority));
+    hash_leaves(authority_hashes.into_iter().zip(accounts.iter().map(|account| &account.balances)))
+}
+
+/// An account that is not proved by its [`AccountProof`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AccountProofError {
+    #[error(transparent)]
+    Path(#[from] ProofError),
+    #[error("the proof yields state_root {actual}, expected {expected}")]
+    StateRoot { actual: Hash, expected: Hash },
+}
+
+/// Checks that `sorted_leaves` and `proof` yield the state root of `summary`.
+pub(crate) fn verify_leaves(
+    summary: &ShardSummary,
+    sorted_leaves: &[(u32, Hash)],
+    proof: &[Hash],
+) -> Result<(), AccountProofError> {
+    let actual = compute_root(summary.account_count, sorted_leaves, proof)?;
+    if actual != summary.state_root {
+        return Err(AccountProofError::StateRoot { actual, expected: summary.state_root });
+    }
+    Ok(())
+}
+
+/// An account with its Merkle path to a state root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct AccountProof {
+    pub account: Account,
+    pub path: Vec<Hash>,
+}
+
+impl AccountProof {
+    /// Checks that `self.account` is the account `id`. The caller must have authenticated
+    /// `summary` as that of the shard of `id`.
+    pub fn verify(
+        &self,
+        id: AccountId,
+        shard_count: u16,
+        summary: &ShardSummary,
+    ) -> Result<(), AccountProofError> {
+        let index = u32::try_from(id.get_leaf_index(shard_count)).unwrap_or(u32::MAX);
+        verify_leaves(summary, &[(index, self.account.compute_leaf_hash())], &self.path)
+    }
+}

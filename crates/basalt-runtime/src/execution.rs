@@ -1,0 +1,339 @@
+//! `apply_chunk`: the state transition of one shard at one height.
+//!
+//! Incoming credits apply first, then transactions in order. An account exists for a chunk if it
+//! existed at the parent block, on every shard alike, so an opened account is usable from the next
+//! height. A key rotation applies to the later transactions of the same chunk.
+
+use std::sync::Arc;
+
+use basalt_trie::{Trie, TrieUpdate, compute_update};
+use basalt_types::ed25519::{SignatureClaim, verify_batch};
+use basalt_types::{
+    AccountId, Amount, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash,
+    HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch,
+    ShardId, ShardSummary, SignedTransaction, Transaction,
+};
+
+use crate::partial_state::{Leaf, LeafAuthority, PartialState, find_leaf_index};
+use crate::receipts::OutgoingReceipts;
+use crate::{
+    Account, HeaderError, LedgerState, TransactionError, validate_expiry, validate_transaction,
+};
+
+/// The parent block, as far as chunks depend on it.
+#[derive(Clone, Debug)]
+pub struct ChunkContext {
+    /// The chain.
+    pub spec: Arc<ChainSpec>,
+    /// Hash of the parent block.
+    pub parent_hash: Hash,
+    /// The ledger after the parent block.
+    pub ledger: Arc<LedgerState>,
+}
+
+/// A chunk that violates a rule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ExecutionError {
+    #[error("transaction {index} is invalid: {error}")]
+    Transaction { index: usize, error: TransactionError },
+    #[error("{credit:?} names an unknown account or currency, or overflows the balance")]
+    Credit { credit: Credit },
+    #[error("incoming batch {id:?} is out of order or does not match the inbox")]
+    IncomingBatch { id: BatchId },
+    #[error("a transaction has an invalid signature")]
+    InvalidSignature,
+    #[error("the witness has {witness_bytes} bytes, max_witness_bytes is {max_witness_bytes}")]
+    WitnessTooLarge { witness_bytes: usize, max_witness_bytes: u32 },
+    #[error("the chunk has state_root {actual}, execution yields {expected}")]
+    StateRoot { actual: Hash, expected: Hash },
+    #[error("the chunk's outcomes differ from those of execution")]
+    Outcomes,
+    #[error("the chunk has hash {actual}, execution yields {expected}")]
+    ChunkHash { actual: Hash, expected: Hash },
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+}
+
+/// A chunk's position in the chain and the choices of its producer. The rest of the chunk follows.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkInput<'a> {
+    pub spec: &'a ChainSpec,
+    pub height: Height,
+    pub shard: ShardId,
+    pub parent_hash: Hash,
+    pub before: ShardSummary,
+    pub recipients: RecipientSource<'a>,
+    pub credit_demands: &'a [u16],
+    pub incoming: &'a [ReceiptBatch],
+    pub transactions: &'a [SignedTransaction],
+}
+
+/// Decides whether a recipient on another shard exists.
+#[derive(Clone, Copy)]
+pub(crate) enum RecipientSource<'a> {
+    /// The account counts of the parent block.
+    Ledger(&'a LedgerState),
+    /// The outcomes of a certified chunk.
+    CertifiedOutcomes(&'a [Outcome]),
+}
+
+impl<'a> ChunkInput<'a> {
+    /// Creates the input of the chunk that follows `context`. `shard` must exist.
+    pub fn new(
+        context: &'a ChunkContext,
+        shard: ShardId,
+        credit_demands: &'a [u16],
+        incoming: &'a [ReceiptBatch],
+        transactions: &'a [SignedTransaction],
+    ) -> Self {
+        Self {
+            spec: &context.spec,
+            height: context.ledger.height().next(),
+            shard,
+            parent_hash: context.parent_hash,
+            before: context.ledger.shards()[shard.as_index()],
+            recipients: RecipientSource::Ledger(&context.ledger),
+            credit_demands,
+            incoming,
+            transactions,
+        }
+    }
+
+    /// Returns the leaf index of `account` if it existed in this shard before the chunk.
+    #[inline]
+    pub fn find_leaf_index(&self, account: AccountId) -> Option<u32> {
+        find_leaf_index(self.spec, self.shard, self.before.account_count, account)
+    }
+
+    fn has_recipient(&self, transaction_index: usize, recipient: AccountId) -> bool {
+        match self.recipients {
+            RecipientSource::Ledger(ledger) => ledger.has_account(recipient),
+            _ if self.spec.get_shard(recipient) == self.shard => {
+                self.find_leaf_index(recipient).is_some()
+            }
+            RecipientSource::CertifiedOutcomes(outcomes) => {
+                let unknown = Outcome::Declined(DeclineReason::UnknownRecipient);
+                outcomes.get(transaction_index) != Some(&unknown)
+            }
+        }
+    }
+}
+
+/// The results of [`apply_chunk`].
+pub(crate) struct Execution {
+    pub header: ChunkHeader,
+    pub outcomes: Vec<Outcome>,
+    pub transaction_hashes: Vec<Hash>,
+    /// The unverified signature of each transaction, with the key that its sender had at the time.
+    pub signature_claims: Vec<SignatureClaim>,
+    pub outgoing: OutgoingReceipts,
+    pub leaves: Vec<Leaf>,
+    /// `None` if the chunk touches no leaf.
+    pub trie_update: Option<TrieUpdate>,
+}
+
+impl Execution {
+    /// Checks all signatures as one batch.
+    pub fn verify_signatures(&self) -> Result<(), ExecutionError> {
+        let is_valid = self.signature_claims.is_empty() || verify_batch(&self.signature_claims);
+        if is_valid { Ok(()) } else { Err(ExecutionError::InvalidSignature) }
+    }
+
+    /// Checks that `actual` is the hash of the executed chunk.
+    pub fn validate_chunk_hash(&self, actual: Hash) -> Result<(), ExecutionError> {
+        let expected = self.header.compute_hash();
+        if actual == expected {
+            Ok(())
+        } else {
+            Err(ExecutionError::ChunkHash { actual, expected })
+        }
+    }
+
+    /// Checks that `chunk`, which supplied the input, also has the results of this execution.
+    pub fn validate_results(&self, chunk: &Chunk) -> Result<(), ExecutionError> {
+        if chunk.body.outcomes != self.outcomes {
+            return Err(ExecutionError::Outcomes);
+        }
+        let (actual, expected) = (chunk.header.state_root, self.header.state_root);
+        if actual != expected {
+            return Err(ExecutionError::StateRoot { actual, expected });
+        }
+        self.validate_chunk_hash(chunk.header.compute_hash())
+    }
+}
+
+/// Executes `input` and derives the chunk header.
+///
+/// `state` must hold the leaves of `list_leaf_accesses(input)`, proved against `input.before`.
+/// Signatures and header-level rules are left to the caller, since not every role checks them.
+pub(crate) fn apply_chunk(
+    input: &ChunkInput,
+    mut state: PartialState,
+) -> Result<Execution, ExecutionError> {
+    let mut executor = Executor {
+        input,
+        leaf_indexes: state.leaves.iter().map(|leaf| leaf.index).collect(),
+        leaves: &mut state.leaves,
+        account_count: input.before.account_count,
+        signature_claims: Vec::with_capacity(input.transactions.len()),
+    };
+    let applied_ages = executor.apply_incoming()?;
+    let outcomes = (0..input.transactions.len())
+        .map(|index| executor.apply_transaction(index))
+        .collect::<Result<Vec<_>, _>>()?;
+    let Executor { account_count, signature_claims, .. } = executor;
+
+    let trie_update = (!state.leaves.is_empty()).then(|| {
+        compute_update(account_count, &state.compute_leaf_hashes(), &state.proof)
+            .expect("a proof keeps its shape when leaves change or are appended")
+    });
+    let transaction_hashes: Vec<Hash> = signature_claims.iter().map(|claim| claim.digest).collect();
+    let outcome_leaves = outcomes.iter().zip(&transaction_hashes);
+    let outcome_leaves = outcome_leaves.map(|(outcome, hash)| outcome.compute_leaf_hash(hash));
+    let outgoing = OutgoingReceipts::new(
+        input.spec,
+        input.height,
+        input.shard,
+        input.transactions,
+        &outcomes,
+        |index| transaction_hashes[index],
+    );
+    // The tuple has the encoding of a `ChunkBody`, without a copy of the borrowed lists.
+    let body = (input.incoming, input.transactions, &outcomes);
+    let header = ChunkHeader {
+        height: input.height,
+        shard: input.shard,
+        parent_hash: input.parent_hash,
+        previous: input.before.last_chunk,
+        state_root: trie_update.as_ref().map_or(input.before.state_root, TrieUpdate::root),
+        account_count,
+        body_hash: Hash::from_value(HashDomain::ChunkBody, &body),
+        transaction_count: outcomes.len() as u32,
+        outcomes_root: Trie::from_leaves(outcome_leaves.collect()).root(),
+        receipts_root: outgoing.root(),
+        credit_counts: outgoing.count_credits(),
+        credit_demands: input.credit_demands.to_vec(),
+        applied_ages,
+    };
+    let leaves = state.leaves;
+    Ok(Execution {
+        header,
+        outcomes,
+        transaction_hashes,
+        signature_claims,
+        outgoing,
+        leaves,
+        trie_update,
+    })
+}
+
+struct Executor<'a> {
+    input: &'a ChunkInput<'a>,
+    /// The index of each leaf that existed before the chunk, in a compact array for searching.
+    leaf_indexes: Vec<u32>,
+    leaves: &'a mut Vec<Leaf>,
+    account_count: u32,
+    signature_claims: Vec<SignatureClaim>,
+}
+
+impl Executor<'_> {
+    /// Returns the position of `account` in `self.leaves`.
+    fn find_position(&self, account: AccountId) -> Option<usize> {
+        let position = self.leaf_indexes.binary_search(&self.input.find_leaf_index(account)?);
+        Some(position.expect("the partial state has every existing account that the input names"))
+    }
+
+    /// Applies all incoming batches and returns the header's `applied_ages`.
+    fn apply_incoming(&mut self) -> Result<Vec<u64>, ExecutionError> {
+        let ChunkInput { spec, height, shard, incoming, .. } = *self.input;
+        let mut applied_ages = vec![0; spec.shard_count().into()];
+        let mut previous_id = None;
+        for &ReceiptBatch { id, ref credits, .. } in incoming {
+            let is_valid = previous_id < Some(id) && id.destination == shard && id.height < height;
+            let age = applied_ages.get_mut(id.source.as_index()).filter(|_| is_valid);
+            *age.ok_or(ExecutionError::IncomingBatch { id })? =
+                height.count_blocks_since(id.height);
+            credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
+            previous_id = Some(id);
+        }
+        Ok(applied_ages)
+    }
+
+    fn apply_credit(&mut self, credit: Credit) -> Result<(), ExecutionError> {
+        let mut add_amount = || {
+            self.input.spec.genesis().currencies.get(credit.currency.as_index())?;
+            let position = self.find_position(credit.account)?;
+            let balances = &mut self.leaves[position].balances;
+            let sum = balances.get(credit.currency).0.checked_add(credit.amount.0)?;
+            balances.set(credit.currency, Amount(sum));
+            Some(())
+        };
+        add_amount().ok_or(ExecutionError::Credit { credit })
+    }
+
+    fn apply_transaction(&mut self, index: usize) -> Result<Outcome, ExecutionError> {
+        let SignedTransaction { ref transaction, signature } = self.input.transactions[index];
+        let (sender_position, public_key) = self
+            .authorize_transaction(transaction)
+            .map_err(|error| ExecutionError::Transaction { index, error })?;
+        let digest = transaction.compute_hash(self.input.spec.chain_id());
+        self.signature_claims.push(SignatureClaim { public_key, digest, signature });
+        match transaction.operation {
+            Operation::Transfer { to, .. } if !self.input.has_recipient(index, to) => {
+                Ok(Outcome::Declined(DeclineReason::UnknownRecipient))
+            }
+            Operation::Transfer { to, currency, amount, .. } => {
+                self.apply_transfer(sender_position, Credit { account: to, currency, amount })
+            }
+            Operation::OpenAccount { public_key } => Ok(self.open_account(public_key)),
+            Operation::RotateKey { .. } => Ok(Outcome::Applied),
+        }
+    }
+
+    /// Checks `transaction` and applies it to its sender's authority. Returns the sender's
+    /// position and the key that must have signed.
+    fn authorize_transaction(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<(usize, PublicKey), TransactionError> {
+        let (spec, height, from) = (self.input.spec, self.input.height, transaction.from);
+        validate_transaction(spec, transaction)?;
+        validate_expiry(spec, transaction.expiry_height, height)?;
+        let position = self.find_position(from).ok_or(TransactionError::UnknownSender { from })?;
+        let LeafAuthority::Full(authority) = &mut self.leaves[position].authority else {
+            unreachable!("the partial state has the full authority of every sender");
+        };
+        let public_key = authority.public_key;
+        authority.apply_transaction(transaction, height, spec.parameters())?;
+        Ok((position, public_key))
+    }
+
+    fn apply_transfer(
+        &mut self,
+        sender_position: usize,
+        credit: Credit,
+    ) -> Result<Outcome, ExecutionError> {
+        let balances = &mut self.leaves[sender_position].balances;
+        let Some(remainder) = balances.get(credit.currency).0.checked_sub(credit.amount.0) else {
+            return Ok(Outcome::Declined(DeclineReason::InsufficientFunds));
+        };
+        balances.set(credit.currency, Amount(remainder));
+        if self.input.spec.get_shard(credit.account) == self.input.shard {
+            self.apply_credit(credit)?;
+        }
+        Ok(Outcome::Applied)
+    }
+
+    fn open_account(&mut self, public_key: PublicKey) -> Outcome {
+        let index = self.account_count;
+        if index >= MAX_ACCOUNTS_PER_SHARD {
+            return Outcome::Declined(DeclineReason::ShardFull);
+        }
+        let Account { authority, balances } = Account::new(public_key, []);
+        self.leaves.push(Leaf { index, authority: LeafAuthority::Full(authority), balances });
+        self.account_count += 1;
+        let shard_count = self.input.spec.shard_count();
+        Outcome::Opened(AccountId::from_leaf_index(self.input.shard, index, shard_count))
+    }
+}

@@ -1,0 +1,53 @@
+//! Division of one destination's free inbox space among its sources.
+//!
+//! An inbox holds `2 * min_applied_credits`. The credits sent at one height still occupy it when
+//! the grants of the next height are computed, so granting all free space to sources that use it
+//! would alternate between a full inbox and no grants. Demands therefore share at most half of the
+//! inbox. A further quarter is headroom, only for sources whose demand is met.
+
+use basalt_types::Parameters;
+
+/// Returns the grant of each source, given its entry in `demands`. The grants sum to at most
+/// `free_credits`. `rotation` selects the sources that receive indivisible remainders.
+pub(crate) fn allocate_grants(
+    parameters: &Parameters,
+    free_credits: u32,
+    demands: &[u16],
+    rotation: u64,
+) -> Vec<u16> {
+    let drain_credits = parameters.min_applied_credits;
+    let max_grant = u32::from(parameters.max_batch_credits);
+    // A source that declared no demand can still send a few credits to a congested destination.
+    let base_demand = (drain_credits / (4 * demands.len() as u32)).max(1);
+    let targets: Vec<u32> =
+        demands.iter().map(|&demand| u32::from(demand).max(base_demand).min(max_grant)).collect();
+    let shares = divide_max_min(free_credits.min(drain_credits), &targets, rotation);
+
+    let headroom = free_credits.min(drain_credits * 3 / 2) - shares.iter().sum::<u32>();
+    let compute_limit = |(share, target)| if share == target { max_grant - share } else { 0 };
+    let limits: Vec<u32> = shares.iter().zip(&targets).map(compute_limit).collect();
+    let extras = divide_max_min(headroom, &limits, rotation);
+    shares.iter().zip(extras).map(|(share, extra)| (share + extra) as u16).collect()
+}
+
+/// Divides at most `total` with max-min fairness: each share is the same level, capped by its
+/// entry in `limits`. The remainder goes to uncapped shares, cyclically from index `rotation`.
+fn divide_max_min(total: u32, limits: &[u32], rotation: u64) -> Vec<u32> {
+    let mut sorted_limits = limits.to_vec();
+    sorted_limits.sort_unstable();
+    let (mut remaining, mut uncapped_count) = (total, limits.len() as u32);
+    for limit in sorted_limits {
+        if limit * uncapped_count > remaining {
+            break;
+        }
+        remaining -= limit;
+        uncapped_count -= 1;
+    }
+    let Some(level) = remaining.checked_div(uncapped_count) else { return limits.to_vec() };
+    let mut shares: Vec<u32> = limits.iter().map(|&limit| limit.min(level)).collect();
+    let first_index = (rotation % limits.len() as u64) as usize;
+    let indexes = (first_index..limits.len()).chain(0..first_index);
+    let uncapped = indexes.filter(|&index| limits[index] > level);
+    uncapped.take((remaining % uncapped_count) as usize).for_each(|index| shares[index] += 1);
+    shares
+}

@@ -1,0 +1,126 @@
+//! The rules that every voter checks on a chunk header, without the body.
+
+use basalt_types::{
+    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD, ShardId,
+    ShardSummary,
+};
+
+use crate::LedgerState;
+
+/// A chunk header that cannot follow the current ledger.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum HeaderError {
+    #[error(
+        "the chunk of shard {shard} follows that of shard {preceding}, expected ascending order"
+    )]
+    ShardOrder { shard: ShardId, preceding: ShardId },
+    #[error("shard {shard} must be below shard_count {shard_count}")]
+    UnknownShard { shard: ShardId, shard_count: u16 },
+    #[error("the chunk has shard {actual}, expected {expected}")]
+    WrongShard { actual: ShardId, expected: ShardId },
+    #[error("each per-shard list in the chunk of shard {shard} must have {shard_count} elements")]
+    ListLength { shard: ShardId, shard_count: u16 },
+    #[error("the chunk has height {actual}, expected {expected}")]
+    Height { actual: Height, expected: Height },
+    #[error("the chunk has previous {actual:?}, expected {expected:?}")]
+    Previous { actual: ChunkPointer, expected: ChunkPointer },
+    #[error("account_count is {actual}, expected {minimum} to {MAX_ACCOUNTS_PER_SHARD}")]
+    AccountCount { actual: u32, minimum: u32 },
+    #[error("credit_count {credit_count} for shard {destination} exceeds its grant {grant}")]
+    GrantExceeded { destination: ShardId, credit_count: u16, grant: u16 },
+    #[error("demand {demand} for shard {destination} exceeds max_demand {max_demand}")]
+    DemandTooHigh { destination: ShardId, demand: u16, max_demand: u16 },
+    #[error("applied age {age} names no unapplied batch from shard {source_shard}")]
+    AppliedAge { source_shard: ShardId, age: u64 },
+    #[error("the chunk must apply the overdue batch {id:?}")]
+    MandatoryBatch { id: BatchId },
+}
+
+/// Checks that `previous` is the latest chunk of `summary`.
+pub(crate) fn validate_previous(
+    previous: ChunkPointer,
+    summary: &ShardSummary,
+) -> Result<(), HeaderError> {
+    if previous != summary.last_chunk {
+        return Err(HeaderError::Previous { actual: previous, expected: summary.last_chunk });
+    }
+    Ok(())
+}
+
+impl LedgerState {
+    /// Checks that the next block may include `header`. The caller checks `parent_hash`.
+    pub fn validate_header(
+        &self,
+        spec: &ChainSpec,
+        header: &ChunkHeader,
+    ) -> Result<(), HeaderError> {
+        let (shard, shard_count) = (header.shard, spec.shard_count());
+        let summary = self.find_summary(shard)?;
+        let lengths =
+            [header.credit_counts.len(), header.credit_demands.len(), header.applied_ages.len()];
+        if lengths != [usize::from(shard_count); 3] {
+            return Err(HeaderError::ListLength { shard, shard_count });
+        }
+        let (actual, expected) = (header.height, self.height().next());
+        if actual != expected {
+            return Err(HeaderError::Height { actual, expected });
+        }
+        validate_previous(header.previous, summary)?;
+        let (actual, minimum) = (header.account_count, summary.account_count);
+        if !(minimum..=MAX_ACCOUNTS_PER_SHARD).contains(&actual) {
+            return Err(HeaderError::AccountCount { actual, minimum });
+        }
+        self.validate_outgoing_credits(spec, header)?;
+        self.validate_applied_ages(spec, header)
+    }
+
+    pub(crate) fn find_summary(&self, shard: ShardId) -> Result<&ShardSummary, HeaderError> {
+        let shard_count = self.shards().len() as u16;
+        self.shards().get(shard.as_index()).ok_or(HeaderError::UnknownShard { shard, shard_count })
+    }
+
+    fn validate_outgoing_credits(
+        &self,
+        spec: &ChainSpec,
+        header: &ChunkHeader,
+    ) -> Result<(), HeaderError> {
+        for (destination, grant) in spec.iter_shards().zip(self.get_grants(spec, header.shard)) {
+            let credit_count = header.credit_counts[destination.as_index()];
+            if credit_count > grant {
+                return Err(HeaderError::GrantExceeded { destination, credit_count, grant });
+            }
+            let demand = header.credit_demands[destination.as_index()];
+            let max_demand =
+                if destination == header.shard { 0 } else { spec.parameters().max_batch_credits };
+            if demand > max_demand {
+                return Err(HeaderError::DemandTooHigh { destination, demand, max_demand });
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_applied_ages(
+        &self,
+        spec: &ChainSpec,
+        header: &ChunkHeader,
+    ) -> Result<(), HeaderError> {
+        let inbox = self.get_inbox(header.shard);
+        let mut unmatched_ages = header.applied_ages.clone();
+        for entry in &inbox {
+            let age = &mut unmatched_ages[entry.id.source.as_index()];
+            if *age == header.height.count_blocks_since(entry.id.height) {
+                *age = 0;
+            }
+        }
+        let mut sources = spec.iter_shards().zip(unmatched_ages);
+        if let Some((source_shard, age)) = sources.find(|&(_, age)| age > 0) {
+            return Err(HeaderError::AppliedAge { source_shard, age });
+        }
+        let mandatory = &inbox[..self.count_mandatory_batches(spec, header.shard)];
+        match mandatory.iter().find(|entry| !header.covers_batch(entry.id)) {
+            Some(entry) => Err(HeaderError::MandatoryBatch { id: entry.id }),
+            None => Ok(()),
+        }
+    }
+}

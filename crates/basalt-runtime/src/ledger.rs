@@ -1,0 +1,215 @@
+//! The state that every node derives from chunk headers: shard summaries, inboxes and demands.
+
+use std::sync::{Arc, OnceLock};
+
+use basalt_trie::Trie;
+use basalt_types::encoding::{read_varints, write_varints};
+use basalt_types::{
+    AccountId, BatchId, ChainSpec, ChunkHeader, ChunkPointer, Hash, Height, ShardId, ShardSummary,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{HeaderError, grants::allocate_grants};
+
+/// A shard is stalled once this many consecutive blocks lack its chunk.
+pub const STALL_BLOCKS: u64 = 4;
+/// The age at which a batch counts toward the credits that a chunk must apply.
+pub const OVERDUE_AGE_BLOCKS: u64 = 3;
+/// Maximum number of blocks from a debit to its credit, unless the destination stalls. An inbox
+/// holds two minimum drains, and a shard that does not stall has a chunk every [`STALL_BLOCKS`].
+pub const MAX_CREDIT_DELAY_BLOCKS: u64 = OVERDUE_AGE_BLOCKS + 2 * STALL_BLOCKS - 1;
+
+/// A batch that is debited and not yet applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InboxEntry {
+    /// The batch's origin and destination.
+    pub id: BatchId,
+    /// Number of credits in the batch.
+    pub credit_count: u16,
+    /// The `receipts_root` of the source chunk.
+    pub receipts_root: Hash,
+}
+
+/// A number of credits for each destination shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct CreditCounts(
+    #[borsh(serialize_with = "write_varints", deserialize_with = "read_varints")] Vec<u16>,
+);
+
+/// An included chunk with at least one unapplied batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct PendingChunk {
+    height: Height,
+    source: ShardId,
+    receipts_root: Hash,
+    /// Zero for a destination that has no batch or has applied it.
+    unapplied: CreditCounts,
+}
+
+/// Grants indexed by source, then destination. They are derived, so equality ignores them.
+#[derive(Clone, Debug, Default, Eq)]
+struct GrantCache(OnceLock<Arc<[Vec<u16>]>>);
+
+impl PartialEq for GrantCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// The summaries, inboxes and demands of all shards after one block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerState {
+    height: Height,
+    shards: Vec<ShardSummary>,
+    /// Sorted by height, then source.
+    pending_chunks: Vec<PendingChunk>,
+    /// The `credit_demands` of each shard's latest chunk.
+    demands: Vec<CreditCounts>,
+    #[borsh(skip)]
+    grants: GrantCache,
+}
+
+impl LedgerState {
+    /// Returns the ledger at height 0.
+    pub fn from_genesis(spec: &ChainSpec) -> Self {
+        let shards = spec.genesis().shards.iter().map(|shard| ShardSummary {
+            state_root: shard.state_root,
+            account_count: shard.account_count,
+            last_chunk: ChunkPointer::default(),
+        });
+        Self {
+            height: Height(0),
+            demands: vec![CreditCounts(vec![0; shards.len()]); shards.len()],
+            shards: shards.collect(),
+            pending_chunks: Vec::new(),
+            grants: GrantCache::default(),
+        }
+    }
+
+    /// Height of the last applied block.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The summary of each shard.
+    pub fn shards(&self) -> &[ShardSummary] {
+        &self.shards
+    }
+
+    /// Returns whether `account` has been opened.
+    pub fn has_account(&self, account: AccountId) -> bool {
+        let shard_count = self.shards.len() as u16;
+        let summary = &self.shards[account.get_shard(shard_count).as_index()];
+        account.get_leaf_index(shard_count) < summary.account_count.into()
+    }
+
+    /// Returns whether the last [`STALL_BLOCKS`] blocks all lack a chunk of `shard`, which must
+    /// exist.
+    pub fn is_stalled(&self, shard: ShardId) -> bool {
+        let last_height = self.shards[shard.as_index()].last_chunk.height;
+        self.height.count_blocks_since(last_height) >= STALL_BLOCKS
+    }
+
+    /// Returns the unapplied batches of `destination`, oldest first.
+    pub fn get_inbox(&self, destination: ShardId) -> Vec<InboxEntry> {
+        self.iter_inbox(destination).collect()
+    }
+
+    fn iter_inbox(&self, destination: ShardId) -> impl Iterator<Item = InboxEntry> {
+        self.pending_chunks.iter().filter_map(move |chunk| {
+            let PendingChunk { height, source, receipts_root, ref unapplied } = *chunk;
+            let credit_count = *unapplied.0.get(destination.as_index())?;
+            let id = BatchId { height, source, destination };
+            (credit_count > 0).then_some(InboxEntry { id, credit_count, receipts_root })
+        })
+    }
+
+    /// Iterates in ascending order over the source chunks that still have an unapplied batch.
+    pub fn iter_pending_chunks(&self) -> impl Iterator<Item = (Height, ShardId)> {
+        self.pending_chunks.iter().map(|chunk| (chunk.height, chunk.source))
+    }
+
+    /// Returns how many leading entries of its inbox the next chunk of `shard` must apply.
+    pub fn count_mandatory_batches(&self, spec: &ChainSpec, shard: ShardId) -> usize {
+        let mut remaining_credits =
+            if self.is_stalled(shard) { 1 } else { spec.parameters().min_applied_credits };
+        let is_mandatory = |entry: &InboxEntry| {
+            let is_needed = remaining_credits > 0;
+            remaining_credits = remaining_credits.saturating_sub(entry.credit_count.into());
+            is_needed
+                && self.height.next().count_blocks_since(entry.id.height) >= OVERDUE_AGE_BLOCKS
+        };
+        self.iter_inbox(shard).take_while(is_mandatory).count()
+    }
+
+    /// Returns how many credits `source`, which must exist, may send to each destination at the
+    /// next height.
+    pub fn get_grants(&self, spec: &ChainSpec, source: ShardId) -> Vec<u16> {
+        self.grants.0.get_or_init(|| self.compute_grants(spec).into())[source.as_index()].clone()
+    }
+
+    fn compute_grants(&self, spec: &ChainSpec) -> Vec<Vec<u16>> {
+        let parameters = spec.parameters();
+        let mut grants = vec![vec![0; self.shards.len()]; self.shards.len()];
+        for destination in spec.iter_shards().filter(|&shard| !self.is_stalled(shard)) {
+            let sources = spec.iter_shards().filter(|&source| source != destination);
+            let demands: Vec<u16> =
+                sources.clone().map(|source| self.get_demand(source, destination)).collect();
+            let inbox_credits: u32 =
+                self.iter_inbox(destination).map(|entry| u32::from(entry.credit_count)).sum();
+            let free_credits = (2 * parameters.min_applied_credits).strict_sub(inbox_credits);
+            let shares = allocate_grants(parameters, free_credits, &demands, self.height.0);
+            for (source, share) in sources.zip(shares) {
+                grants[source.as_index()][destination.as_index()] = share;
+            }
+        }
+        grants
+    }
+
+    fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
+        if self.is_stalled(source) {
+            return 0;
+        }
+        self.demands[source.as_index()].0[destination.as_index()]
+    }
+
+    /// Returns the ledger after the next block, which includes `headers` in ascending shard order.
+    pub fn apply_headers(
+        &self,
+        spec: &ChainSpec,
+        headers: &[&ChunkHeader],
+    ) -> Result<Self, HeaderError> {
+        if let Some(pair) = headers.windows(2).find(|pair| pair[0].shard >= pair[1].shard) {
+            return Err(HeaderError::ShardOrder { shard: pair[1].shard, preceding: pair[0].shard });
+        }
+        headers.iter().try_for_each(|header| self.validate_header(spec, header))?;
+        let mut next =
+            Self { height: self.height.next(), grants: GrantCache::default(), ..self.clone() };
+        headers.iter().for_each(|header| next.record_header(header));
+        next.pending_chunks.retain(|chunk| chunk.unapplied.0.iter().any(|&count| count > 0));
+        Ok(next)
+    }
+
+    fn record_header(&mut self, header: &ChunkHeader) {
+        let shard = header.shard;
+        self.shards[shard.as_index()] = header.compute_summary();
+        self.demands[shard.as_index()].0.clone_from(&header.credit_demands);
+        for chunk in &mut self.pending_chunks {
+            let id = BatchId { height: chunk.height, source: chunk.source, destination: shard };
+            if header.covers_batch(id) {
+                chunk.unapplied.0[shard.as_index()] = 0;
+            }
+        }
+        self.pending_chunks.push(PendingChunk {
+            height: header.height,
+            source: shard,
+            receipts_root: header.receipts_root,
+            unapplied: CreditCounts(header.credit_counts.clone()),
+        });
+    }
+}
+
+/// Builds the trie whose root is a block's `shards_root`.
+pub fn build_shards_trie(shards: &[ShardSummary]) -> Trie {
+    Trie::from_leaves(shards.iter().map(ShardSummary::compute_hash).collect())
+}

@@ -1,0 +1,59 @@
+//! The ledger's state transition, free of I/O, clocks and threads. `docs/ledger.md` has the rules.
+//!
+//! Four entry points share one `apply_chunk`:
+//!
+//! | Role | Entry point | Reads |
+//! |---|---|---|
+//! | Producer | [`build_chunk`] | full state |
+//! | Committee member | [`validate_witness`] | witness |
+//! | Replica | [`ShardState::execute_certified`] | full state |
+//! | Auditor | [`ShardState::audit_chunk`] | full state |
+//!
+//! [`LedgerState`] is the part that every node derives from chunk headers alone.
+
+mod account;
+mod builder;
+mod execution;
+mod grants;
+mod header_rules;
+mod ledger;
+mod nonces;
+mod partial_state;
+mod receipts;
+mod snapshot;
+mod state;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod transaction_rules;
+mod witness;
+mod witness_size;
+
+pub use account::{Account, AccountProof, AccountProofError, Authority, Balances};
+pub use builder::{BuildError, BuiltChunk, build_chunk};
+pub use execution::{ChunkContext, ExecutionError};
+pub use header_rules::HeaderError;
+pub use ledger::{
+    InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS, STALL_BLOCKS,
+    build_shards_trie,
+};
+pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
+pub use receipts::{
+    BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
+};
+pub use snapshot::{
+    FrozenState, SnapshotError, SnapshotPart, count_snapshot_parts, verify_snapshot_part,
+};
+pub use state::{ShardState, StateUpdate};
+pub use transaction_rules::{
+    TransactionError, VerifiedTransaction, validate_expiry, validate_transaction,
+};
+pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};
+pub use witness_size::{
+    WitnessLimitError, compute_max_mandatory_witness_bytes, validate_witness_limit,
+};
+
+/// Appends the canonical encoding of `value` to `buffer`.
+#[inline]
+fn append_encoded(buffer: &mut Vec<u8>, value: &impl borsh::BorshSerialize) {
+    value.serialize(buffer).expect("writing to a Vec cannot fail");
+}

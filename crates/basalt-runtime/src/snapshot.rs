@@ -1,0 +1,136 @@
+//! Snapshots: a shard's accounts in parts, each verifiable alone against the state root.
+//!
+//! A part is one subtree of the trie: a version byte, its accounts, and the path from the subtree
+//! to the root.
+
+use basalt_trie::Trie;
+use basalt_types::encoding::{DecodeError, decode, encode};
+use basalt_types::{Hash, ShardId, ShardSummary};
+
+use crate::account::verify_leaves;
+use crate::state::{PAGE_ACCOUNTS, Page, build_pages};
+use crate::{Account, AccountProofError, ShardState};
+
+const PART_VERSION: u8 = 1;
+/// The trie level whose nodes are the roots of parts.
+const PART_LEVEL: usize = 12;
+const PART_ACCOUNTS: u32 = 1 << PART_LEVEL;
+
+/// Snapshot data that does not match its summary.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SnapshotError {
+    #[error("part index {index} must be below part_count {part_count}")]
+    PartIndex { index: u32, part_count: u32 },
+    #[error("the part has version {version}, expected {PART_VERSION}")]
+    Version { version: u8 },
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the part has {actual} accounts, expected {expected}")]
+    AccountCount { actual: usize, expected: usize },
+    #[error(transparent)]
+    Proof(#[from] AccountProofError),
+    #[error("expected each of the {part_count} parts of state_root {state_root} exactly once")]
+    Incomplete { part_count: u32, state_root: Hash },
+}
+
+/// Returns the number of parts in a snapshot of `account_count` accounts.
+pub fn count_snapshot_parts(account_count: u32) -> u32 {
+    account_count.div_ceil(PART_ACCOUNTS)
+}
+
+/// An immutable copy of a [`ShardState`] that shares its unchanged pages.
+#[derive(Clone)]
+pub struct FrozenState {
+    summary: ShardSummary,
+    pages: Vec<Page>,
+    part_trie: Trie,
+}
+
+impl std::fmt::Debug for FrozenState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("FrozenState").field(&self.summary).finish()
+    }
+}
+
+impl FrozenState {
+    /// The summary of the state when it was frozen.
+    pub fn summary(&self) -> ShardSummary {
+        self.summary
+    }
+
+    /// Returns the encoding of part `index`.
+    ///
+    /// # Panics
+    /// If `index` is not below [`count_snapshot_parts`].
+    pub fn encode_part(&self, index: u32) -> Vec<u8> {
+        let mut parts = self.pages.chunks(PART_ACCOUNTS as usize / PAGE_ACCOUNTS);
+        let pages = parts.nth(index as usize).expect("index must be below the part count");
+        let accounts: Vec<&Account> = pages.iter().flat_map(|page| page.iter()).collect();
+        encode(&(PART_VERSION, accounts, self.part_trie.prove(&[index])))
+    }
+}
+
+/// A part that [`verify_snapshot_part`] accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotPart {
+    index: u32,
+    pages: Vec<Page>,
+    leaf_hashes: Vec<Hash>,
+}
+
+/// Checks that `bytes` is part `index` of the state that `summary` describes.
+pub fn verify_snapshot_part(
+    summary: &ShardSummary,
+    index: u32,
+    bytes: &[u8],
+) -> Result<SnapshotPart, SnapshotError> {
+    let part_count = count_snapshot_parts(summary.account_count);
+    if index >= part_count {
+        return Err(SnapshotError::PartIndex { index, part_count });
+    }
+    if let Some(&version) = bytes.first().filter(|&&version| version != PART_VERSION) {
+        return Err(SnapshotError::Version { version });
+    }
+    let (_, accounts, proof): (u8, Vec<Account>, Vec<Hash>) = decode(bytes)?;
+    let first_index = index * PART_ACCOUNTS;
+    let expected = (summary.account_count - first_index).min(PART_ACCOUNTS) as usize;
+    if accounts.len() != expected {
+        return Err(SnapshotError::AccountCount { actual: accounts.len(), expected });
+    }
+    let (pages, leaf_hashes) = build_pages(accounts);
+    let leaves = (first_index..summary.account_count).zip(leaf_hashes.iter().copied());
+    verify_leaves(summary, &leaves.collect::<Vec<_>>(), &proof)?;
+    Ok(SnapshotPart { index, pages, leaf_hashes })
+}
+
+impl ShardState {
+    /// Returns a copy-on-write copy of the state, for encoding without holding a lock.
+    pub fn freeze(&self) -> FrozenState {
+        let part_trie = Trie::from_leaves(self.trie.get_level(PART_LEVEL).to_vec());
+        FrozenState { summary: self.summary(), pages: self.pages.clone(), part_trie }
+    }
+
+    /// Rebuilds the state that `summary` describes from all of its `parts`, in any order.
+    pub fn from_parts(
+        shard: ShardId,
+        summary: ShardSummary,
+        parts: impl IntoIterator<Item = SnapshotPart>,
+    ) -> Result<Self, SnapshotError> {
+        let mut parts: Vec<SnapshotPart> = parts.into_iter().collect();
+        parts.sort_by_key(|part| part.index);
+        let leaf_count = parts.iter().map(|part| part.leaf_hashes.len()).sum();
+        let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(leaf_count));
+        for part in parts {
+            pages.extend(part.pages);
+            leaf_hashes.extend(part.leaf_hashes);
+        }
+        let trie = Trie::from_leaves(leaf_hashes);
+        let state = Self { shard, last_chunk: summary.last_chunk, pages, trie };
+        if state.summary() != summary {
+            let part_count = count_snapshot_parts(summary.account_count);
+            return Err(SnapshotError::Incomplete { part_count, state_root: summary.state_root });
+        }
+        Ok(state)
+    }
+}

@@ -1,0 +1,238 @@
+//! The full state of one shard, and chunk execution on it.
+
+use std::sync::Arc;
+
+use basalt_trie::{Trie, TrieUpdate};
+use basalt_types::{AccountId, ChainSpec, Chunk, ChunkPointer, Hash, ShardId, ShardSummary};
+
+use crate::account::{hash_accounts, hash_authorities};
+use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
+use crate::header_rules::validate_previous;
+use crate::partial_state::{
+    Leaf, LeafAuthority, PartialState, find_leaf_index, list_leaf_accesses,
+};
+use crate::witness::{count_witness_bytes, validate_witness_bytes};
+use crate::{Account, AccountProof, ChunkContext, ExecutionError, HeaderError};
+
+/// Number of accounts in a page, the unit of copy-on-write. Smaller pages make `freeze` slower, and
+/// larger ones make `commit` slower while a frozen state exists.
+pub(crate) const PAGE_ACCOUNTS: usize = 64;
+
+/// Consecutive accounts. Only the last page of a state has fewer than [`PAGE_ACCOUNTS`].
+pub(crate) type Page = Arc<[Account]>;
+
+/// Divides `accounts` into pages, and returns these with the leaf hash of each account.
+pub(crate) fn build_pages(accounts: impl IntoIterator<Item = Account>) -> (Vec<Page>, Vec<Hash>) {
+    let mut accounts = accounts.into_iter().peekable();
+    let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(accounts.size_hint().0));
+    let mut buffer = Vec::with_capacity(PAGE_ACCOUNTS);
+    while accounts.peek().is_some() {
+        buffer.extend(accounts.by_ref().take(PAGE_ACCOUNTS));
+        leaf_hashes.extend(hash_accounts(&buffer));
+        pages.push(buffer.drain(..).collect());
+    }
+    (pages, leaf_hashes)
+}
+
+/// Every account of one shard and the trie over them.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ShardState {
+    pub(crate) shard: ShardId,
+    pub(crate) last_chunk: ChunkPointer,
+    pub(crate) pages: Vec<Page>,
+    pub(crate) trie: Trie,
+}
+
+impl std::fmt::Debug for ShardState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "ShardState(shard={}, {:?})", self.shard, self.summary())
+    }
+}
+
+/// The changes of one executed chunk, ready for [`ShardState::commit`].
+#[derive(Clone, Debug)]
+pub struct StateUpdate {
+    before: ShardSummary,
+    after: ShardSummary,
+    leaves: Vec<Leaf>,
+    trie_update: Option<TrieUpdate>,
+    transaction_hashes: Vec<Hash>,
+}
+
+impl StateUpdate {
+    fn new(before: ShardSummary, execution: Execution) -> Self {
+        let Execution { header, leaves, trie_update, transaction_hashes, .. } = execution;
+        Self { before, after: header.compute_summary(), leaves, trie_update, transaction_hashes }
+    }
+
+    /// The hash of each transaction of the chunk.
+    pub fn transaction_hashes(&self) -> &[Hash] {
+        &self.transaction_hashes
+    }
+}
+
+impl ShardState {
+    /// Builds the genesis state of `shard` from its `accounts` in leaf index order.
+    pub fn from_accounts(shard: ShardId, accounts: impl IntoIterator<Item = Account>) -> Self {
+        let (pages, leaf_hashes) = build_pages(accounts);
+        let trie = Trie::from_leaves(leaf_hashes);
+        Self { shard, last_chunk: ChunkPointer::default(), pages, trie }
+    }
+
+    /// The shard that this state belongs to.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The state root, account count and latest committed chunk.
+    pub fn summary(&self) -> ShardSummary {
+        ShardSummary {
+            state_root: self.trie.root(),
+            account_count: self.trie.leaf_count(),
+            last_chunk: self.last_chunk,
+        }
+    }
+
+    /// Returns the account `id`, or `None` if it is unopened or belongs to another shard.
+    pub fn get_account(&self, spec: &ChainSpec, id: AccountId) -> Option<&Account> {
+        self.find_leaf_index(spec, id).map(|index| self.get_leaf(index))
+    }
+
+    /// Like [`Self::get_account`], with the proof against the current state root.
+    pub fn prove_account(&self, spec: &ChainSpec, id: AccountId) -> Option<AccountProof> {
+        let index = self.find_leaf_index(spec, id)?;
+        Some(AccountProof {
+            account: self.get_leaf(index).clone(),
+            path: self.trie.prove(&[index]),
+        })
+    }
+
+    /// Iterates over all accounts in leaf index order.
+    pub fn iter_accounts(&self) -> impl Iterator<Item = &Account> {
+        self.pages.iter().flat_map(|page| page.iter())
+    }
+
+    pub(crate) fn find_leaf_index(&self, spec: &ChainSpec, id: AccountId) -> Option<u32> {
+        find_leaf_index(spec, self.shard, self.trie.leaf_count(), id)
+    }
+
+    pub(crate) fn get_leaf(&self, index: u32) -> &Account {
+        &self.pages[index as usize / PAGE_ACCOUNTS][index as usize % PAGE_ACCOUNTS]
+    }
+
+    /// Copies the leaves that `input` touches and proves them.
+    pub(crate) fn extract_partial_state(&self, input: &ChunkInput) -> PartialState {
+        let accesses = list_leaf_accesses(input);
+        let recipients = accesses.iter().filter(|access| !access.is_sender);
+        let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
+        let mut recipient_hashes = hash_authorities(authorities).into_iter();
+        let leaves = accesses.iter().map(|access| {
+            let account = self.get_leaf(access.index);
+            let authority = if access.is_sender {
+                LeafAuthority::Full(account.authority.clone())
+            } else {
+                LeafAuthority::Hashed(recipient_hashes.next().expect("each recipient has a hash"))
+            };
+            Leaf { index: access.index, authority, balances: account.balances.clone() }
+        });
+        let indexes: Vec<u32> = accesses.iter().map(|access| access.index).collect();
+        PartialState { leaves: leaves.collect(), proof: self.trie.prove(&indexes) }
+    }
+
+    /// Re-executes `chunk`, which a committee has certified, and compares every derived field.
+    ///
+    /// Signatures, header-level rules and the existence of recipients on other shards are trusted.
+    /// The caller must have authenticated `chunk.header`.
+    pub fn execute_certified(
+        &self,
+        spec: &ChainSpec,
+        chunk: &Chunk,
+    ) -> Result<StateUpdate, ExecutionError> {
+        let input = self.build_certified_input(spec, chunk)?;
+        let execution = apply_chunk(&input, self.extract_partial_state(&input))?;
+        execution.validate_results(chunk)?;
+        Ok(StateUpdate::new(input.before, execution))
+    }
+
+    /// Re-executes `chunk` on top of `context` and checks every rule, signatures included.
+    ///
+    /// A chunk has no receipt proofs, so only the ids, order and credit counts of incoming batches
+    /// are checked. The caller compares their contents with [`crate::derive_batches`].
+    pub fn audit_chunk(
+        &self,
+        context: &ChunkContext,
+        chunk: &Chunk,
+    ) -> Result<StateUpdate, ExecutionError> {
+        context.ledger.validate_header(&context.spec, &chunk.header)?;
+        let input = ChunkInput {
+            parent_hash: context.parent_hash,
+            recipients: RecipientSource::Ledger(&context.ledger),
+            ..self.build_certified_input(&context.spec, chunk)?
+        };
+        let partial_state = self.extract_partial_state(&input);
+        let inbox = context.ledger.get_inbox(self.shard);
+        validate_witness_bytes(input.spec, count_witness_bytes(&input, &inbox, &partial_state)?)?;
+        let execution = apply_chunk(&input, partial_state)?;
+        execution.verify_signatures()?;
+        execution.validate_results(chunk)?;
+        Ok(StateUpdate::new(input.before, execution))
+    }
+
+    fn build_certified_input<'a>(
+        &self,
+        spec: &'a ChainSpec,
+        Chunk { header, body }: &'a Chunk,
+    ) -> Result<ChunkInput<'a>, HeaderError> {
+        if header.shard != self.shard {
+            return Err(HeaderError::WrongShard { actual: header.shard, expected: self.shard });
+        }
+        validate_previous(header.previous, &self.summary())?;
+        Ok(ChunkInput {
+            spec,
+            height: header.height,
+            shard: self.shard,
+            parent_hash: header.parent_hash,
+            before: self.summary(),
+            recipients: RecipientSource::CertifiedOutcomes(&body.outcomes),
+            credit_demands: &header.credit_demands,
+            incoming: &body.incoming,
+            transactions: &body.transactions,
+        })
+    }
+
+    /// Writes `update`, without hashing.
+    ///
+    /// # Panics
+    /// If `update` was not computed from the current state.
+    pub fn commit(&mut self, update: StateUpdate) {
+        assert_eq!(update.before, self.summary(), "the update was computed from another state");
+        let mut opened_accounts = Vec::new();
+        for Leaf { index, authority, balances } in update.leaves {
+            match authority {
+                LeafAuthority::Hashed(_) => self.get_leaf_mut(index).balances = balances,
+                LeafAuthority::Full(authority) if index >= update.before.account_count => {
+                    opened_accounts.push(Account { authority, balances });
+                }
+                // Cloning releases the spare capacity of the nonce ranges.
+                LeafAuthority::Full(ref authority) => {
+                    *self.get_leaf_mut(index) = Account { authority: authority.clone(), balances };
+                }
+            }
+        }
+        if !opened_accounts.is_empty() {
+            let mut accounts = self.pages.pop().unwrap_or_default().to_vec();
+            accounts.extend(opened_accounts);
+            self.pages.extend(accounts.chunks(PAGE_ACCOUNTS).map(Page::from));
+        }
+        if let Some(trie_update) = &update.trie_update {
+            self.trie.apply_update(trie_update);
+        }
+        self.last_chunk = update.after.last_chunk;
+        assert_eq!(self.summary(), update.after, "the committed state differs from the header");
+    }
+
+    fn get_leaf_mut(&mut self, index: u32) -> &mut Account {
+        let page = Arc::make_mut(&mut self.pages[index as usize / PAGE_ACCOUNTS]);
+        &mut page[index as usize % PAGE_ACCOUNTS]
+    }
+}

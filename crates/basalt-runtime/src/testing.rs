@@ -1,0 +1,280 @@
+//! A small ledger with derived keys, for tests and benchmarks. Its functions panic on failure.
+//!
+//! Accounts `0..shard_count` are the registrars. Every genesis account holds [`OPENING_BALANCE`] of
+//! every currency and has the key [`derive_account_key`].
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_types::{
+    AccountId, Amount, BatchId, BlsSecretKey, ChainSpec, CommitteeSize, Currency, CurrencyId,
+    GENESIS_VERSION, Genesis, GenesisShard, GenesisValidator, Hash, HashDomain, Nonce, Operation,
+    Parameters, Reference, SecretKey, ShardId, Transaction, ValidatorId,
+};
+
+use crate::{
+    Account, BuiltChunk, ChunkContext, LedgerState, ShardState, VerifiedBatch, VerifiedTransaction,
+    build_chunk, validate_witness,
+};
+
+/// The genesis balance of every account in every currency.
+pub const OPENING_BALANCE: Amount = Amount(1_000_000);
+
+fn derive_seed(purpose: &str, number: u64) -> [u8; 32] {
+    Hash::from_value(HashDomain::DerivedKey, &("fixture", purpose, number)).0
+}
+
+/// Returns the genesis key of `account`.
+pub fn derive_account_key(account: AccountId) -> SecretKey {
+    SecretKey::from_seed(&derive_seed("account", account.0))
+}
+
+/// Returns the consensus key of `validator`.
+pub fn derive_consensus_key(validator: ValidatorId) -> BlsSecretKey {
+    BlsSecretKey::from_seed(&derive_seed("consensus", validator.0.into()))
+}
+
+/// Returns the network key of `validator`.
+pub fn derive_network_key(validator: ValidatorId) -> SecretKey {
+    SecretKey::from_seed(&derive_seed("network", validator.0.into()))
+}
+
+/// Returns a transfer of `amount` in currency 0, without a reference.
+pub fn build_transfer(to: AccountId, amount: u64) -> Operation {
+    let (currency, reference) = (CurrencyId(0), Reference::default());
+    Operation::Transfer { to, currency, amount: Amount(amount), reference }
+}
+
+/// The dimensions of a [`TestLedger`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct TestConfig {
+    pub shard_count: u16,
+    pub accounts_per_shard: u32,
+    pub currency_count: u8,
+    /// Validator `v` has stake 100 and stores shard `v % shard_count`.
+    pub replicas_per_shard: u16,
+    pub parameters: Parameters,
+}
+
+impl Default for TestConfig {
+    fn default() -> Self {
+        Self {
+            shard_count: 4,
+            accounts_per_shard: 16,
+            currency_count: 2,
+            replicas_per_shard: 2,
+            parameters: Parameters::default(),
+        }
+    }
+}
+
+impl TestConfig {
+    /// Builds the genesis state of `shard`.
+    pub fn build_state(&self, shard: ShardId) -> ShardState {
+        let accounts = (0..self.accounts_per_shard).map(|index| {
+            let key =
+                derive_account_key(AccountId::from_leaf_index(shard, index, self.shard_count));
+            let balances = (0..self.currency_count).map(|id| (CurrencyId(id), OPENING_BALANCE));
+            Account::new(key.get_public_key(), balances)
+        });
+        ShardState::from_accounts(shard, accounts)
+    }
+
+    /// Builds the genesis whose shards are `states`. Currency 0 is USD and currency 1 is EUR.
+    pub fn build_genesis(&self, states: &[ShardState]) -> Genesis {
+        let currencies = (0..self.currency_count).map(|id| {
+            let accounts = states.iter().flat_map(ShardState::iter_accounts);
+            let supply =
+                Amount(accounts.map(|account| account.get_balance(CurrencyId(id)).0).sum());
+            let code = match id {
+                0 => "USD".into(),
+                1 => "EUR".into(),
+                _ => format!("X{id:02}"),
+            };
+            Currency { code, decimals: 2, supply, treasury: AccountId(0) }
+        });
+        let shards = states.iter().map(ShardState::summary).map(|summary| GenesisShard {
+            state_root: summary.state_root,
+            account_count: summary.account_count,
+        });
+        let validators = (0..self.shard_count * self.replicas_per_shard).map(|id| {
+            let consensus_key = derive_consensus_key(ValidatorId(id));
+            GenesisValidator {
+                consensus_key: consensus_key.get_public_key(),
+                possession_proof: consensus_key.prove_possession(),
+                network_key: derive_network_key(ValidatorId(id)).get_public_key(),
+                stake: 100,
+                region: "local".into(),
+                shards: vec![ShardId(id % self.shard_count)],
+            }
+        });
+        Genesis {
+            version: GENESIS_VERSION,
+            name: "fixture".into(),
+            parameters: self.parameters.clone(),
+            committee_sizes: vec![CommitteeSize { seat_count: 4, quorum: 3 }],
+            currencies: currencies.collect(),
+            first_registrar_account: AccountId(0),
+            shards: shards.collect(),
+            validators: validators.collect(),
+        }
+    }
+}
+
+/// All shards of a chain, advanced without blocks or consensus.
+#[derive(Clone, Debug)]
+pub struct TestLedger {
+    /// The context of the next chunks. A test with real blocks replaces `parent_hash`.
+    pub context: ChunkContext,
+    /// Indexed by shard.
+    pub states: Vec<ShardState>,
+    /// The batches that are debited and not yet applied.
+    pub batches: BTreeMap<BatchId, Arc<VerifiedBatch>>,
+}
+
+impl Default for TestLedger {
+    fn default() -> Self {
+        Self::new(&TestConfig::default())
+    }
+}
+
+impl TestLedger {
+    /// Creates a ledger at height 0.
+    pub fn new(config: &TestConfig) -> Self {
+        let states: Vec<_> =
+            (0..config.shard_count).map(|id| config.build_state(ShardId(id))).collect();
+        Self::from_genesis(config.build_genesis(&states), states)
+    }
+
+    /// Creates a ledger at height 0 from `genesis` and the matching `states`.
+    pub fn from_genesis(genesis: Genesis, states: Vec<ShardState>) -> Self {
+        let spec = Arc::new(ChainSpec::new(genesis).expect("the genesis must be valid"));
+        let ledger = Arc::new(LedgerState::from_genesis(&spec));
+        let context = ChunkContext { parent_hash: *spec.chain_id(), spec, ledger };
+        Self { context, states, batches: BTreeMap::new() }
+    }
+
+    /// The chain.
+    pub fn spec(&self) -> &Arc<ChainSpec> {
+        &self.context.spec
+    }
+
+    /// The ledger after the latest height.
+    pub fn ledger(&self) -> &Arc<LedgerState> {
+        &self.context.ledger
+    }
+
+    /// Returns the account `id`.
+    pub fn get_account(&self, id: AccountId) -> &Account {
+        let state = &self.states[self.spec().get_shard(id).as_index()];
+        state.get_account(self.spec(), id).expect("the account must exist")
+    }
+
+    /// Returns the balance of `id` in currency 0.
+    pub fn get_balance(&self, id: AccountId) -> Amount {
+        self.get_account(id).get_balance(CurrencyId(0))
+    }
+
+    /// Returns a transaction that expires `max_expiry_blocks` after the latest height.
+    pub fn build_transaction(
+        &self,
+        from: AccountId,
+        nonce: u64,
+        operation: Operation,
+    ) -> Transaction {
+        let max_expiry_blocks = self.spec().parameters().max_expiry_blocks;
+        let expiry_height = self.ledger().height().saturating_add(max_expiry_blocks.into());
+        Transaction { from, nonce: Nonce(nonce), expiry_height, operation }
+    }
+
+    /// Signs `transaction` with `key`.
+    pub fn sign_with_key(
+        &self,
+        transaction: Transaction,
+        key: &SecretKey,
+    ) -> Arc<VerifiedTransaction> {
+        let hash = transaction.compute_hash(self.spec().chain_id());
+        let signed = transaction.sign(self.spec().chain_id(), key);
+        Arc::new(VerifiedTransaction { signed, hash, public_key: key.get_public_key() })
+    }
+
+    /// Signs `operation` with the genesis key of `from`.
+    pub fn sign_operation(
+        &self,
+        from: AccountId,
+        nonce: u64,
+        operation: Operation,
+    ) -> Arc<VerifiedTransaction> {
+        self.sign_with_key(
+            self.build_transaction(from, nonce, operation),
+            &derive_account_key(from),
+        )
+    }
+
+    /// Signs a transfer in currency 0 with the genesis key of `from`.
+    pub fn sign_transfer(
+        &self,
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+        nonce: u64,
+    ) -> Arc<VerifiedTransaction> {
+        self.sign_operation(from, nonce, build_transfer(to, amount))
+    }
+
+    /// Builds the next chunk of `shard` from its pending batches and its senders' `candidates`.
+    pub fn build_chunk(
+        &self,
+        shard: ShardId,
+        candidates: &[Arc<VerifiedTransaction>],
+        byte_budget: usize,
+    ) -> BuiltChunk {
+        let batches = self.batches.values().filter(|batch| batch.batch().id.destination == shard);
+        let batches: Vec<_> = batches.cloned().collect();
+        let mut candidates = candidates.to_vec();
+        candidates.retain(|entry| self.spec().get_shard(entry.signed.transaction.from) == shard);
+        let state = &self.states[shard.as_index()];
+        build_chunk(&self.context, state, &batches, &candidates, byte_budget)
+            .expect("every pending batch is available")
+    }
+
+    /// Advances by one height that includes `chunks`, after validating their witnesses.
+    pub fn include_chunks(&mut self, chunks: &[BuiltChunk]) {
+        let spec = self.spec().clone();
+        for BuiltChunk { chunk, witness, deliveries, .. } in chunks {
+            assert_eq!(validate_witness(&self.context, witness).as_ref(), Ok(chunk));
+            let state = &mut self.states[chunk.header.shard.as_index()];
+            state.commit(state.execute_certified(&spec, chunk).expect("the chunk must execute"));
+            for batch in &chunk.body.incoming {
+                self.batches.remove(&batch.id).expect("an applied batch must be pending");
+            }
+            for delivery in deliveries {
+                let batch =
+                    VerifiedBatch::new(&spec, delivery.clone(), &chunk.header.receipts_root);
+                self.batches.insert(delivery.id, Arc::new(batch.expect("the proof must hold")));
+            }
+        }
+        let headers: Vec<_> = chunks.iter().map(|built| &built.chunk.header).collect();
+        let ledger = self.ledger().apply_headers(&spec, &headers).expect("headers must be valid");
+        self.context.parent_hash = Hash::from_value(HashDomain::ChainState, &ledger);
+        self.context.ledger = Arc::new(ledger);
+    }
+
+    /// Advances by one height with a chunk of every shard, and returns the chunks in shard order.
+    pub fn advance(&mut self, candidates: &[Arc<VerifiedTransaction>]) -> Vec<BuiltChunk> {
+        self.advance_without(&[], candidates)
+    }
+
+    /// Like [`Self::advance`], without chunks of `omitted_shards`.
+    pub fn advance_without(
+        &mut self,
+        omitted_shards: &[ShardId],
+        candidates: &[Arc<VerifiedTransaction>],
+    ) -> Vec<BuiltChunk> {
+        let shards = self.spec().iter_shards().filter(|shard| !omitted_shards.contains(shard));
+        let chunks: Vec<_> =
+            shards.map(|shard| self.build_chunk(shard, candidates, usize::MAX)).collect();
+        self.include_chunks(&chunks);
+        chunks
+    }
+}

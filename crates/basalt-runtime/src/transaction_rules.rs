@@ -1,0 +1,85 @@
+//! Validity rules of a single transaction.
+
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Operation, PublicKey,
+    SignedTransaction, Transaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::NonceError;
+
+/// A transaction whose signature of `hash` is valid under `public_key`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct VerifiedTransaction {
+    pub signed: SignedTransaction,
+    pub hash: Hash,
+    pub public_key: PublicKey,
+}
+
+/// A transaction that a chunk must not include.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum TransactionError {
+    #[error("amount must be greater than 0")]
+    ZeroAmount,
+    #[error("currency {currency} is not in the genesis")]
+    UnknownCurrency { currency: CurrencyId },
+    #[error("public_key {public_key} is not a curve point or has small order")]
+    UnusableKey { public_key: PublicKey },
+    #[error("account {from} cannot open accounts; the registrar of its shard is {registrar}")]
+    NotRegistrar { from: AccountId, registrar: AccountId },
+    #[error("expiry_height {expiry_height} is below the execution height {height}")]
+    Expired { expiry_height: Height, height: Height },
+    #[error("expiry_height {expiry_height} exceeds max_expiry_height {max_expiry_height}")]
+    ExpiryTooFar { expiry_height: Height, max_expiry_height: Height },
+    #[error("sender {from} does not exist in the shard")]
+    UnknownSender { from: AccountId },
+    #[error("the signature is not valid for the sender's key and this chain id")]
+    InvalidSignature,
+    #[error(transparent)]
+    Nonce(#[from] NonceError),
+}
+
+/// Checks the rules that depend only on `transaction` and the genesis.
+pub fn validate_transaction(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+) -> Result<(), TransactionError> {
+    match transaction.operation {
+        Operation::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
+        Operation::Transfer { currency, .. } => {
+            let is_known = currency.as_index() < spec.genesis().currencies.len();
+            if is_known { Ok(()) } else { Err(TransactionError::UnknownCurrency { currency }) }
+        }
+        Operation::OpenAccount { public_key } => {
+            let from = transaction.from;
+            let registrar = spec.get_registrar_account(spec.get_shard(from));
+            if from != registrar {
+                return Err(TransactionError::NotRegistrar { from, registrar });
+            }
+            validate_key(public_key)
+        }
+        Operation::RotateKey { public_key } => validate_key(public_key),
+    }
+}
+
+fn validate_key(public_key: PublicKey) -> Result<(), TransactionError> {
+    if public_key.is_usable() { Ok(()) } else { Err(TransactionError::UnusableKey { public_key }) }
+}
+
+/// Checks that a transaction with `expiry_height` may execute at `height`.
+pub fn validate_expiry(
+    spec: &ChainSpec,
+    expiry_height: Height,
+    height: Height,
+) -> Result<(), TransactionError> {
+    let max_expiry_height = height.saturating_add(spec.parameters().max_expiry_blocks.into());
+    if expiry_height < height {
+        return Err(TransactionError::Expired { expiry_height, height });
+    }
+    if expiry_height > max_expiry_height {
+        return Err(TransactionError::ExpiryTooFar { expiry_height, max_expiry_height });
+    }
+    Ok(())
+}

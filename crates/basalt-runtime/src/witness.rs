@@ -1,0 +1,273 @@
+//! Encoding and validation of witnesses.
+//!
+//! A witness holds the producer's choices, the touched leaves and proofs, and nothing that follows
+//! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
+//! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness.
+
+use std::io;
+
+use basalt_trie::{ProofError, count_path_hashes};
+use basalt_types::encoding::{DecodeError, read_varint, write_varint};
+use basalt_types::{
+    AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
+    SignedTransaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::account::verify_leaves;
+use crate::execution::{ChunkInput, apply_chunk};
+use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
+use crate::receipts::verify_batch_proof;
+use crate::witness_size::HASH_BYTES;
+use crate::{
+    AccountProofError, BatchError, ChunkContext, ExecutionError, HeaderError, InboxEntry,
+    append_encoded,
+};
+
+/// The first byte of a witness.
+pub const WITNESS_VERSION: u8 = 1;
+
+/// A witness that does not prove a valid chunk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum WitnessError {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the witness has version {version}, expected {WITNESS_VERSION}")]
+    Version { version: u8 },
+    #[error("inbox index {index} is out of order or not below batch_count {batch_count}")]
+    InboxIndex { index: u32, batch_count: usize },
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error("invalid state proof: {0}")]
+    StateProof(#[from] AccountProofError),
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    #[error(transparent)]
+    Execution(#[from] ExecutionError),
+}
+
+impl From<io::Error> for WitnessError {
+    fn from(error: io::Error) -> Self {
+        Self::Malformed(DecodeError(error.to_string()))
+    }
+}
+
+/// A count or an index.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Varint(#[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] u32);
+
+/// Returns the witness form of `credit`, which names the account by its leaf index.
+pub(crate) fn pack_credit(spec: &ChainSpec, credit: &Credit) -> impl BorshSerialize {
+    let index = credit.account.get_leaf_index(spec.shard_count()) as u32;
+    (Varint(index), credit.currency, credit.amount)
+}
+
+/// Returns the index in `inbox` of each batch of `incoming`. Checks the order, the credit counts
+/// and that no batch precedes an older one from its source.
+fn find_inbox_indexes(
+    spec: &ChainSpec,
+    inbox: &[InboxEntry],
+    incoming: &[ReceiptBatch],
+) -> Result<Vec<u32>, ExecutionError> {
+    let mut is_source_skipped = vec![false; spec.shard_count().into()];
+    let mut indexes = Vec::with_capacity(incoming.len());
+    for (index, entry) in (0..).zip(inbox) {
+        let Some(batch) = incoming.get(indexes.len()) else { break };
+        let is_skipped = &mut is_source_skipped[entry.id.source.as_index()];
+        *is_skipped |=
+            batch.id != entry.id || batch.credits.len() != usize::from(entry.credit_count);
+        if !*is_skipped {
+            indexes.push(index);
+        }
+    }
+    match incoming.get(indexes.len()) {
+        Some(batch) => Err(ExecutionError::IncomingBatch { id: batch.id }),
+        None => Ok(indexes),
+    }
+}
+
+/// Appends the witness of `input` to `buffer`, except for the final chunk hash.
+/// `receipt_proofs` has the proof of each incoming batch.
+pub(crate) fn write_witness(
+    buffer: &mut Vec<u8>,
+    input: &ChunkInput,
+    inbox: &[InboxEntry],
+    receipt_proofs: &[&[Hash]],
+    state: &PartialState,
+) -> Result<(), ExecutionError> {
+    append_encoded(buffer, &(WITNESS_VERSION, input.height, input.shard));
+    for &demand in input.credit_demands {
+        append_encoded(buffer, &Varint(demand.into()));
+    }
+    append_encoded(buffer, &Varint(input.incoming.len() as u32));
+    let inbox_indexes = find_inbox_indexes(input.spec, inbox, input.incoming)?;
+    for ((batch, inbox_index), proof) in
+        input.incoming.iter().zip(inbox_indexes).zip(receipt_proofs)
+    {
+        append_encoded(buffer, &Varint(inbox_index));
+        for credit in &batch.credits {
+            append_encoded(buffer, &pack_credit(input.spec, credit));
+        }
+        write_hashes(buffer, &[batch.details_hash]);
+        write_hashes(buffer, proof);
+    }
+    append_encoded(buffer, &Varint(input.transactions.len() as u32));
+    input.transactions.iter().for_each(|transaction| append_encoded(buffer, transaction));
+    for leaf in &state.leaves {
+        match &leaf.authority {
+            LeafAuthority::Full(authority) => append_encoded(buffer, authority),
+            LeafAuthority::Hashed(hash) => append_encoded(buffer, hash),
+        }
+        append_encoded(buffer, &leaf.balances);
+    }
+    write_hashes(buffer, &state.proof);
+    Ok(())
+}
+
+fn write_hashes(buffer: &mut Vec<u8>, hashes: &[Hash]) {
+    hashes.iter().for_each(|hash| buffer.extend_from_slice(&hash.0));
+}
+
+/// Returns the length of the proof of any batch for `destination`.
+pub(crate) fn count_receipt_proof_hashes(spec: &ChainSpec, destination: ShardId) -> usize {
+    count_path_hashes(spec.shard_count().into(), destination.0.into())
+}
+
+/// Returns the exact size of the witness of `input`, for a caller without the receipt proofs.
+pub(crate) fn count_witness_bytes(
+    input: &ChunkInput,
+    inbox: &[InboxEntry],
+    state: &PartialState,
+) -> Result<usize, ExecutionError> {
+    let proof = vec![Hash::default(); count_receipt_proof_hashes(input.spec, input.shard)];
+    let mut buffer = Vec::new();
+    write_witness(&mut buffer, input, inbox, &vec![proof.as_slice(); input.incoming.len()], state)?;
+    Ok(buffer.len() + HASH_BYTES)
+}
+
+/// Checks `witness_bytes` against `max_witness_bytes`.
+pub(crate) fn validate_witness_bytes(
+    spec: &ChainSpec,
+    witness_bytes: usize,
+) -> Result<(), ExecutionError> {
+    let max_witness_bytes = spec.parameters().max_witness_bytes;
+    if witness_bytes > max_witness_bytes as usize {
+        return Err(ExecutionError::WitnessTooLarge { witness_bytes, max_witness_bytes });
+    }
+    Ok(())
+}
+
+/// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
+/// The witness names its shard, so the caller compares `header.shard` with the expected one.
+pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
+    let ChunkContext { spec, ledger, .. } = context;
+    validate_witness_bytes(spec, witness.len())?;
+    let mut reader = WitnessReader { spec, remaining: witness };
+    let version = reader.read()?;
+    if version != WITNESS_VERSION {
+        return Err(WitnessError::Version { version });
+    }
+    let (height, shard): (Height, ShardId) = reader.read()?;
+    if height != ledger.height().next() {
+        return Err(HeaderError::Height { actual: height, expected: ledger.height().next() }.into());
+    }
+    ledger.find_summary(shard)?;
+    let demands = spec.iter_shards().map(|_| read_varint(&mut reader.remaining));
+    let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
+    let incoming = reader.read_incoming(&ledger.get_inbox(shard))?;
+    let Varint(transaction_count) = reader.read()?;
+    let transactions: Vec<SignedTransaction> = reader.read_list(transaction_count as usize)?;
+
+    let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
+    let state = reader.read_partial_state(&input)?;
+    let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
+    let execution = apply_chunk(&input, state)?;
+    ledger.validate_header(spec, &execution.header)?;
+    execution.verify_signatures()?;
+    execution.validate_chunk_hash(chunk_hash)?;
+    let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
+    Ok(Chunk { header: execution.header, body })
+}
+
+struct WitnessReader<'a> {
+    spec: &'a ChainSpec,
+    remaining: &'a [u8],
+}
+
+impl WitnessReader<'_> {
+    #[inline]
+    fn read<T: BorshDeserialize>(&mut self) -> io::Result<T> {
+        T::deserialize(&mut self.remaining)
+    }
+
+    fn read_list<T: BorshDeserialize>(&mut self, element_count: usize) -> io::Result<Vec<T>> {
+        // `element_count` is untrusted, so the input length limits the initial allocation.
+        let capacity = element_count.min(self.remaining.len() / size_of::<T>());
+        let mut elements = Vec::with_capacity(capacity);
+        for _ in 0..element_count {
+            elements.push(self.read()?);
+        }
+        Ok(elements)
+    }
+
+    /// Reads the incoming batches and verifies them against `inbox`.
+    fn read_incoming(&mut self, inbox: &[InboxEntry]) -> Result<Vec<ReceiptBatch>, WitnessError> {
+        let Varint(batch_count) = self.read()?;
+        let mut incoming = Vec::with_capacity(inbox.len());
+        let mut min_index = 0;
+        for _ in 0..batch_count {
+            let Varint(index) = self.read()?;
+            let entry = inbox.get(index as usize).filter(|_| index >= min_index);
+            let entry =
+                entry.ok_or(WitnessError::InboxIndex { index, batch_count: inbox.len() })?;
+            incoming.push(self.read_batch(entry)?);
+            min_index = index + 1;
+        }
+        find_inbox_indexes(self.spec, inbox, &incoming)?;
+        Ok(incoming)
+    }
+
+    fn read_batch(&mut self, entry: &InboxEntry) -> Result<ReceiptBatch, WitnessError> {
+        let (shard, shard_count) = (entry.id.destination, self.spec.shard_count());
+        let packed_credits = self.read_list(entry.credit_count.into())?;
+        let credits = packed_credits.into_iter().map(|(Varint(index), currency, amount)| Credit {
+            account: AccountId::from_leaf_index(shard, index, shard_count),
+            currency,
+            amount,
+        });
+        let batch =
+            ReceiptBatch { id: entry.id, credits: credits.collect(), details_hash: self.read()? };
+        let proof = self.read_list(count_receipt_proof_hashes(self.spec, shard))?;
+        verify_batch_proof(self.spec, &batch, &proof, &entry.receipts_root)?;
+        Ok(batch)
+    }
+
+    /// Reads the leaves that `input` touches, takes all remaining hashes but the last as their
+    /// proof, and verifies both against the state root before the chunk.
+    fn read_partial_state(&mut self, input: &ChunkInput) -> Result<PartialState, WitnessError> {
+        let accesses = list_leaf_accesses(input);
+        let mut leaves = Vec::with_capacity(accesses.len());
+        for access in accesses {
+            let authority = if access.is_sender {
+                LeafAuthority::Full(self.read()?)
+            } else {
+                LeafAuthority::Hashed(self.read()?)
+            };
+            leaves.push(Leaf { index: access.index, authority, balances: self.read()? });
+        }
+        let hashes = self.remaining.as_chunks::<HASH_BYTES>().0;
+        let hash_count = hashes.len().saturating_sub(1);
+        let proof = hashes[..hash_count].iter().copied().map(Hash).collect();
+        self.remaining = &self.remaining[hash_count * HASH_BYTES..];
+
+        let state = PartialState { leaves, proof };
+        if !state.leaves.is_empty() {
+            verify_leaves(&input.before, &state.compute_leaf_hashes(), &state.proof)?;
+        } else if hash_count > 0 {
+            let error = ProofError::SurplusHashes { hash_count, expected_count: 0 };
+            return Err(WitnessError::StateProof(error.into()));
+        }
+        Ok(state)
+    }
+}

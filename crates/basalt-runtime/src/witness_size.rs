@@ -1,0 +1,149 @@
+//! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
+
+use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{
+    ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, Operation, ReceiptBatch, SignedTransaction,
+};
+
+use crate::ShardState;
+use crate::witness::{count_receipt_proof_hashes, pack_credit};
+
+pub(crate) const HASH_BYTES: usize = 32;
+/// Maximum size of the varint of a demand or of an inbox index.
+const MAX_U16_VARINT_BYTES: usize = 3;
+/// Maximum size of a credit without its amount: the leaf index and the currency.
+const MAX_CREDIT_KEY_BYTES: usize = 5;
+/// Maximum size of the version, height, shard, batch count and transaction count.
+const MAX_PREAMBLE_BYTES: usize = 1 + 10 + 2 + 3 + 3;
+
+fn count_max_empty_witness_bytes(shard_count: usize) -> usize {
+    MAX_PREAMBLE_BYTES + shard_count * MAX_U16_VARINT_BYTES + HASH_BYTES
+}
+
+/// Returns the maximum size of a batch without its credits.
+fn count_batch_overhead_bytes(proof_hash_count: usize) -> usize {
+    MAX_U16_VARINT_BYTES + (1 + proof_hash_count) * HASH_BYTES
+}
+
+/// An upper bound on the size of the witness of the batches and transactions added so far.
+pub(crate) struct WitnessSizeCounter<'a> {
+    spec: &'a ChainSpec,
+    state: &'a ShardState,
+    /// The size of everything except the state proof.
+    item_bytes: usize,
+    proof: ProofSizeCounter,
+    /// The leaves that the current item added, for removal if it does not fit.
+    added_indexes: Vec<u32>,
+}
+
+impl<'a> WitnessSizeCounter<'a> {
+    pub fn new(spec: &'a ChainSpec, state: &'a ShardState) -> Self {
+        Self {
+            spec,
+            state,
+            item_bytes: count_max_empty_witness_bytes(spec.shard_count().into()),
+            proof: ProofSizeCounter::new(state.trie.leaf_count()),
+            added_indexes: Vec::new(),
+        }
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.item_bytes + self.proof.hash_count() * HASH_BYTES
+    }
+
+    /// Adds `batch` if the witness stays within `max_bytes`, and returns whether it did.
+    pub fn try_add_batch(&mut self, batch: &ReceiptBatch, max_bytes: usize) -> bool {
+        let (spec, state, credits) = (self.spec, self.state, batch.credits.iter());
+        let credit_bytes: usize =
+            credits.clone().map(|credit| count_encoded_bytes(&pack_credit(spec, credit))).sum();
+        let overhead_bytes =
+            count_batch_overhead_bytes(count_receipt_proof_hashes(spec, state.shard));
+        let indexes = credits.filter_map(|credit| state.find_leaf_index(spec, credit.account));
+        self.try_add_item(overhead_bytes + credit_bytes, indexes, max_bytes)
+    }
+
+    /// Adds `signed` if the witness stays within `max_bytes`, and returns whether it did.
+    pub fn try_add_transaction(
+        &mut self,
+        signed: &SignedTransaction,
+        sender_index: u32,
+        is_new_sender: bool,
+        max_bytes: usize,
+    ) -> bool {
+        let mut item_bytes = count_encoded_bytes(signed);
+        if is_new_sender {
+            // The full authority replaces its hash.
+            item_bytes += count_encoded_bytes(&self.state.get_leaf(sender_index).authority);
+            item_bytes -= HASH_BYTES;
+        }
+        let other_index = match signed.transaction.operation {
+            Operation::Transfer { to, .. } => self.state.find_leaf_index(self.spec, to),
+            Operation::OpenAccount { .. } => Some(self.state.trie.leaf_count() - 1),
+            Operation::RotateKey { .. } => None,
+        };
+        let indexes = is_new_sender.then_some(sender_index).into_iter().chain(other_index);
+        self.try_add_item(item_bytes, indexes, max_bytes)
+    }
+
+    fn try_add_item(
+        &mut self,
+        mut item_bytes: usize,
+        leaf_indexes: impl Iterator<Item = u32>,
+        max_bytes: usize,
+    ) -> bool {
+        if self.byte_count() + item_bytes > max_bytes {
+            return false;
+        }
+        self.added_indexes.clear();
+        self.added_indexes.extend(leaf_indexes.filter(|&index| self.proof.insert(index)));
+        for &index in &self.added_indexes {
+            item_bytes += HASH_BYTES + count_encoded_bytes(&self.state.get_leaf(index).balances);
+        }
+        if self.byte_count() + item_bytes > max_bytes {
+            self.added_indexes.iter().for_each(|&index| self.proof.remove(index));
+            return false;
+        }
+        self.item_bytes += item_bytes;
+        true
+    }
+}
+
+/// A genesis under which a shard could be unable to build any valid chunk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "mandatory credits can need a witness of {required_bytes} bytes, but max_witness_bytes is \
+     {max_witness_bytes}; raise it, or lower min_applied_credits or max_batch_credits"
+)]
+#[allow(missing_docs)]
+pub struct WitnessLimitError {
+    pub required_bytes: usize,
+    pub max_witness_bytes: u32,
+}
+
+/// Returns an upper bound on the witness of a chunk that applies only its mandatory batches.
+///
+/// The bound assumes a full shard, the most batches and credits that can be mandatory, and distinct
+/// recipients that each hold the whole supply of every currency.
+pub fn compute_max_mandatory_witness_bytes(genesis: &Genesis) -> usize {
+    let batch_count = genesis.parameters.min_applied_credits as usize;
+    let credit_count = (batch_count + usize::from(genesis.parameters.max_batch_credits)).max(1) - 1;
+    let amount_sizes = genesis.currencies.iter().map(|entry| count_encoded_bytes(&entry.supply));
+    let credit_bytes = MAX_CREDIT_KEY_BYTES + amount_sizes.clone().max().unwrap_or(0);
+    let leaf_bytes = HASH_BYTES + 1 + amount_sizes.sum::<usize>();
+    let shard_count = genesis.shards.len();
+    count_max_empty_witness_bytes(shard_count)
+        + batch_count * count_batch_overhead_bytes(count_path_hashes(shard_count as u32, 0))
+        + credit_count * (credit_bytes + leaf_bytes)
+        + count_max_proof_hashes(MAX_ACCOUNTS_PER_SHARD, credit_count) * HASH_BYTES
+}
+
+/// Checks that the mandatory credits of any chunk fit the `max_witness_bytes` of `genesis`.
+pub fn validate_witness_limit(genesis: &Genesis) -> Result<(), WitnessLimitError> {
+    let required_bytes = compute_max_mandatory_witness_bytes(genesis);
+    let max_witness_bytes = genesis.parameters.max_witness_bytes;
+    if required_bytes > max_witness_bytes as usize {
+        return Err(WitnessLimitError { required_bytes, max_witness_bytes });
+    }
+    Ok(())
+}
