@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::CertificateError;
+
 /// A set of indexes. Index `i` is bit `i % 8` of byte `i / 8`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Bitmap(Vec<u8>);
@@ -27,10 +29,14 @@ impl Bitmap {
         (0..self.0.len() * 8).filter(|&index| self.contains(index))
     }
 
-    /// Returns whether this is the canonical form of a bitmap of `bit_count` bits.
-    pub fn has_bit_count(&self, bit_count: usize) -> bool {
-        self.0.len() == bit_count.div_ceil(8)
-            && !(bit_count..self.0.len() * 8).any(|index| self.contains(index))
+    /// Checks that this is the canonical form of a bitmap of `expected_bit_count` bits.
+    pub fn check_bit_count(&self, expected_bit_count: usize) -> Result<(), CertificateError> {
+        if self.0.len() != expected_bit_count.div_ceil(8)
+            || (expected_bit_count..self.0.len() * 8).any(|index| self.contains(index))
+        {
+            return Err(CertificateError::SignerBitmap { expected_bit_count });
+        }
+        Ok(())
     }
 }
 
@@ -42,8 +48,8 @@ mod tests {
     fn rejects_surplus_bytes_and_bits() {
         let bitmap = Bitmap::from_indexes(11, [0, 10]);
         assert_eq!(bitmap.iter().collect::<Vec<_>>(), [0, 10]);
-        assert!(bitmap.has_bit_count(11));
-        assert!(!bitmap.has_bit_count(10));
-        assert!(!bitmap.has_bit_count(17));
+        assert_eq!(bitmap.check_bit_count(11), Ok(()));
+        assert!(bitmap.check_bit_count(10).is_err());
+        assert!(bitmap.check_bit_count(17).is_err());
     }
 }

@@ -156,10 +156,7 @@ impl ChainSpec {
         statement: Statement,
         aggregate: &AggregateSignature,
     ) -> Result<AggregateClaim, CertificateError> {
-        let expected_bit_count = self.validator_count();
-        if !aggregate.signers.has_bit_count(expected_bit_count) {
-            return Err(CertificateError::SignerBitmap { expected_bit_count });
-        }
+        aggregate.signers.check_bit_count(self.validator_count())?;
         Ok(AggregateClaim {
             digest: statement.compute_digest(&self.chain_id),
             signers: aggregate.signers.iter().map(|index| ValidatorId(index as u16)).collect(),

@@ -17,6 +17,16 @@ pub enum VoteKind {
     Timeout,
 }
 
+impl VoteKind {
+    /// Returns the hash of the block that the vote supports.
+    pub fn get_block_hash(self) -> Option<Hash> {
+        match self {
+            Self::Prevote(block_hash) | Self::Precommit(block_hash) => Some(block_hash),
+            Self::Timeout => None,
+        }
+    }
+}
+
 /// A consensus vote.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

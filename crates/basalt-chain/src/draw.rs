@@ -1,0 +1,76 @@
+//! Deterministic sampling of validators in proportion to stake.
+
+use basalt_types::{ChainSpec, Hash, HashDomain, Round, ShardId, ValidatorId};
+use borsh::BorshSerialize;
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+
+/// Separates the random streams of one seed.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) enum Purpose {
+    BaseProposer,
+    Proposer(Round),
+    Collectors(Round),
+    Committee(ShardId),
+    Aggregators,
+    Relays,
+}
+
+/// Returns the ChaCha8 keystream for `seed` and `purpose`, as fractions of 2^64.
+pub(crate) fn generate_fractions(
+    seed: &Hash,
+    purpose: Purpose,
+) -> impl Iterator<Item = u64> + use<> {
+    let mut stream = ChaCha8Rng::from_seed(Hash::from_value(HashDomain::Seed, &(seed, purpose)).0);
+    std::iter::repeat_with(move || stream.next_u64())
+}
+
+/// Returns the first element of [`generate_fractions`].
+pub(crate) fn draw_fraction(seed: &Hash, purpose: Purpose) -> u64 {
+    generate_fractions(seed, purpose).next().expect("the stream is infinite")
+}
+
+/// Returns a sequence of fractions with a random start, whose every prefix is evenly spaced.
+///
+/// Duties drawn this way load each validator in proportion to its stake within one height.
+/// Independent draws do so only on average, and a height waits for the busiest validator.
+pub(crate) fn generate_spaced_fractions(
+    seed: &Hash,
+    purpose: Purpose,
+) -> impl Iterator<Item = u64> + use<> {
+    const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+    let start = Some(draw_fraction(seed, purpose));
+    std::iter::successors(start, |fraction| Some(fraction.wrapping_add(GOLDEN_RATIO_FRACTION)))
+}
+
+/// Maps fractions to a set of validators in proportion to stake.
+#[derive(Debug)]
+pub(crate) struct StakeTable {
+    validators: Vec<ValidatorId>,
+    cumulative_stakes: Vec<u64>,
+}
+
+impl StakeTable {
+    pub fn new(spec: &ChainSpec, validators: impl Iterator<Item = ValidatorId>) -> Self {
+        let validators: Vec<_> = validators.collect();
+        let add_stake = |sum: &mut u64, validator: &ValidatorId| {
+            *sum += spec.get_validator(*validator).stake;
+            Some(*sum)
+        };
+        Self { cumulative_stakes: validators.iter().scan(0, add_stake).collect(), validators }
+    }
+
+    pub fn validators(&self) -> &[ValidatorId] {
+        &self.validators
+    }
+
+    pub fn total_stake(&self) -> u64 {
+        self.cumulative_stakes.last().copied().unwrap_or(0)
+    }
+
+    /// Returns the validator at `fraction / 2^64` of the total stake. The table must not be empty.
+    pub fn select_validator(&self, fraction: u64) -> ValidatorId {
+        let position = ((u128::from(fraction) * u128::from(self.total_stake())) >> 64) as u64;
+        self.validators[self.cumulative_stakes.partition_point(|&stake| stake <= position)]
+    }
+}

@@ -1,0 +1,51 @@
+//! The reasons for which a block is invalid.
+
+use basalt_runtime::HeaderError;
+use basalt_types::{CertificateError, Hash, Height, ShardId, ValidatorId, encoding::DecodeError};
+
+/// A violated block validity rule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BlockError {
+    #[error("block has version {version} and epoch {epoch}, which this release does not support")]
+    Unsupported { version: u16, epoch: u32 },
+    #[error("block has height {actual}, expected {expected}")]
+    Height { actual: Height, expected: Height },
+    #[error("{field} is {actual}, expected {expected}")]
+    HashMismatch { field: &'static str, actual: Hash, expected: Hash },
+    #[error("timestamp_ms {timestamp_ms} is below the minimum {min_timestamp_ms}")]
+    Timestamp { timestamp_ms: u64, min_timestamp_ms: u64 },
+    #[error("proposer {proposer} is not a validator")]
+    UnknownProposer { proposer: ValidatorId },
+    #[error(
+        "seed_reveal must be present exactly if proposer {proposer} is base_proposer {base_proposer}"
+    )]
+    SeedReveal { proposer: ValidatorId, base_proposer: ValidatorId },
+    #[error("shard {shard} has no committee with seat_count {seat_count}")]
+    UnknownCommittee { shard: ShardId, seat_count: u16 },
+    #[error(
+        "chunk of shard {shard} has endorsed_seats {endorsed_seats}, below the quorum {quorum}"
+    )]
+    InsufficientSeats { shard: ShardId, endorsed_seats: u16, quorum: u16 },
+    #[error(
+        "shard {shard} is suspended: too few replicas confirmed chunks above durable_height {durable_height}"
+    )]
+    UnderReplicated { shard: ShardId, durable_height: Height },
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    ChunkHeader(#[from] HeaderError),
+    #[error("checkpoint: {0}")]
+    Checkpoint(#[from] DecodeError),
+}
+
+pub(crate) fn check_hash(
+    field: &'static str,
+    actual: Hash,
+    expected: Hash,
+) -> Result<(), BlockError> {
+    if actual != expected {
+        return Err(BlockError::HashMismatch { field, actual, expected });
+    }
+    Ok(())
+}

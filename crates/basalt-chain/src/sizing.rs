@@ -1,0 +1,111 @@
+//! Committee sizes derived from the probability that faulty validators hold a quorum of seats.
+
+use basalt_types::{CommitteeSize, Genesis};
+
+use crate::committee::excludes_replicas;
+
+/// Highest accepted probability that any committee of any shard is captured within a year.
+pub const MAX_YEARLY_RISK: f64 = 1e-6;
+/// Upper bound on how much faulty proposers raise that probability by withholding seed reveals.
+pub const SEED_BIAS_FACTOR: f64 = 4.0;
+const MAX_SEAT_COUNT: u16 = 4096;
+const MILLISECONDS_PER_YEAR: f64 = 31_536_000_000.0;
+
+/// No committee size is safe against the requested share of faulty stake.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "no committee of at most {MAX_SEAT_COUNT} seats is safe against faulty_stake {faulty_stake}"
+)]
+pub struct SizingError {
+    /// The requested share, from 0 to 1.
+    pub faulty_stake: f64,
+}
+
+/// Returns the smallest committee sizes whose yearly risk is at most [`MAX_YEARLY_RISK`].
+/// `genesis.committee_sizes` is ignored.
+pub fn derive_committee_sizes(
+    genesis: &Genesis,
+    faulty_stake: f64,
+) -> Result<Vec<CommitteeSize>, SizingError> {
+    let model = RiskModel::new(genesis, faulty_stake);
+    let size = (1..=MAX_SEAT_COUNT)
+        .map(|seat_count| CommitteeSize { seat_count, quorum: 2 * seat_count / 3 + 1 })
+        .find(|&size| model.compute_risk(&[size]) <= MAX_YEARLY_RISK);
+    Ok(vec![size.ok_or(SizingError { faulty_stake })?])
+}
+
+/// Returns an upper bound on the probability that `faulty_stake` captures a committee in a year.
+pub fn compute_yearly_risk(genesis: &Genesis, faulty_stake: f64) -> f64 {
+    RiskModel::new(genesis, faulty_stake).compute_risk(&genesis.committee_sizes)
+}
+
+/// Returns the largest share of faulty stake, up to the 1/3 of consensus, that keeps the yearly
+/// risk at or below [`MAX_YEARLY_RISK`].
+pub fn compute_tolerated_stake(genesis: &Genesis) -> f64 {
+    let (mut tolerated, mut excessive) = (0.0_f64, 0.5);
+    for _ in 0..40 {
+        let midpoint = tolerated.midpoint(excessive);
+        if compute_yearly_risk(genesis, midpoint) <= MAX_YEARLY_RISK {
+            tolerated = midpoint;
+        } else {
+            excessive = midpoint;
+        }
+    }
+    tolerated.min(1.0 / 3.0)
+}
+
+/// Returns P(X >= `minimum`) for X ~ Binomial(`trial_count`, `probability`) and `minimum` >= 1.
+pub fn compute_binomial_tail(trial_count: u16, minimum: u16, probability: f64) -> f64 {
+    if probability >= 1.0 {
+        return 1.0;
+    }
+    let log_odds = probability.ln() - (-probability).ln_1p();
+    let mut log_mass = f64::from(trial_count) * (-probability).ln_1p();
+    let mut tail = 0.0;
+    for success_count in 1..=trial_count {
+        log_mass +=
+            (f64::from(trial_count - success_count + 1) / f64::from(success_count)).ln() + log_odds;
+        if success_count >= minimum {
+            tail += log_mass.exp();
+        }
+    }
+    tail
+}
+
+struct RiskModel {
+    faulty_seat_probability: f64,
+    yearly_draw_count: f64,
+}
+
+impl RiskModel {
+    /// Assumes the worst case for every shard: the largest excluded replica set is honest.
+    fn new(genesis: &Genesis, faulty_stake: f64) -> Self {
+        let mut replica_stakes = vec![0_u64; genesis.shards.len()];
+        let mut total_stake = 0_u64;
+        for validator in &genesis.validators {
+            total_stake = total_stake.saturating_add(validator.stake);
+            for shard in &validator.shards {
+                if let Some(stake) = replica_stakes.get_mut(shard.as_index()) {
+                    *stake = stake.saturating_add(validator.stake);
+                }
+            }
+        }
+        replica_stakes.retain(|&stake| excludes_replicas(stake, total_stake));
+        let excluded_share =
+            replica_stakes.into_iter().max().unwrap_or(0) as f64 / total_stake as f64;
+        let yearly_height_count =
+            MILLISECONDS_PER_YEAR / f64::from(genesis.parameters.block_interval_ms);
+        Self {
+            faulty_seat_probability: faulty_stake / (1.0 - excluded_share),
+            yearly_draw_count: SEED_BIAS_FACTOR * yearly_height_count * genesis.shards.len() as f64,
+        }
+    }
+
+    /// A faulty producer picks whichever size it has captured, so the risks of all sizes add up.
+    fn compute_risk(&self, sizes: &[CommitteeSize]) -> f64 {
+        let compute_capture = |size: &CommitteeSize| {
+            compute_binomial_tail(size.seat_count, size.quorum, self.faulty_seat_probability)
+        };
+        (self.yearly_draw_count * sizes.iter().map(compute_capture).sum::<f64>()).min(1.0)
+    }
+}

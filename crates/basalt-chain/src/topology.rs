@@ -1,0 +1,59 @@
+//! The fixed grouping of validators by region. It affects routing, never safety.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use basalt_types::{ChainSpec, ValidatorId};
+
+use crate::draw::StakeTable;
+
+/// Maximum number of validators to which one relay forwards a proposal.
+const MAX_GROUP_SIZE: usize = 32;
+
+/// Regions and proposal relay groups of the validator set.
+#[derive(Debug)]
+pub struct Topology {
+    pub(crate) spec: Arc<ChainSpec>,
+    pub(crate) all_validators: StakeTable,
+    /// In descending order of stake.
+    pub(crate) regions: Vec<StakeTable>,
+    region_indexes: Vec<usize>,
+    groups: Vec<Vec<ValidatorId>>,
+}
+
+impl Topology {
+    pub(crate) fn new(spec: Arc<ChainSpec>) -> Self {
+        let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
+        for validator in spec.iter_validators() {
+            members_by_name
+                .entry(&spec.get_validator(validator).region)
+                .or_default()
+                .push(validator);
+        }
+        let mut regions: Vec<_> = members_by_name
+            .into_values()
+            .map(|members| StakeTable::new(&spec, members.into_iter()))
+            .collect();
+        regions.sort_by_key(|region| Reverse(region.total_stake()));
+
+        let mut region_indexes = vec![0; spec.validator_count()];
+        let mut groups = Vec::new();
+        for (region_index, region) in regions.iter().enumerate() {
+            let members = region.validators();
+            members.iter().for_each(|member| region_indexes[member.as_index()] = region_index);
+            let group_size = members.len().div_ceil(members.len().div_ceil(MAX_GROUP_SIZE));
+            groups.extend(members.chunks(group_size).map(<[_]>::to_vec));
+        }
+        let all_validators = StakeTable::new(&spec, spec.iter_validators());
+        Self { spec, all_validators, regions, region_indexes, groups }
+    }
+
+    /// Returns a number that is equal for validators of the same region.
+    pub fn get_region_index(&self, validator: ValidatorId) -> usize {
+        self.region_indexes[validator.as_index()]
+    }
+
+    /// A partition of the validators into small groups, each within one region.
+    pub fn groups(&self) -> &[Vec<ValidatorId>] {
+        &self.groups
+    }
+}
