@@ -1,0 +1,112 @@
+//! Validation of submitted transactions against the shard's state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::{
+    MAX_NONCE_RANGES, NonceError, NonceSet, ShardState, TransactionError, VerifiedTransaction,
+    validate_expiry, validate_transaction,
+};
+use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
+use basalt_types::{
+    AccountId, ChainSpec, Hash, Height, PublicKey, ShardId, SignedTransaction, Transaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The reason why a replica did not accept a transaction.
+///
+/// An error describes this submission only. An earlier submission of the same transaction may be
+/// pending or executed, which the caller looks up by id.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum AdmissionError {
+    #[error(transparent)]
+    Transaction(#[from] TransactionError),
+    #[error("the backlog of shard {shard} is full")]
+    ShardBacklog { shard: ShardId },
+    #[error("sender {from} already has {pending_count} pending transactions")]
+    SenderBacklog { from: AccountId, pending_count: u32 },
+    #[error("the backlog of credits for shard {destination} is full")]
+    DestinationBacklog { destination: ShardId },
+    #[error("shard {shard} is stalled")]
+    Stalled { shard: ShardId },
+    #[error("the node's submission queue is full")]
+    Overloaded,
+    #[error("the replica does not have the current state of the shard")]
+    Unavailable,
+}
+
+impl AdmissionError {
+    /// Returns whether the client should submit the same bytes again after a delay.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Transaction(error) => {
+                matches!(error, TransactionError::Nonce(NonceError::TooManyGaps { .. }))
+            }
+            _ => true,
+        }
+    }
+}
+
+/// Transactions that were checked for everything but their signatures.
+#[derive(Clone, Debug)]
+pub struct CheckedBatch {
+    chain_id: Hash,
+    results: Vec<Result<(SignedTransaction, PublicKey), TransactionError>>,
+}
+
+/// Checks that each of `transactions` could execute on `state` at the height after `head`.
+/// Balances and recipients are not checked: execution declines such transfers with a final outcome.
+pub fn check_transactions(
+    spec: &ChainSpec,
+    state: &ShardState,
+    head: Height,
+    transactions: Vec<SignedTransaction>,
+) -> CheckedBatch {
+    let (height, max_expiry_blocks) = (head.next(), spec.parameters().max_expiry_blocks);
+    let mut full_nonce_sets: BTreeMap<AccountId, NonceSet> = BTreeMap::new();
+    let check_transaction = |signed: SignedTransaction| {
+        let Transaction { from, nonce, expiry_height, .. } = signed.transaction;
+        validate_transaction(spec, &signed.transaction)?;
+        validate_expiry(spec, expiry_height, height)?;
+        let account =
+            state.get_account(spec, from).ok_or(TransactionError::UnknownSender { from })?;
+        let nonces = &account.authority.nonces;
+        let result = nonces.validate(nonce, height, max_expiry_blocks);
+        // A full set admits only adjacent nonces, including those adjacent to an earlier item.
+        let extends_earlier_item = nonces.range_count() == MAX_NONCE_RANGES && {
+            let nonces = full_nonce_sets.entry(from).or_insert_with(|| nonces.clone());
+            nonces.insert(nonce, height, max_expiry_blocks).is_ok()
+        };
+        if !extends_earlier_item {
+            result?;
+        }
+        Ok((signed, account.public_key()))
+    };
+    let results = transactions.into_iter().map(check_transaction).collect();
+    CheckedBatch { chain_id: *spec.chain_id(), results }
+}
+
+impl CheckedBatch {
+    /// Returns the result of each transaction, in order. Signatures are verified as one batch, and
+    /// by bisection if that fails.
+    pub fn verify_signatures(self) -> Vec<Result<Arc<VerifiedTransaction>, AdmissionError>> {
+        let (mut claims, mut result_indexes) = (Vec::new(), Vec::new());
+        let mut results = Vec::with_capacity(self.results.len());
+        for (index, result) in self.results.into_iter().enumerate() {
+            results.push(result.map_err(AdmissionError::from).map(|(signed, public_key)| {
+                let hash = signed.transaction.compute_hash(&self.chain_id);
+                claims.push(SignatureClaim {
+                    public_key,
+                    digest: hash,
+                    signature: signed.signature,
+                });
+                result_indexes.push(index);
+                Arc::new(VerifiedTransaction { signed, hash, public_key })
+            }));
+        }
+        for claim_index in find_invalid_indexes(&claims, &verify_batch) {
+            results[result_indexes[claim_index]] = Err(TransactionError::InvalidSignature.into());
+        }
+        results
+    }
+}

@@ -1,0 +1,275 @@
+//! Limits and fairness of the pool, together with the chunk builder.
+
+use std::sync::Arc;
+
+use basalt_mempool::{
+    AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS, Mempool, Origin,
+    TransactionError,
+};
+use basalt_runtime::VerifiedTransaction;
+use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
+use basalt_types::{
+    AccountId, Height, Operation, Parameters, PublicKey, ShardId, Signature, SignedTransaction,
+    Transaction,
+};
+
+const SHARD: ShardId = ShardId(0);
+const SHARD_COUNT: u16 = 4;
+
+fn get_account(shard: u64, index: u64) -> AccountId {
+    AccountId::from_leaf_index(ShardId(shard as u16), index as u32, SHARD_COUNT)
+}
+
+/// The producer of shard 0. Senders are named by their leaf index.
+struct Producer {
+    fixture: TestLedger,
+    pool: Mempool,
+    byte_budget: usize,
+}
+
+impl Producer {
+    fn new(accounts_per_shard: u32, max_batch_credits: u16, byte_budget: usize) -> Self {
+        let parameters = Parameters { max_batch_credits, ..Parameters::default() };
+        let config = TestConfig {
+            shard_count: SHARD_COUNT,
+            accounts_per_shard,
+            parameters,
+            ..TestConfig::default()
+        };
+        let fixture = TestLedger::new(&config);
+        let mut pool = Mempool::new(fixture.spec().clone(), SHARD);
+        pool.advance(fixture.ledger(), byte_budget);
+        Self { fixture, pool, byte_budget }
+    }
+
+    fn submit_transfer(
+        &mut self,
+        sender: u64,
+        to: AccountId,
+        nonce: u64,
+    ) -> Result<(), AdmissionError> {
+        self.pool.insert(
+            self.fixture.sign_transfer(get_account(0, sender), to, 1, nonce),
+            Origin::Client,
+        )
+    }
+
+    /// Finalizes one height, and returns the sender and nonce of each executed transaction.
+    fn advance_without(&mut self, omitted_shards: &[ShardId]) -> Vec<(u64, u64)> {
+        let Self { fixture, pool, byte_budget } = self;
+        let candidates = pool.select_candidates(*byte_budget);
+        let shards = fixture.spec().iter_shards().filter(|shard| !omitted_shards.contains(shard));
+        let chunks: Vec<_> =
+            shards.map(|shard| fixture.build_chunk(shard, &candidates, *byte_budget)).collect();
+        fixture.include_chunks(&chunks);
+        let mut executed = Vec::new();
+        for built in chunks {
+            pool.remove(&built.invalid);
+            for SignedTransaction { transaction, .. } in built.chunk.body.transactions {
+                pool.remove(&[transaction.compute_hash(fixture.spec().chain_id())]);
+                executed.push((transaction.from.get_leaf_index(SHARD_COUNT), transaction.nonce.0));
+            }
+        }
+        pool.advance(fixture.ledger(), *byte_budget);
+        executed
+    }
+
+    fn advance(&mut self) -> Vec<(u64, u64)> {
+        self.advance_without(&[])
+    }
+}
+
+#[test]
+fn serves_senders_round_robin_with_ascending_nonces() {
+    let mut producer = Producer::new(16, 2048, usize::MAX);
+    for (sender, nonce) in [(9, 2), (9, 0), (9, 1), (3, 7), (5, 1), (5, 0), (9, 0)] {
+        assert_eq!(producer.submit_transfer(sender, AccountId(1), nonce), Ok(()));
+    }
+    assert_eq!(producer.advance(), [(9, 0), (3, 7), (5, 0), (9, 1), (5, 1), (9, 2)]);
+    assert!(producer.pool.is_empty());
+}
+
+#[test]
+fn executes_one_of_two_transactions_with_the_same_nonce() {
+    let mut producer = Producer::new(16, 2048, usize::MAX);
+    assert_eq!(producer.submit_transfer(1, AccountId(1), 0), Ok(()));
+    assert_eq!(producer.submit_transfer(1, AccountId(2), 0), Ok(()));
+    assert_eq!((producer.advance(), producer.advance()), (vec![(1, 0)], vec![]));
+    assert!(
+        producer.fixture.get_balance(AccountId(1)) > producer.fixture.get_balance(AccountId(2))
+    );
+    assert!(producer.pool.is_empty());
+}
+
+#[test]
+fn sustains_bursts_of_one_sender() {
+    let mut producer = Producer::new(2048, 2048, 1 << 20);
+    for height in 0..3 {
+        for nonce in height * 6250..(height + 1) * 6250 {
+            assert_eq!(producer.submit_transfer(1, AccountId(nonce % 8192), nonce), Ok(()));
+        }
+        assert_eq!(producer.submit_transfer(2, AccountId(1), height), Ok(()));
+        assert_eq!(producer.advance().len(), 6251);
+    }
+}
+
+#[test]
+fn refuses_an_excessive_sender_without_affecting_others() {
+    let mut producer = Producer::new(64, 2048, 10_000);
+    let refused_nonce =
+        (0..1000).find(|&nonce| producer.submit_transfer(1, AccountId(1), nonce).is_err()).unwrap();
+    assert!((250..280).contains(&refused_nonce), "two budgets hold about 270: {refused_nonce}");
+    let expected = AdmissionError::SenderBacklog {
+        from: get_account(0, 1),
+        pending_count: refused_nonce as u32,
+    };
+    assert_eq!(producer.submit_transfer(1, AccountId(1), refused_nonce), Err(expected));
+
+    let others: Vec<_> = (2..12).flat_map(|sender| [(sender, 0), (sender, 1)]).collect();
+    for &(sender, nonce) in &others {
+        assert_eq!(producer.submit_transfer(sender, AccountId(1), nonce), Ok(()));
+    }
+    let executed = producer.advance();
+    assert!(others.iter().all(|transaction| executed.contains(transaction)));
+}
+
+#[test]
+fn refuses_overload_and_still_drains_an_accepted_burst() {
+    let mut producer = Producer::new(2048, 2048, 20_000);
+    for nonce in 0..100 {
+        assert_eq!(producer.submit_transfer(0, AccountId(1), nonce), Ok(()));
+    }
+    let (mut senders, mut executed) = (1..2048, Vec::new());
+    for _ in 0..7 {
+        let error = senders.find_map(|sender| {
+            producer.submit_transfer(sender * 773 % 2048, AccountId(1), 0).err()
+        });
+        assert_eq!(error, Some(AdmissionError::ShardBacklog { shard: SHARD }));
+        assert!(producer.pool.len() < 300);
+        executed.extend(producer.advance());
+    }
+    assert_eq!(executed.iter().filter(|(sender, _)| *sender == 0).count(), 100);
+    (0..3).for_each(|_| drop(producer.advance()));
+    assert!(producer.pool.is_empty());
+}
+
+#[test]
+fn limits_distinct_credits_for_each_destination() {
+    let mut producer = Producer::new(128, 10, usize::MAX);
+    let expected = Err(AdmissionError::DestinationBacklog { destination: ShardId(1) });
+    for index in 0..30 {
+        assert_eq!(producer.submit_transfer(1, get_account(1, index), index), Ok(()));
+    }
+    assert_eq!(producer.submit_transfer(1, get_account(1, 30), 30), expected);
+    for index in 30..40 {
+        assert_eq!(producer.submit_transfer(index, get_account(1, index), 0), Ok(()));
+    }
+    assert_eq!(producer.submit_transfer(40, get_account(1, 40), 0), expected);
+    // A queued credit, another destination and the sender's own shard are not limited.
+    for sender in 41..91 {
+        assert_eq!(producer.submit_transfer(sender, get_account(1, 0), 0), Ok(()));
+        assert_eq!(producer.submit_transfer(sender, get_account(0, sender), 1), Ok(()));
+    }
+    assert_eq!(producer.submit_transfer(1, get_account(2, 0), 31), Ok(()));
+
+    let executed_counts = [(); 5].map(|()| producer.advance().len());
+    assert_eq!(executed_counts, [10 + 100 + 1, 10, 10, 10, 0]);
+    assert_eq!(producer.submit_transfer(1, get_account(1, 30), 30), Ok(()));
+}
+
+#[test]
+fn transfers_without_a_grant_do_not_use_the_byte_budget() {
+    let mut producer = Producer::new(512, 2, 3000);
+    for index in 0..500 {
+        let transfer =
+            producer.fixture.sign_transfer(get_account(0, index), get_account(1, index), 1, 0);
+        assert_eq!(producer.pool.insert(transfer, Origin::Replica), Ok(()));
+    }
+    assert_eq!(producer.submit_transfer(499, get_account(2, 0), 1), Ok(()));
+    assert_eq!(producer.advance(), [(0, 0), (1, 0), (499, 1)]);
+}
+
+#[test]
+fn refuses_clients_while_the_source_or_destination_is_stalled() {
+    for shard in [SHARD, ShardId(1)] {
+        let mut producer = Producer::new(16, 2048, usize::MAX);
+        (0..3).for_each(|_| drop(producer.advance_without(&[shard])));
+        assert_eq!(producer.submit_transfer(1, AccountId(1), 0), Ok(()));
+        producer.advance_without(&[shard]);
+        assert_eq!(
+            producer.submit_transfer(1, AccountId(1), 1),
+            Err(AdmissionError::Stalled { shard })
+        );
+
+        let forwarded = producer.fixture.sign_transfer(get_account(0, 1), AccountId(1), 1, 1);
+        assert_eq!(producer.pool.insert(forwarded, Origin::Replica), Ok(()));
+        assert_eq!(producer.submit_transfer(1, AccountId(1), 1), Ok(()), "a duplicate succeeds");
+        assert_eq!(producer.advance_without(&[shard]), []);
+        assert!([producer.advance(), producer.advance()].concat().contains(&(1, 1)));
+        assert_eq!(producer.submit_transfer(1, AccountId(1), 2), Ok(()));
+    }
+}
+
+#[test]
+fn replaces_a_copy_signed_by_a_rotated_key() {
+    let mut producer = Producer::new(16, 2048, usize::MAX);
+    let (sender, new_key) = (get_account(0, 1), derive_account_key(AccountId(999)));
+    let rotation = Operation::RotateKey { public_key: new_key.get_public_key() };
+    assert_eq!(
+        producer.pool.insert(producer.fixture.sign_operation(sender, 0, rotation), Origin::Client),
+        Ok(())
+    );
+    let stale = producer.fixture.sign_transfer(sender, AccountId(1), 1, 1);
+    assert_eq!(producer.pool.insert(stale.clone(), Origin::Client), Ok(()));
+    assert_eq!(producer.advance(), [(1, 0)]);
+
+    let replacement = producer.fixture.sign_with_key(stale.signed.transaction.clone(), &new_key);
+    assert!(producer.pool.contains(&replacement.hash));
+    assert_eq!(producer.pool.insert(replacement, Origin::Client), Ok(()));
+    assert_eq!(producer.advance(), [(1, 1)]);
+}
+
+#[test]
+fn drops_a_transaction_after_its_expiry_height() {
+    let mut producer = Producer::new(16, 2048, usize::MAX);
+    let template =
+        producer.fixture.build_transaction(AccountId(4), 0, build_transfer(AccountId(1), 1));
+    let transaction = Transaction { expiry_height: Height(2), ..template };
+    let transfer = producer.fixture.sign_with_key(transaction, &derive_account_key(AccountId(4)));
+    assert_eq!(producer.pool.insert(transfer.clone(), Origin::Client), Ok(()));
+    for expected_count in [1, 0] {
+        producer.advance_without(&[SHARD]);
+        assert_eq!(producer.pool.len(), expected_count);
+    }
+    let expected = TransactionError::Expired { expiry_height: Height(2), height: Height(3) };
+    assert_eq!(producer.pool.insert(transfer, Origin::Replica), Err(expected.into()));
+}
+
+#[test]
+fn bounds_transactions_from_replicas() {
+    let Producer { fixture, mut pool, .. } = Producer::new(16, 2048, 1000);
+    let mut insert_unsigned = |from, nonce: usize| {
+        let transaction =
+            fixture.build_transaction(from, nonce as u64, build_transfer(AccountId(1), 1));
+        let hash = transaction.compute_hash(fixture.spec().chain_id());
+        let signed = SignedTransaction { transaction, signature: Signature([0; 64]) };
+        pool.insert(
+            Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) }),
+            Origin::Replica,
+        )
+    };
+    let from = AccountId(0);
+    for nonce in 0..MAX_SENDER_TRANSACTIONS {
+        assert_eq!(insert_unsigned(from, nonce), Ok(()));
+    }
+    let expected =
+        AdmissionError::SenderBacklog { from, pending_count: MAX_SENDER_TRANSACTIONS as u32 };
+    assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
+    for index in MAX_SENDER_TRANSACTIONS..MAX_POOL_TRANSACTIONS {
+        assert_eq!(insert_unsigned(get_account(0, index as u64), 0), Ok(()));
+    }
+    assert_eq!(
+        insert_unsigned(AccountId(4), 0),
+        Err(AdmissionError::ShardBacklog { shard: SHARD })
+    );
+}
