@@ -14,12 +14,19 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Send open-loop load to a test network, and measure and check the results
+    Load(basalt_load::LoadArguments),
+    /// Process the reports of `basalt load`
+    #[command(subcommand)]
+    Report(basalt_load::ReportCommand),
     /// Print the version
     Version,
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,
+        Command::Report(command) => basalt_load::run_report(command)?,
         Command::Version => block_on(async { println!(env!("CARGO_PKG_VERSION")) })?,
     }
     Ok(ExitCode::SUCCESS)

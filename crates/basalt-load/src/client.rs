@@ -1,0 +1,227 @@
+//! The API requests of the load generator. Each one is recorded in the history, and each height in
+//! a response raises the highest known height.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_api::{
+    AccountQuery, BatchResponse, ErrorCode, HeadQuery, HeadResponse, NodeStatusResponse, Problem,
+    ReadQuery, StatusResponse,
+};
+use basalt_client::{NodeClient, NodeError, build_http_client};
+use basalt_files::NetworkNode;
+use basalt_types::{AccountId, Amount, ChainSpec, FinalizedBlock, Height, ShardId, TransactionId};
+use serde::Serialize;
+use serde_json::json;
+use tokio::sync::watch;
+
+use crate::{
+    history::{History, Reply, Request, TransferFields},
+    transfer::SignedTransfer,
+};
+
+/// The logical client that sends a request.
+#[derive(Clone, Copy)]
+pub enum Caller {
+    Shard(ShardId),
+    Reader,
+    Model,
+    Monitor,
+}
+
+/// The sender, the recipient and the timeout of a request.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub caller: Caller,
+    /// Index in `network.json`.
+    pub node: usize,
+    pub timeout: Duration,
+}
+
+/// Returns the node's answer, if `error` is one.
+pub fn get_problem(error: &NodeError) -> Option<&Problem> {
+    if let NodeError::Problem(problem) = error { Some(problem) } else { None }
+}
+
+/// Returns whether `problem` describes the node, so that another replica may succeed at once.
+pub fn is_node_failure(problem: &Problem) -> bool {
+    problem.status >= 500 || problem.code == ErrorCode::ExpiryTooFar
+}
+
+pub struct Client {
+    pub spec: ChainSpec,
+    nodes: Vec<NodeClient>,
+    partition_index: u32,
+    history: Option<History>,
+    highest_height: watch::Sender<Height>,
+}
+
+impl Client {
+    pub fn new(
+        spec: ChainSpec,
+        entries: &[NetworkNode],
+        partition_index: u32,
+        history: Option<History>,
+    ) -> Result<Self, NodeError> {
+        let http_client = build_http_client()?;
+        let nodes =
+            entries.iter().map(|entry| NodeClient::new(http_client.clone(), &entry.api_url));
+        let highest_height = watch::Sender::default();
+        Ok(Self { spec, nodes: nodes.collect(), partition_index, history, highest_height })
+    }
+
+    pub fn close_history(&self) -> std::io::Result<()> {
+        self.history.as_ref().map_or(Ok(()), History::close_file)
+    }
+
+    /// Returns the greatest finalized height that any node has reported.
+    pub fn get_highest_height(&self) -> Height {
+        *self.highest_height.borrow()
+    }
+
+    /// Waits until any node has reported `height` to another task.
+    pub async fn wait_for_height(&self, height: Height) {
+        let mut receiver = self.highest_height.subscribe();
+        receiver.wait_for(|&highest| highest >= height).await.expect("self holds the sender");
+    }
+
+    pub async fn submit_transfers(
+        &self,
+        call: Call,
+        min_height: Height,
+        transfers: &[SignedTransfer],
+    ) -> Result<BatchResponse, NodeError> {
+        let describe_transfer = |SignedTransfer { scheduled, id, signed }: &_| TransferFields {
+            id: *id,
+            from: scheduled.from,
+            to: scheduled.to,
+            currency: &self.spec.genesis().currencies[scheduled.currency.as_index()].code,
+            amount: scheduled.amount,
+            nonce: signed.transaction.nonce,
+            expiry_height: id.expiry_height,
+        };
+        let request =
+            || Request::Submit { transfers: transfers.iter().map(describe_transfer).collect() };
+        let signed: Vec<_> = transfers.iter().map(|transfer| transfer.signed.clone()).collect();
+        let (node, min_height) = (self.get_node(call), Some(min_height));
+        let response = node.submit_batch(self.spec.chain_id(), &signed, ReadQuery { min_height });
+        let response = self.record_call(call, min_height, request, response, Clone::clone).await?;
+        self.observe_height(response.height.unwrap_or_default());
+        Ok(response)
+    }
+
+    pub async fn get_statuses(
+        &self,
+        call: Call,
+        min_height: Height,
+        ids: &[TransactionId],
+    ) -> Result<StatusResponse, NodeError> {
+        let (node, min_height) = (self.get_node(call), Some(min_height));
+        let request = || Request::Status { ids };
+        let response = node.get_statuses(ids, ReadQuery { min_height });
+        let response = self.record_call(call, min_height, request, response, Clone::clone).await?;
+        self.observe_height(response.height);
+        Ok(response)
+    }
+
+    /// Returns the height of the answer and the balances. An unopened account has none.
+    pub async fn get_balances(
+        &self,
+        call: Call,
+        min_height: Option<Height>,
+        account: AccountId,
+    ) -> Result<(Height, BTreeMap<String, Amount>), NodeError> {
+        let (node, request) = (self.get_node(call), || Request::Account { account });
+        let response = node.get_account(account, AccountQuery { min_height, ..Default::default() });
+        let result = self.record_call(call, min_height, request, response, Clone::clone).await;
+        let (height, balances) = match result {
+            Ok(response) => (response.height, response.balances),
+            Err(error) => match get_problem(&error) {
+                Some(&Problem {
+                    code: ErrorCode::AccountNotFound, height: Some(height), ..
+                }) => (height, BTreeMap::new()),
+                _ => return Err(error),
+            },
+        };
+        self.observe_height(height);
+        Ok((height, balances))
+    }
+
+    /// Returns the node's height once it reaches `min_height`. `wait` adds to the call's timeout.
+    pub async fn get_head(
+        &self,
+        call: Call,
+        min_height: Height,
+        wait: Duration,
+    ) -> Result<Height, NodeError> {
+        let (node, min_height) = (self.get_node(call), Some(min_height));
+        let query = HeadQuery { min_height, timeout_ms: Some(wait.as_millis() as u32) };
+        let describe_head =
+            |head: &HeadResponse| json!({ "height": head.height, "hash": head.hash });
+        let (request, response) = (|| Request::Head {}, node.get_head(query));
+        let head = self.record_call(call, min_height, request, response, describe_head).await?;
+        self.observe_height(head.height);
+        Ok(head.height)
+    }
+
+    pub async fn get_block(&self, call: Call, height: Height) -> Result<FinalizedBlock, NodeError> {
+        let (node, request) = (self.get_node(call), || Request::Block { height });
+        let describe_block = |FinalizedBlock { block, .. }: &_| {
+            let shards: Vec<_> = block.body.chunks.iter().map(|chunk| chunk.header.shard).collect();
+            json!({
+                "height": block.header.height,
+                "hash": block.header.compute_hash(),
+                "parent_hash": block.header.parent_hash,
+                "included_shards": shards,
+            })
+        };
+        self.record_call(call, None, request, node.get_block(height), describe_block).await
+    }
+
+    /// Fails for a node of another chain, such as a later network on the same ports.
+    pub async fn get_node_status(&self, call: Call) -> Result<NodeStatusResponse, NodeError> {
+        let node = self.get_node(call);
+        let (request, response) = (|| Request::NodeStatus {}, node.get_node_status());
+        let status = self.record_call(call, None, request, response, Clone::clone).await?;
+        if status.chain_id != *self.spec.chain_id() {
+            return Err(NodeError::InvalidResponse(format!("chain_id is {}", status.chain_id)));
+        }
+        self.observe_height(status.head_height);
+        Ok(status)
+    }
+
+    fn get_node(&self, call: Call) -> NodeClient {
+        self.nodes[call.node].clone().with_timeout(call.timeout)
+    }
+
+    fn observe_height(&self, height: Height) {
+        self.highest_height
+            .send_if_modified(|highest| std::mem::replace(highest, height.max(*highest)) < height);
+    }
+
+    /// Awaits `response`. Calls the two `describe` functions only if there is a history.
+    async fn record_call<'a, T, R: Serialize>(
+        &self,
+        call: Call,
+        min_height: Option<Height>,
+        describe_request: impl FnOnce() -> Request<'a>,
+        response: impl Future<Output = Result<T, NodeError>>,
+        describe_response: impl FnOnce(&T) -> R,
+    ) -> Result<T, NodeError> {
+        let Some(history) = &self.history else { return response.await };
+        let partition = self.partition_index;
+        let client = match call.caller {
+            Caller::Shard(shard) => format!("{partition}/shard-{shard}"),
+            Caller::Reader => format!("{partition}/reader"),
+            Caller::Model => format!("{partition}/model"),
+            Caller::Monitor => format!("{partition}/monitor"),
+        };
+        let request = history.record_request(client, call.node, min_height, describe_request());
+        let result = response.await;
+        request.record_reply(match &result {
+            Ok(response) => Reply::Response(describe_response(response)),
+            Err(NodeError::Problem(problem)) => Reply::Problem(problem),
+            Err(error) => Reply::Error(error.to_string()),
+        });
+        result
+    }
+}

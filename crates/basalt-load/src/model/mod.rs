@@ -1,0 +1,178 @@
+//! The client's own copy of the balances, against which it checks the network's answers.
+//!
+//! The model replays the reported outcomes on the opening balances, height by height. The client
+//! knows neither the order inside a chunk nor the outcome of an unfinished transfer, so the model
+//! reports a mismatch only if no order and no outcome explains the answers.
+
+mod check;
+mod sample;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+
+use basalt_types::{AccountId, CurrencyId, DeclineReason, Height};
+
+use crate::{
+    schedule::ScheduledTransfer,
+    transfer::{Progress, TransferResult},
+};
+pub use check::{Balance, BalanceChange, CheckResult, merge_changes};
+pub use sample::select_balances;
+
+/// Identifies one balance.
+pub type BalanceKey = (AccountId, CurrencyId);
+
+/// The finalized movements of one balance at one height.
+#[derive(Clone, Copy, Default)]
+struct Movements {
+    debits: u64,
+    /// Credits from other shards, which precede the chunk's transfers.
+    remote_credits: u64,
+    /// Credits from the same shard, which are interleaved with the debits.
+    local_credits: u64,
+    min_declined_amount: Option<u64>,
+}
+
+struct TrackedBalance {
+    opening: Balance,
+    movements: BTreeMap<Height, Movements>,
+    unfinished_debits: i128,
+    unfinished_credits: i128,
+}
+
+pub struct Model {
+    balances: HashMap<BalanceKey, TrackedBalance>,
+    shard_count: u16,
+    /// Every account below this number exists.
+    account_count: u64,
+    /// Whether other partitions credit the tracked balances.
+    is_partitioned: bool,
+    check: CheckResult,
+}
+
+impl Model {
+    /// Tracks the balances of `openings`, which must be read before the first submission.
+    pub fn new(
+        openings: BTreeMap<BalanceKey, Balance>,
+        shard_count: u16,
+        account_count: u64,
+        is_partitioned: bool,
+    ) -> Self {
+        let track_balance = |opening| TrackedBalance {
+            opening,
+            movements: BTreeMap::new(),
+            unfinished_debits: 0,
+            unfinished_credits: 0,
+        };
+        let balances = openings.into_iter().map(|(key, opening)| (key, track_balance(opening)));
+        let check = CheckResult::default();
+        Self { balances: balances.collect(), shard_count, account_count, is_partitioned, check }
+    }
+
+    /// Records the last known state of a transfer.
+    pub fn record_result(&mut self, result: &TransferResult) {
+        let ScheduledTransfer { from, to, currency, amount, .. } = result.transfer;
+        let is_local = from.get_shard(self.shard_count) == to.get_shard(self.shard_count);
+        self.check_outcome(result, is_local);
+        let add_amount = |total: &mut u64| *total = total.saturating_add(amount.0);
+        if let Some(sender) = self.balances.get_mut(&(from, currency)) {
+            match result.progress {
+                Progress::Debited { debit } | Progress::Credited { debit, .. } => {
+                    self.check.replayed_outcomes += 1;
+                    add_amount(&mut sender.movements.entry(debit.height).or_default().debits);
+                }
+                Progress::Declined { decline, reason: DeclineReason::InsufficientFunds } => {
+                    self.check.replayed_outcomes += 1;
+                    let movements = sender.movements.entry(decline.height).or_default();
+                    let minimum = movements.min_declined_amount.get_or_insert(amount.0);
+                    *minimum = amount.0.min(*minimum);
+                }
+                Progress::Unknown => sender.unfinished_debits += i128::from(amount.0),
+                Progress::Declined { .. } | Progress::NeverExecuted => {}
+            }
+        }
+        if let Some(recipient) = self.balances.get_mut(&(to, currency)) {
+            match result.progress {
+                Progress::Credited { credit, .. } => {
+                    let Movements { local_credits, remote_credits, .. } =
+                        recipient.movements.entry(credit.height).or_default();
+                    add_amount(if is_local { local_credits } else { remote_credits });
+                }
+                Progress::Unknown | Progress::Debited { .. } => {
+                    recipient.unfinished_credits += i128::from(amount.0);
+                }
+                Progress::Declined { .. } | Progress::NeverExecuted => {}
+            }
+        }
+    }
+
+    /// Replays every tracked balance. Returns the result, and the expected change of each balance
+    /// that has a value in `closings`.
+    pub fn replay_outcomes(
+        &self,
+        closings: &BTreeMap<BalanceKey, Balance>,
+    ) -> (CheckResult, Vec<BalanceChange>) {
+        let mut check = self.check.clone();
+        let mut changes = Vec::new();
+        for (&key, tracked) in BTreeMap::from_iter(&self.balances) {
+            let change = self.replay_balance(key.0, tracked, &mut check);
+            changes.extend(closings.get(&key).map(|&closing| BalanceChange {
+                key,
+                opening: tracked.opening,
+                closing,
+                min: change - tracked.unfinished_debits,
+                max: change + tracked.unfinished_credits,
+                partitions: 1,
+            }));
+        }
+        (check, changes)
+    }
+
+    /// Checks the rules that do not depend on a balance.
+    fn check_outcome(&mut self, result: &TransferResult, is_local: bool) {
+        let is_possible = match result.progress {
+            Progress::Credited { debit, credit } if is_local => credit.height == debit.height,
+            Progress::Credited { debit, credit } => credit.height > debit.height,
+            Progress::Declined { reason: DeclineReason::UnknownRecipient, .. } => {
+                result.transfer.to.0 >= self.account_count
+            }
+            Progress::Declined { reason, .. } => reason == DeclineReason::InsufficientFunds,
+            Progress::Unknown | Progress::NeverExecuted | Progress::Debited { .. } => true,
+        };
+        if !is_possible {
+            self.check.record_mismatch(format!("impossible outcome: {result:?}"));
+        }
+    }
+
+    /// Returns the sum of the finalized movements of `tracked`.
+    fn replay_balance(
+        &self,
+        account: AccountId,
+        tracked: &TrackedBalance,
+        check: &mut CheckResult,
+    ) -> i128 {
+        let opening = i128::from(tracked.opening.amount.0);
+        let mut balance = opening;
+        for (height, movements) in &tracked.movements {
+            balance += i128::from(movements.remote_credits) - i128::from(movements.debits);
+            let min_balance = (balance - tracked.unfinished_debits).max(0);
+            if let Some(amount) = movements.min_declined_amount
+                && i128::from(amount) <= min_balance
+            {
+                check.record_mismatch(format!(
+                    "{account} had at least {min_balance} at height {height}, \
+                     but amount {amount} was declined"
+                ));
+            }
+            balance += i128::from(movements.local_credits);
+            let max_balance = balance + tracked.unfinished_credits;
+            if max_balance < 0 && !self.is_partitioned {
+                check.record_mismatch(format!(
+                    "{account} was overdrawn to {max_balance} at height {height}"
+                ));
+            }
+        }
+        balance - opening
+    }
+}

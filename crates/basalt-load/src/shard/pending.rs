@@ -1,0 +1,258 @@
+//! The pending transfers of one shard and their retry times. It performs no I/O, and every time is
+//! an offset from the start of the run.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use basalt_api::{Disposition, ErrorCode, Problem, TransactionState, TransactionStatus};
+use basalt_types::{Height, TransactionId};
+
+use crate::{
+    client::is_node_failure,
+    transfer::{Finality, Progress, SignedTransfer, TransferResult},
+};
+
+/// An accepted transfer that has not executed after this time is sent again.
+const RESEND_DELAY: Duration = Duration::from_secs(3);
+/// Used for a failure without `Retry-After`.
+const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Delays double from the third attempt up to this value, but never undercut `Retry-After`.
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// Number of attempts after which a node's failure no longer causes an immediate retry.
+const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;
+
+/// Position of a transfer in its shard's schedule.
+pub type Sequence = u64;
+
+struct Entry {
+    transfer: SignedTransfer,
+    /// Time of the next submission. `None` during a submission and after the debit.
+    due_at: Option<Duration>,
+    attempt_count: u32,
+    /// Number of attempts that a node has, or may have, accepted.
+    open_attempt_count: u32,
+    refusal_count: u32,
+    debit: Option<Finality>,
+}
+
+impl Entry {
+    fn compute_backoff(&self, delay: Duration) -> Duration {
+        let factor = 2u32.saturating_pow(self.attempt_count.saturating_sub(2));
+        delay.saturating_mul(factor).min(MAX_BACKOFF).max(delay)
+    }
+
+    fn get_progress(&self) -> Progress {
+        match self.debit {
+            Some(debit) => Progress::Debited { debit },
+            None if self.open_attempt_count > 0 => Progress::Unknown,
+            None => Progress::NeverExecuted,
+        }
+    }
+}
+
+/// What the caller must add to the run's results.
+#[derive(Debug, Default, PartialEq)]
+pub struct Output {
+    pub results: Vec<TransferResult>,
+    /// For each first submission, its delay after the scheduled time.
+    pub submit_delays: Vec<Duration>,
+    pub refusal_count: u64,
+    /// The greatest age in blocks of a debit whose credit is still missing.
+    pub max_debit_age: u64,
+    pub mismatches: Vec<String>,
+}
+
+/// Methods ignore a [`Sequence`] that already has its result, because replies overlap.
+#[derive(Default)]
+pub struct PendingTransfers {
+    entries: BTreeMap<Sequence, Box<Entry>>,
+    queue: BTreeSet<(Duration, Sequence)>,
+    next_sequence: Sequence,
+    output: Output,
+}
+
+impl PendingTransfers {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn take_output(&mut self) -> Output {
+        std::mem::take(&mut self.output)
+    }
+
+    pub fn insert_transfer(&mut self, transfer: SignedTransfer) {
+        let due_at = transfer.scheduled.offset;
+        let entry = Entry {
+            transfer,
+            due_at: Some(due_at),
+            attempt_count: 0,
+            open_attempt_count: 0,
+            refusal_count: 0,
+            debit: None,
+        };
+        self.entries.insert(self.next_sequence, Box::new(entry));
+        self.queue.insert((due_at, self.next_sequence));
+        self.next_sequence += 1;
+    }
+
+    pub fn get_next_due_time(&self) -> Option<Duration> {
+        self.queue.first().map(|&(due_at, _)| due_at)
+    }
+
+    /// Starts an attempt for at most `max_count` transfers that are due at `now`.
+    pub fn take_batch(
+        &mut self,
+        now: Duration,
+        max_count: usize,
+    ) -> (Vec<Sequence>, Vec<SignedTransfer>) {
+        let due = self.queue.extract_if(..=(now, Sequence::MAX), |_| true).take(max_count);
+        let start_attempt = |(due_at, sequence)| {
+            let entry = self.entries.get_mut(&sequence).expect("a queued transfer has an entry");
+            if entry.attempt_count == 0 {
+                self.output.submit_delays.push(now - due_at);
+            }
+            entry.due_at = None;
+            entry.attempt_count += 1;
+            entry.open_attempt_count += 1;
+            (sequence, entry.transfer.clone())
+        };
+        due.map(start_attempt).unzip()
+    }
+
+    /// Lists the transfers whose status can change.
+    pub fn list_submitted(&self) -> (Vec<Sequence>, Vec<TransactionId>) {
+        let submitted = self.entries.iter().filter(|(_, entry)| entry.open_attempt_count > 0);
+        submitted.map(|(&sequence, entry)| (sequence, entry.transfer.id)).unzip()
+    }
+
+    /// Handles an attempt that got no response.
+    pub fn handle_failure(&mut self, now: Duration, sequence: Sequence, disposition: Disposition) {
+        let Some(entry) = self.entries.get_mut(&sequence) else { return };
+        entry.open_attempt_count -= u32::from(disposition == Disposition::NotAccepted);
+        self.schedule_retry(now, sequence, DEFAULT_RETRY_DELAY, true);
+    }
+
+    /// Handles an attempt that a node refused.
+    pub fn handle_refusal(&mut self, now: Duration, sequence: Sequence, problem: &Problem) {
+        let Some(entry) = self.entries.get_mut(&sequence) else { return };
+        entry.open_attempt_count -= u32::from(problem.disposition == Disposition::NotAccepted);
+        if problem.retryable {
+            entry.refusal_count += 1;
+            self.output.refusal_count += 1;
+            let retry_after = problem.retry_after_ms.map(u64::from).map(Duration::from_millis);
+            let delay = retry_after.unwrap_or(DEFAULT_RETRY_DELAY);
+            self.schedule_retry(now, sequence, delay, is_node_failure(problem));
+        } else if problem.code == ErrorCode::Expired {
+            self.handle_status(now, sequence, TransactionState::Expired.into());
+        } else if problem.disposition != Disposition::Unknown {
+            self.finish_with_mismatch(sequence, &format!("was refused with {problem}"));
+        }
+    }
+
+    /// Handles a status from a status request or from a submission.
+    pub fn handle_status(&mut self, now: Duration, sequence: Sequence, status: TransactionStatus) {
+        use TransactionState::{Accepted, Credited, Debited, Declined, Expired, Pending, Unknown};
+
+        let Some(entry) = self.entries.get_mut(&sequence) else { return };
+        let build_finality = |height| Finality { height, offset: now };
+        let debit = entry.debit.or(status.debit_height.map(build_finality));
+        let debit = debit.filter(|debit| Some(debit.height) == status.debit_height);
+        let credit = status.credit_height.map(build_finality);
+        match (status.state, debit, credit, status.decline_reason) {
+            (Pending | Unknown, ..) => {}
+            (Accepted, ..) => self.schedule_retry(now, sequence, RESEND_DELAY, false),
+            (Debited, Some(debit), ..) => {
+                entry.debit = Some(debit);
+                self.set_due_time(sequence, None);
+            }
+            (Credited, Some(debit), Some(credit), _) => {
+                self.finish_transfer(sequence, Some(Progress::Credited { debit, credit }));
+            }
+            (Declined, Some(decline), _, Some(reason)) if entry.debit.is_none() => {
+                self.finish_transfer(sequence, Some(Progress::Declined { decline, reason }));
+            }
+            (Expired, ..) if entry.debit.is_none() => {
+                self.finish_transfer(sequence, Some(Progress::NeverExecuted));
+            }
+            _ => {
+                let description = format!("has {status:?} after {:?}", entry.get_progress());
+                self.finish_with_mismatch(sequence, &description);
+            }
+        }
+    }
+
+    /// Call it after the statuses of `height`. Ends the expired transfers that no node accepted.
+    pub fn handle_height(&mut self, height: Height) {
+        let debits = self.entries.values().filter_map(|entry| entry.debit);
+        let ages = debits.map(|debit| height.count_blocks_since(debit.height));
+        self.output.max_debit_age = ages.fold(self.output.max_debit_age, u64::max);
+        for sequence in self.find_sequences(|entry| {
+            entry.open_attempt_count == 0 && entry.transfer.id.expiry_height <= height
+        }) {
+            self.finish_transfer(sequence, None);
+        }
+    }
+
+    /// Makes the transfers due that were accepted at their first attempt and have not executed. A
+    /// failed node may not have forwarded them. Repeated failovers resend none of them again.
+    pub fn handle_failover(&mut self, now: Duration) {
+        for sequence in self.find_sequences(|entry| {
+            entry.attempt_count == 1 && entry.open_attempt_count == 1 && entry.due_at.is_some()
+        }) {
+            self.set_due_time(sequence, Some(now));
+        }
+    }
+
+    /// Ends every transfer as unfinished.
+    pub fn abandon_transfers(&mut self) {
+        for sequence in self.find_sequences(|_| true) {
+            self.finish_transfer(sequence, None);
+        }
+    }
+
+    fn find_sequences(&self, predicate: impl Fn(&Entry) -> bool) -> Vec<Sequence> {
+        let matches = self.entries.iter().filter(|(_, entry)| predicate(entry));
+        matches.map(|(&sequence, _)| sequence).collect()
+    }
+
+    fn schedule_retry(
+        &mut self,
+        now: Duration,
+        sequence: Sequence,
+        delay: Duration,
+        changes_node: bool,
+    ) {
+        if let Some(entry) = self.entries.get(&sequence).filter(|entry| entry.debit.is_none()) {
+            let is_immediate = changes_node && entry.attempt_count <= MAX_IMMEDIATE_ATTEMPTS;
+            let due_at = if is_immediate { now } else { now + entry.compute_backoff(delay) };
+            self.set_due_time(sequence, Some(due_at));
+        }
+    }
+
+    fn set_due_time(&mut self, sequence: Sequence, due_at: Option<Duration>) {
+        let entry = self.entries.get_mut(&sequence).expect("the caller found the entry");
+        if let Some(previous) = std::mem::replace(&mut entry.due_at, due_at) {
+            self.queue.remove(&(previous, sequence));
+        }
+        self.queue.extend(due_at.map(|due_at| (due_at, sequence)));
+    }
+
+    fn finish_with_mismatch(&mut self, sequence: Sequence, description: &str) {
+        let id = self.entries[&sequence].transfer.id;
+        self.output.mismatches.push(format!("transfer {id} {description}"));
+        self.finish_transfer(sequence, None);
+    }
+
+    /// Outputs `progress`, or the last known progress, as the transfer's result.
+    fn finish_transfer(&mut self, sequence: Sequence, progress: Option<Progress>) {
+        self.set_due_time(sequence, None);
+        let entry = self.entries.remove(&sequence).expect("the caller found the entry");
+        self.output.results.push(TransferResult {
+            transfer: entry.transfer.scheduled,
+            progress: progress.unwrap_or_else(|| entry.get_progress()),
+            refusal_count: entry.refusal_count,
+        });
+    }
+}

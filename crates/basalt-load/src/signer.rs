@@ -1,0 +1,99 @@
+//! Assigns nonces to the schedule and signs it ahead of time.
+
+use std::{collections::HashMap, thread, time::Duration};
+
+use basalt_files::DerivedKeys;
+use basalt_types::{
+    AccountId, Hash, Height, Nonce, Operation, Reference, SignedTransaction, Transaction,
+};
+use rayon::prelude::*;
+use tokio::{sync::mpsc::UnboundedSender, time::Instant};
+
+use crate::{
+    context::RunContext,
+    schedule::ScheduledTransfer,
+    transfer::{Progress, SignedTransfer, TransferResult},
+};
+
+/// Time between signing a transfer and its scheduled time. It absorbs bursts.
+pub const SIGNING_LEAD: Duration = Duration::from_secs(1);
+/// The span of the schedule that is signed together.
+const SIGNING_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_TRANSFERS_PER_THREAD: usize = 1024;
+/// Transfers scheduled while this many are pending are never sent, and count as unfinished. This
+/// also bounds the channels to the shard tasks.
+const MAX_PENDING_TRANSFERS: usize = 4_000_000;
+/// Exceeds the number of transfers that a chunk can hold, so that a run's first nonce is above
+/// those that earlier runs have used.
+const NONCES_PER_HEIGHT: u64 = 1 << 17;
+
+/// Signs this partition's transfers and sends each to its shard's element of `shard_queues`.
+/// Blocks until shortly before the end of the schedule.
+pub fn sign_schedule(
+    context: &RunContext,
+    keys: DerivedKeys,
+    shard_queues: Vec<UnboundedSender<Vec<SignedTransfer>>>,
+) {
+    let spec = &context.client.spec;
+    let first_nonce = context.client.get_highest_height().0.saturating_mul(NONCES_PER_HEIGHT);
+    // A replica that trails the highest known height would refuse the longest expiry.
+    let expiry_blocks = u64::from(spec.parameters().max_expiry_blocks) * 7 / 8;
+    // One map per shard keeps each rehash much shorter than `SIGNING_LEAD`.
+    let mut next_nonces: Vec<HashMap<AccountId, u64>> = vec![HashMap::new(); shard_queues.len()];
+    let mut transfers = (context.schedule.iter())
+        .filter(|transfer| context.partition.contains(transfer.from, spec.shard_count()))
+        .peekable();
+    while let Some(&ScheduledTransfer { offset, .. }) = transfers.peek() {
+        thread::sleep((context.start + offset).duration_since(Instant::now() + SIGNING_LEAD));
+        let is_in_interval = |next: &ScheduledTransfer| next.offset < offset + SIGNING_INTERVAL;
+        let mut batch = std::iter::from_fn(|| transfers.next_if(is_in_interval)).collect();
+        admit_transfers(context, &mut batch);
+
+        let assign_nonce = |transfer: ScheduledTransfer| {
+            let shard_nonces = &mut next_nonces[spec.get_shard(transfer.from).as_index()];
+            let next_nonce = shard_nonces.entry(transfer.from).or_insert(first_nonce);
+            (transfer, Nonce(std::mem::replace(next_nonce, next_nonce.saturating_add(1))))
+        };
+        let numbered: Vec<_> = batch.into_iter().map(assign_nonce).collect();
+        let expiry_height = context.client.get_highest_height().saturating_add(expiry_blocks);
+        let signed: Vec<_> = (numbered.into_par_iter().with_min_len(MIN_TRANSFERS_PER_THREAD))
+            .map(|(row, nonce)| sign_transfer(row, nonce, expiry_height, spec.chain_id(), keys))
+            .collect();
+
+        let mut shard_batches = vec![Vec::new(); shard_queues.len()];
+        for transfer in signed {
+            shard_batches[spec.get_shard(transfer.id.from).as_index()].push(transfer);
+        }
+        for (queue, batch) in shard_queues.iter().zip(shard_batches) {
+            queue.send(batch).expect("a shard task reads its queue until it is closed");
+        }
+    }
+}
+
+/// Counts `batch` as pending, and records the part that cannot be sent as unfinished.
+fn admit_transfers(context: &RunContext, batch: &mut Vec<ScheduledTransfer>) {
+    let mut results = context.results.lock();
+    let limit = if Instant::now() < context.deadline { MAX_PENDING_TRANSFERS } else { 0 };
+    let admitted_count = limit.saturating_sub(results.pending_count).min(batch.len());
+    results.pending_count += batch.len();
+    results.record_results(batch.drain(admitted_count..).map(|transfer| TransferResult {
+        transfer,
+        progress: Progress::NeverExecuted,
+        refusal_count: 0,
+    }));
+}
+
+pub fn sign_transfer(
+    scheduled: ScheduledTransfer,
+    nonce: Nonce,
+    expiry_height: Height,
+    chain_id: &Hash,
+    keys: DerivedKeys,
+) -> SignedTransfer {
+    let ScheduledTransfer { from, to, currency, amount, .. } = scheduled;
+    let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
+    let transaction = Transaction { from, nonce, expiry_height, operation };
+    let id = transaction.compute_id(chain_id);
+    let signature = keys.derive_account_key(from).sign(&id.hash);
+    SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }
+}
