@@ -254,7 +254,7 @@ where
     }
 
     /// Deletes every sealed segment without a key for which `is_needed` holds. Unneeded keys in
-    /// other segments stay readable. Does not block [`Self::put`] or [`Self::sync`].
+    /// other segments stay readable. Puts and syncs do not wait for the deletions.
     pub fn prune(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
         let index = self.index.read();
         let mut obsolete = index.sealed_segments.clone();
@@ -271,6 +271,8 @@ where
         if obsolete.is_empty() {
             return Ok(());
         }
+        // An obsolete segment may hold the only durable value of a key that was put again.
+        self.sync()?;
         let mut index = self.index.write();
         index.sealed_segments.retain(|segment| !obsolete.contains(segment));
         index.locations.retain(|_, location| !obsolete.contains(&location.segment));

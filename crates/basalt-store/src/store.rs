@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use basalt_types::encoding::decode;
-use basalt_types::{Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Hash, Height, ShardId};
+use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Hash, Height, ShardId};
 
 use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_log::SegmentLimits;
+use crate::shard_store::SHARDS_DIRECTORY;
 use crate::volume::Volume;
-use crate::{FileSystem, RecordLog, Result, StoreError, VoteLog};
+use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, VoteLog};
 
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
-const SHARDS_DIRECTORY: &str = "shards";
 
 /// Segment sizes. A segment is the unit of pruning, and opening reads one segment of each log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,37 +133,4 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
     let mut bytes = [&encode_file_header(CHAIN_ID_MAGIC), expected.0.as_slice()].concat();
     Checksummer::default().append_checksum(&mut bytes, FILE_HEADER_BYTES);
     volume.replace_file(CHAIN_ID_PATH, &bytes).map(drop)
-}
-
-/// The data of one stored shard.
-pub struct ShardStore {
-    shard: ShardId,
-    chunks: RecordLog<Height, Chunk>,
-    credit_details: RecordLog<Height, CreditDetails>,
-}
-
-impl ShardStore {
-    fn open(volume: &Arc<Volume>, shard: ShardId, limits: SegmentLimits) -> Result<Self> {
-        let directory = format!("{SHARDS_DIRECTORY}/{shard}");
-        volume.open_directory(&directory)?;
-        let chunks = RecordLog::open(volume, &format!("{directory}/chunks"), limits)?;
-        let credit_details = RecordLog::open(volume, &format!("{directory}/credits"), limits)?;
-        volume.sync_directory(&directory)?;
-        Ok(Self { shard, chunks, credit_details })
-    }
-
-    /// Returns the id of the shard.
-    pub fn shard(&self) -> ShardId {
-        self.shard
-    }
-
-    /// Returns the shard's finalized chunks.
-    pub fn chunks(&self) -> &RecordLog<Height, Chunk> {
-        &self.chunks
-    }
-
-    /// Returns the transfers behind the incoming batches of each chunk.
-    pub fn credit_details(&self) -> &RecordLog<Height, CreditDetails> {
-        &self.credit_details
-    }
 }

@@ -1,0 +1,7 @@
+//! Tests of the store through its public interface, in memory and on real files.
+
+mod disk;
+mod format;
+mod record_log;
+mod support;
+mod vote_log;

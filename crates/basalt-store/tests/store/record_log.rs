@@ -1,0 +1,181 @@
+//! Record logs: ordering, pruning, power loss, corruption and failed writes.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use basalt_store::{MemoryFileSystem, Store, StoreError};
+use basalt_types::Height;
+
+use crate::support::*;
+
+/// Creates a store with 16-byte records under `keys`, four to a segment.
+fn create_store(keys: impl IntoIterator<Item = u64>) -> (MemoryFileSystem, Store) {
+    let file_system = MemoryFileSystem::new();
+    let store = open_store(&file_system);
+    for key in keys {
+        store.checkpoints().put(Height(key), &build_value(key, 16)).unwrap();
+    }
+    store.checkpoints().sync().unwrap();
+    (file_system, store)
+}
+
+#[test]
+fn orders_keys_and_keeps_the_last_put_after_reopening() {
+    let (file_system, store) = create_store([9, 300, 2, 5, 9]);
+    store.checkpoints().put(Height(9), &vec![1]).unwrap();
+    let expected = read_records(&store);
+    drop(store);
+
+    let store = open_store(&file_system);
+    let log = store.checkpoints();
+    assert_eq!(read_records(&store), expected);
+    assert_eq!((log.get(&Height(9)), log.get(&Height(8))), (Ok(Some(vec![1])), Ok(None)));
+    assert_eq!((log.get_first_key(), log.get_last_key()), (Some(Height(2)), Some(Height(300))));
+    assert_eq!(log.list_keys(Height(5)..Height(300)), [Height(5), Height(9)]);
+    assert_eq!(log.list_keys(Height(9)..=Height(2)), []);
+}
+
+#[test]
+fn prunes_only_sealed_segments_without_a_needed_key() {
+    let (file_system, store) = create_store(0..14);
+    store.checkpoints().prune(|key| key.0 == 6).unwrap();
+
+    let expected = [4, 5, 6, 7, 12, 13].map(Height);
+    assert_eq!(store.checkpoints().list_keys(..), expected);
+    file_system.lose_power(0);
+    assert_eq!(open_store(&file_system).checkpoints().list_keys(..), expected);
+    assert_eq!(file_system.list_files().len(), 4, "chain id, two segments and one index file");
+}
+
+#[test]
+fn syncs_once_per_put_and_never_without_one() {
+    let (file_system, store) = create_store([1]);
+    let initial_count = file_system.get_sync_count();
+    store.checkpoints().put(Height(2), &vec![2]).unwrap();
+    store.checkpoints().sync().unwrap();
+    store.checkpoints().sync().unwrap();
+    assert_eq!(file_system.get_sync_count(), initial_count + 1);
+}
+
+#[test]
+fn keeps_synced_records_through_power_loss_at_every_operation() {
+    /// For each key, the results that `get` may have after a power loss.
+    type AllowedValues = BTreeMap<u64, Vec<Option<Vec<u8>>>>;
+    let run_workload = |store: &Store, allowed: &mut AllowedValues| {
+        for step in 0..24 {
+            let key = if step % 5 == 4 { step - 3 } else { step };
+            let value = build_value(step, step as usize * 379 % 1300);
+            allowed.entry(key).or_insert(vec![None]).push(Some(value.clone()));
+            store.checkpoints().put(Height(key), &value)?;
+            if [0, 1, 4, 13, 14, 20].contains(&step) {
+                store.checkpoints().sync()?;
+                allowed.values_mut().for_each(|values| drop(values.drain(..values.len() - 1)));
+            }
+            if step == 16 {
+                allowed.retain(|key, _| *key >= 8);
+                store.checkpoints().prune(|key| key.0 >= 8)?;
+            }
+        }
+        Ok(())
+    };
+    check_each_power_loss(run_workload, |file_system, allowed, context| {
+        let store = open_store(file_system);
+        for (key, values) in allowed {
+            let is_listed = store.checkpoints().contains(&Height(key));
+            let actual = store.checkpoints().get(&Height(key)).unwrap();
+            assert!(values.contains(&actual), "key={key} {context}");
+            assert_eq!(is_listed, actual.is_some(), "key={key} {context}");
+        }
+        store.checkpoints().put(Height(99), &vec![9]).unwrap();
+        store.checkpoints().sync().unwrap();
+        let expected = read_records(&store);
+        file_system.lose_power(1);
+        assert_eq!(read_records(&open_store(file_system)), expected, "{context}");
+    });
+}
+
+#[test]
+fn keeps_a_synced_record_that_is_pruned_after_an_unsynced_overwrite() {
+    for seed in 0..32 {
+        let (file_system, store) = create_store(0..4);
+        store.checkpoints().put(Height(3), &build_value(3, 16)).unwrap();
+        store.checkpoints().prune(|key| key.0 == 3).unwrap();
+        file_system.lose_power(seed);
+        let actual = open_store(&file_system).checkpoints().get(&Height(3));
+        assert_eq!(actual, Ok(Some(build_value(3, 16))), "seed={seed}");
+    }
+}
+
+#[test]
+fn makes_unsynced_records_durable_when_opened_after_a_process_crash() {
+    for seed in 0..32 {
+        let file_system = MemoryFileSystem::new();
+        open_store(&file_system).checkpoints().put(Height(1), &vec![1]).unwrap();
+        drop(open_store(&file_system));
+        file_system.lose_power(seed);
+        assert_eq!(read_records(&open_store(&file_system)), [(1, vec![1])], "seed={seed}");
+    }
+}
+
+#[test]
+fn loses_only_records_of_the_corrupt_segment_and_stores_them_again() {
+    let (original, store) = create_store(0..7);
+    let expected = read_records(&store);
+    for (path, _) in original.list_files() {
+        let (affected_keys, max_flip_loss) = match path.as_str() {
+            "checkpoints/0000000000.log" => (0..4, 1),
+            "checkpoints/0000000001.log" => (4..7, 3),
+            _ => (0..0, 0),
+        };
+        check_each_corruption(&original, &path, |file_system, context| {
+            let store = open_store(file_system);
+            let actual = read_records(&store);
+            assert!(actual.iter().all(|record| expected.contains(record)), "{context}");
+            assert_eq!(store.checkpoints().list_keys(..).len(), actual.len(), "{context}");
+            assert!(
+                context.contains("truncated") || 7 - actual.len() <= max_flip_loss,
+                "{context}"
+            );
+            for (key, value) in expected.iter().filter(|record| !actual.contains(record)) {
+                assert!(affected_keys.contains(key), "key={key} {context}");
+                store.checkpoints().put(Height(*key), value).unwrap();
+            }
+            drop(store);
+            assert_eq!(read_records(&open_store(file_system)), expected, "{context}");
+        });
+    }
+}
+
+#[test]
+fn refuses_all_writes_after_the_disk_was_full() {
+    let (file_system, store) = create_store([1]);
+    let expected = read_records(&store);
+    let used_bytes = file_system.count_used_bytes();
+    file_system.set_capacity(Some(used_bytes + 50));
+
+    let error = store.checkpoints().put(Height(2), &build_value(2, 100)).unwrap_err();
+    let path = "/checkpoints/0000000000.log".into();
+    let (kind, message) = (ErrorKind::StorageFull, "no storage space".into());
+    assert_eq!(error, StoreError::Io { operation: "write", path, kind, message });
+
+    file_system.set_capacity(None);
+    let poisoned = Err(StoreError::Poisoned { cause: Box::new(error) });
+    assert_eq!(store.checkpoints().put(Height(3), &vec![3]), poisoned);
+    assert_eq!(store.checkpoints().sync(), poisoned);
+    assert_eq!(store.votes().write_synced(&[]), poisoned);
+    assert_eq!(read_records(&store), expected);
+    drop(store);
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+    assert_eq!(file_system.count_used_bytes(), used_bytes, "the partial record is truncated");
+}
+
+#[test]
+fn does_not_retry_a_failed_sync() {
+    let (file_system, store) = create_store([1]);
+    store.checkpoints().put(Height(2), &vec![2]).unwrap();
+    file_system.fail_after(Some(0));
+    let error = store.checkpoints().sync().unwrap_err();
+    assert_eq!(error.to_string(), "cannot sync /checkpoints/0000000000.log: injected failure");
+    file_system.fail_after(None);
+    assert_eq!(store.checkpoints().sync(), Err(StoreError::Poisoned { cause: Box::new(error) }));
+}
