@@ -1,0 +1,46 @@
+//! Local settings. Nodes of one network may differ in all of them.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+/// The `[protocol]` table of a node's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtocolConfig {
+    /// Minimum number of recent heights whose blocks and chunks stay on disk.
+    pub retention_blocks: u64,
+    /// Number of heights between two checkpoints, and between two snapshots of a shard.
+    pub snapshot_interval_blocks: NonZeroU64,
+    /// Keeps all history, and catches up by replay instead of snapshots while peers can serve it.
+    pub archive: bool,
+    /// Upper bound on the size of the witnesses that this node produces.
+    pub max_chunk_bytes: usize,
+    /// Target size of a witness part.
+    pub part_bytes: usize,
+    /// Parts sent at once beyond those needed to decode, as a percentage of the latter.
+    pub spare_part_percent: usize,
+    /// A witness goes to its committee without relays if all copies total at most this size.
+    pub max_direct_bytes: usize,
+}
+
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        Self {
+            retention_blocks: 86_400,
+            snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
+            archive: false,
+            max_chunk_bytes: 4 << 20,
+            part_bytes: 32_000,
+            spare_part_percent: 60,
+            max_direct_bytes: 256 << 10,
+        }
+    }
+}
+
+impl ProtocolConfig {
+    /// Returns the number of missing heights from which a checkpoint or snapshot replaces replay.
+    pub(crate) fn get_max_replay_blocks(&self) -> u64 {
+        if self.archive { u64::MAX } else { self.snapshot_interval_blocks.get().saturating_mul(4) }
+    }
+}

@@ -1,0 +1,82 @@
+//! The acknowledgements of the parent block that a proposer puts into its block.
+
+use std::time::Duration;
+
+use basalt_types::{Acknowledgements, Bitmap, SignatureShare, Statement, ValidatorId};
+
+use crate::context::Context;
+use crate::tally::{Aggregation, Tally};
+
+/// An acknowledgement that arrives this long after the quorum is late.
+const LATE_AFTER_MS: u32 = 180;
+/// Time after the first acknowledgement at which even less than a quorum is aggregated.
+const PARTIAL_AFTER_MS: u32 = 450;
+const AGGREGATION_INTERVAL_MS: u32 = 100;
+
+pub(crate) struct AcknowledgementPool {
+    tally: Tally,
+    first_arrival: Option<Duration>,
+    late_after: Option<Duration>,
+    late_signers: Vec<ValidatorId>,
+    next_aggregation: Duration,
+    latest: Option<Acknowledgements>,
+}
+
+impl AcknowledgementPool {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            tally: Tally::new(Statement::Acknowledgement { block_hash: context.head.hash() }, 1),
+            first_arrival: None,
+            late_after: None,
+            late_signers: Vec::new(),
+            next_aggregation: context.now,
+            latest: None,
+        }
+    }
+
+    pub fn get_latest(&self) -> Option<Acknowledgements> {
+        self.latest.clone()
+    }
+
+    pub fn handle_share(&mut self, context: &Context, from: ValidatorId, share: SignatureShare) {
+        if !self.tally.add_share(from, share, context.spec.get_validator(from).stake) {
+            return;
+        }
+        self.first_arrival.get_or_insert(context.now);
+        if self.tally.weight() >= context.spec.quorum_stake()
+            && context.now
+                > *self.late_after.get_or_insert(context.now + context.scale_ms(LATE_AFTER_MS))
+        {
+            self.late_signers.push(from);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let Some(first_arrival) = self.first_arrival else { return };
+        // An earlier aggregate would count a miss against validators that are still on time.
+        let earliest =
+            self.late_after.unwrap_or(first_arrival + context.scale_ms(PARTIAL_AFTER_MS));
+        if self.tally.weight() == context.spec.total_stake()
+            || context.is_due(earliest.max(self.next_aggregation))
+        {
+            self.tally.start_aggregation(context, |node, output| {
+                node.current.acknowledgements.finish_aggregation(&mut node.context, output);
+            });
+        }
+    }
+
+    fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
+        self.next_aggregation = context.now + context.scale_ms(AGGREGATION_INTERVAL_MS);
+        if let Some(verified) = self.tally.finish_aggregation(context, output) {
+            let validator_count = context.spec.validator_count();
+            let late = Bitmap::from_indexes(
+                validator_count,
+                self.late_signers.iter().map(|id| id.as_index()),
+            );
+            self.latest = Some(Acknowledgements {
+                aggregate: verified.to_aggregate_signature(validator_count),
+                late,
+            });
+        }
+    }
+}

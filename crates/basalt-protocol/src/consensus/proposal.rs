@@ -1,0 +1,214 @@
+//! Making, relaying and receiving proposals.
+
+use std::sync::Arc;
+
+use basalt_types::{
+    Block, BlockBody, Signature, Statement, ValidatorId, VoteCertificate, VoteKind,
+};
+use rand::seq::SliceRandom;
+
+use super::{AcknowledgementPool, Assembler, Consensus, TIMEOUT_STEP_MS};
+use crate::{
+    HeightMessage, HeightStep, Proposal, clock::Clock, context::Context, retry::Retry,
+    write_ahead::WriteAhead,
+};
+
+/// Up to this many validators, the proposer sends to each of them itself.
+const MAX_DIRECT_RECIPIENTS: usize = 32;
+const RELAYS_PER_GROUP: usize = 2;
+/// Time without a prevote certificate after which the proposer chooses new relays.
+const RESEND_TIMEOUT_MS: u32 = 400;
+const MAX_SEND_COUNT: u32 = 3;
+/// How far the chain may fall behind its schedule and still make up for it with early heights.
+const MAX_SCHEDULE_LAG_MS: u32 = 2000;
+
+impl Consensus {
+    pub fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        clock: &mut Clock,
+        from: ValidatorId,
+        (proposal, signature): (Arc<Proposal>, Signature),
+        should_relay: bool,
+    ) {
+        let round = proposal.round;
+        let is_redundant =
+            self.round_state.proposal.is_some() && (!should_relay || self.round_state.has_relayed);
+        if round < self.round() || (round == self.round() && is_redundant) {
+            return;
+        }
+        let proposer = context.head.duties().get_proposer(round);
+        let digest = proposal.compute_digest(context.spec.chain_id());
+        if proposal.block.header.height != context.height()
+            || !context.spec.get_validator(proposer).network_key.verify(&digest, &signature)
+        {
+            return context.ban_peer(from, "proposal with an invalid signature or height");
+        }
+        for certificate in
+            [&proposal.entry_certificate, &proposal.earlier_prevotes].into_iter().flatten()
+        {
+            self.handle_certificate(context, proposer, certificate.clone());
+        }
+        if round != self.round() {
+            return;
+        }
+        if should_relay && !std::mem::replace(&mut self.round_state.has_relayed, true) {
+            let own_id = context.identity().id;
+            let groups =
+                context.head.topology().groups().iter().filter(|group| group.contains(&own_id));
+            let recipients: Vec<_> = groups.flatten().copied().filter(|&id| id != own_id).collect();
+            let proposal = proposal.clone();
+            context.send_at_height(
+                recipients,
+                HeightMessage::Proposal { proposal, signature, should_relay: false },
+            );
+        }
+        if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
+            context.report_step(HeightStep::ProposalReceived);
+            clock.record_proposal(context, proposal.sent_at_ms);
+            let prevoted_round =
+                proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
+            self.round_state.proposal =
+                Some((proposal.block.header.compute_hash(), prevoted_round));
+            self.candidates.insert(context, proposal.block.clone());
+        }
+    }
+
+    /// Checks the rules that depend on the round or the time, and so are not block validity rules.
+    fn is_justified(&self, context: &Context, proposal: &Proposal) -> bool {
+        let header = &proposal.block.header;
+        match &proposal.earlier_prevotes {
+            Some(claimed) => {
+                let verified = self.prevote_certificates.get(&claimed.vote.round);
+                verified.is_some_and(|verified| {
+                    verified.vote.kind == VoteKind::Prevote(header.compute_hash())
+                })
+            }
+            // The lowest valid timestamp is accepted at any time, so slow clocks cannot halt the chain.
+            None => {
+                header.proposer == self.round_state.proposer
+                    && header.timestamp_ms
+                        <= context.unix_ms.max(context.head.get_next_timestamp_ms())
+            }
+        }
+    }
+
+    /// Proposes a block if it is this validator's turn.
+    pub fn poll_proposal(
+        &mut self,
+        context: &mut Context,
+        write_ahead: &mut WriteAhead,
+        assembler: &mut Assembler,
+        acknowledgements: &AcknowledgementPool,
+    ) {
+        if self.round_state.proposer != context.identity().id
+            || self.prevote_certificates.contains_key(&self.round())
+        {
+            return;
+        }
+        if self.voter.can_propose()
+            && let Some((block, earlier_prevotes)) =
+                self.choose_block(context, assembler, acknowledgements)
+        {
+            context.report_step(HeightStep::BlockProposed);
+            let entry_certificate = self.round_state.entry_certificate.clone();
+            let sent_at_ms = context.unix_ms;
+            let proposal = Arc::new(Proposal {
+                round: self.round(),
+                block,
+                entry_certificate,
+                earlier_prevotes,
+                sent_at_ms,
+            });
+            let signature = context
+                .identity()
+                .network_key
+                .sign(&proposal.compute_digest(context.spec.chain_id()));
+            let should_relay = context.spec.validator_count() > MAX_DIRECT_RECIPIENTS;
+            let message = HeightMessage::Proposal { proposal, signature, should_relay };
+            self.round_state.own_proposal = Some((message, Retry::default()));
+            self.voter.record_proposal();
+            self.store_record(context, write_ahead);
+        }
+        if let Some((message, retry)) = &mut self.round_state.own_proposal
+            && retry.attempt_count < MAX_SEND_COUNT
+            && retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some()
+        {
+            let recipients = choose_recipients(context);
+            write_ahead.send_after_sync(context, recipients, message.clone());
+        }
+    }
+
+    /// Returns the valid block with the latest prevote certificate, or else a new block. Returns
+    /// `None` while it is too early to decide.
+    fn choose_block(
+        &mut self,
+        context: &mut Context,
+        assembler: &mut Assembler,
+        acknowledgements: &AcknowledgementPool,
+    ) -> Option<(Arc<Block>, Option<VoteCertificate>)> {
+        assembler.start_verification(context);
+        for certificate in self.prevote_certificates.values() {
+            self.candidates.fetch_block(context, certificate);
+        }
+        let deadline = self.get_proposal_deadline(context);
+        let is_complete = self.round().0 == 0 && assembler.is_complete(context);
+        if !is_complete && !context.is_due(deadline) {
+            return None;
+        }
+        let may_wait = !context.has_elapsed(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS);
+        for certificate in self.prevote_certificates.values().rev() {
+            let block_hash = certificate.vote.kind.get_block_hash()?;
+            match self.candidates.get_validity(&block_hash) {
+                Some(true) => {
+                    return Some((self.find_block(&block_hash)?, Some(certificate.clone())));
+                }
+                None if may_wait => return None,
+                _ => {}
+            }
+        }
+        if may_wait && !is_complete && assembler.is_verifying() {
+            return None;
+        }
+        Some((Arc::new(build_block(context, assembler, acknowledgements)), None))
+    }
+}
+
+fn build_block(
+    context: &Context,
+    assembler: &Assembler,
+    acknowledgements: &AcknowledgementPool,
+) -> Block {
+    let identity = context.identity();
+    let mut body = BlockBody {
+        chunks: assembler.list_chunks(),
+        seed_reveal: None,
+        acknowledgements: acknowledgements.get_latest(),
+    };
+    if context.head.duties().get_base_proposer() == identity.id {
+        let share = identity.sign_statement(Statement::SeedReveal { height: context.height() });
+        body.seed_reveal = context.spec.scheme().aggregate_shares(&[share]);
+    }
+    let lagging_ms =
+        context.unix_ms.saturating_sub(context.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64);
+    let timestamp_ms = context.head.get_next_timestamp_ms().max(lagging_ms);
+    context
+        .head
+        .build_block(identity.id, timestamp_ms, body)
+        .expect("the assembler holds only valid chunks")
+}
+
+fn choose_recipients(context: &mut Context) -> Vec<ValidatorId> {
+    if context.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
+        return context.spec.iter_validators().collect();
+    }
+    let own_id = context.identity().id;
+    let mut groups = context.head.topology().groups().to_vec();
+    for group in &mut groups {
+        group.shuffle(&mut context.rng);
+        group.sort_by_key(|&id| (id != own_id, !context.head.duties().is_present(id)));
+    }
+    // Every group gets its first copy before any gets its second.
+    let list_relays = |rank: usize| groups.iter().filter_map(move |group| group.get(rank).copied());
+    (0..RELAYS_PER_GROUP).flat_map(list_relays).collect()
+}

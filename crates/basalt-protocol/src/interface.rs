@@ -1,0 +1,100 @@
+//! The types that a driver exchanges with a [`crate::Node`].
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_mempool::AdmissionError;
+use basalt_runtime::ShardState;
+use basalt_types::bls::ShareSigner;
+use basalt_types::{ChainSpec, Height, PeerId, SecretKey, ShardId, SignedTransaction, ValidatorId};
+use parking_lot::RwLock;
+
+use crate::{Completion, Event, Job, Message, ProtocolConfig};
+
+/// The time at which an input is handled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. It never decreases, and every deadline refers to it.
+    pub monotonic: Duration,
+    /// The wall clock. It affects only when heights start and which timestamps blocks carry.
+    pub unix_ms: u64,
+}
+
+/// What a node is to the network.
+#[derive(Clone)]
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub enum Role {
+    /// A member of the validator set. It stores the shards that the genesis assigns to it.
+    Validator { id: ValidatorId, consensus_key: Arc<dyn ShareSigner>, network_key: SecretKey },
+    /// A node without stake that follows finalized blocks and stores `shards`.
+    Observer { shards: Vec<ShardId> },
+}
+
+impl Role {
+    /// Returns the shards that the node stores.
+    pub fn get_shards<'a>(&'a self, spec: &'a ChainSpec) -> &'a [ShardId] {
+        match self {
+            Self::Validator { id, .. } => &spec.get_validator(*id).shards,
+            Self::Observer { shards } => shards,
+        }
+    }
+}
+
+/// The arguments of [`crate::Node::open`].
+#[derive(Clone)]
+pub struct NodeSetup {
+    /// The chain.
+    pub spec: Arc<ChainSpec>,
+    /// Local settings.
+    pub config: ProtocolConfig,
+    /// Keys and shards.
+    pub role: Role,
+    /// Must differ at every start: it makes replies to an earlier process recognizable.
+    pub random_seed: [u8; 32],
+}
+
+/// Matches a client request to its answer. The driver chooses the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Something that happened to the node.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub enum Input {
+    /// An authenticated peer sent `message`.
+    Message { from: PeerId, message: Message },
+    /// The time reached [`crate::Node::get_next_deadline`].
+    Timeout,
+    /// A job returned.
+    JobFinished(Completion),
+    /// A client submitted `transactions`, whose senders are on the stored `shard`.
+    Submit { request: RequestId, shard: ShardId, transactions: Vec<SignedTransaction> },
+    /// A client needs a height that is at least every height finalized before now.
+    ReadBarrier { request: RequestId },
+}
+
+/// Something that the driver must do.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub enum Action {
+    /// Send `message` to each recipient, in this order. Copies still queued at `expires_at` are
+    /// useless. The node itself is never a recipient.
+    Send { recipients: Vec<PeerId>, message: Message, expires_at: Duration },
+    /// Run the job on its lane and pass the result to [`Input::JobFinished`].
+    Run(Job),
+    /// Answer an [`Input::Submit`], with one result per transaction.
+    Submitted { request: RequestId, results: Vec<Result<(), AdmissionError>> },
+    /// Answer an [`Input::ReadBarrier`]. `height` may be above this node's head, and is `None` if
+    /// the node could not establish it in time.
+    ReadBarrier { request: RequestId, height: Option<Height> },
+    /// Pass the event to indexes, metrics and logs.
+    Report(Event),
+}
+
+/// A shard's state as of a finalized block.
+pub struct ShardView {
+    /// Height of that block.
+    pub height: Height,
+    /// The state.
+    pub state: ShardState,
+}
+
+/// A [`ShardView`] that the node updates, or `None` while the node has no state for the shard.
+pub type SharedShardView = Arc<RwLock<Option<ShardView>>>;

@@ -1,0 +1,193 @@
+//! When a started node may vote.
+//!
+//! A node cannot tell an old disk from a current one. It therefore asks a quorum of voting
+//! validators for their heads and stays silent through every height at which it could have voted
+//! before. If the chain cannot advance without it, a node with an intact vote log resumes from
+//! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
+//! that neither reveals counts as faulty stake.
+
+mod barrier;
+mod probe;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_types::bls::AggregateClaim;
+use basalt_types::{Height, PeerId, Statement, ValidatorId, VoteKind};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub(crate) use self::barrier::ReadBarrier;
+use self::probe::Probe;
+use crate::{Event, HeadReply, Message, SignedVote, context::Context, write_ahead::VoteRecord};
+
+/// Time without a new block before resuming, if replies show that no quorum can be voting. It
+/// lets further replies and blocks reveal a rollback.
+const PROVEN_HALT_MS: u32 = 1000;
+/// The same if silent validators leave that open.
+const SUSPECTED_HALT_MS: u32 = 3000;
+
+/// A node's ability to vote, in ascending order.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Standing {
+    /// The node has no stake.
+    Observing,
+    /// The vote log is missing, corrupt or outdated. The node votes only after others have
+    /// finalized every height at which it could have voted.
+    Rejoining,
+    /// The node does not vote yet, but could resume from its vote log.
+    Resumable,
+    /// The node votes.
+    Voting,
+}
+
+pub(crate) struct Recovery {
+    pub standing: Standing,
+    /// `None` once the node votes or, as an observer, has caught up.
+    probe: Option<Probe>,
+    /// Since when the head has stayed at this height although a quorum could resume.
+    halt: Option<(Height, Duration)>,
+    latest_votes: BTreeMap<ValidatorId, SignedVote>,
+    /// Height of the vote record at start-up, which bounds what earlier processes acknowledged.
+    pub logged_height: Height,
+    /// The node may have produced a chunk for an earlier height before it restarted.
+    pub first_chunk_height: Height,
+}
+
+impl Recovery {
+    pub fn new(context: &mut Context, record: Option<&VoteRecord>) -> Self {
+        let standing = match context.validator_id() {
+            None => Standing::Observing,
+            Some(_) if record.is_some() => Standing::Resumable,
+            Some(_) => Standing::Rejoining,
+        };
+        let probe = Some(Probe::new(context));
+        Self {
+            standing,
+            probe,
+            halt: None,
+            latest_votes: BTreeMap::new(),
+            logged_height: record.map_or(Height(0), |record| record.height),
+            first_chunk_height: Height(0),
+        }
+    }
+
+    pub fn is_caught_up(&self, context: &Context) -> bool {
+        let has_reached = |probe: &Probe| {
+            probe.find_voting_height(context).is_some_and(|height| height <= context.head.height())
+        };
+        self.probe.as_ref().is_none_or(has_reached)
+    }
+
+    /// Keeps a vote so that its voter can recognize a rollback of its own disk.
+    pub fn record_vote(&mut self, from: ValidatorId, signed: SignedVote) {
+        if signed.vote.kind != VoteKind::Timeout {
+            let latest = self.latest_votes.entry(from).or_insert(signed);
+            *latest = std::cmp::max_by_key(*latest, signed, |signed| signed.vote);
+        }
+    }
+
+    pub fn handle_query(
+        &self,
+        context: &mut Context,
+        record: &VoteRecord,
+        from: PeerId,
+        nonce: u64,
+    ) {
+        let latest_vote =
+            context.spec.find_validator(from).and_then(|id| self.latest_votes.get(&id)).copied();
+        let height = context.head.height().max(record.height.saturating_sub(1));
+        context.send(
+            [from],
+            Message::HeadReply(HeadReply { nonce, height, standing: self.standing, latest_vote }),
+        );
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        record: &VoteRecord,
+        from: ValidatorId,
+        reply: &HeadReply,
+    ) {
+        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(context, from, reply))
+            && self.standing == Standing::Resumable
+            && let Some(signed @ SignedVote { vote, .. }) = reply.latest_vote
+            && vote.height >= record.height
+            && (vote.height > record.height || !record.voter.covers_vote(vote.round, vote.kind))
+            // Timeout votes are not logged, so a faulty peer could present one as evidence.
+            && vote.kind != VoteKind::Timeout
+            && is_own_vote(context, signed)
+        {
+            self.report_rollback(context);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, record: &VoteRecord) {
+        let Some(probe) = &mut self.probe else { return };
+        probe.poll(context);
+        let head_height = context.head.height();
+        let silent_block_count = if self.standing == Standing::Observing { 0 } else { 2 };
+        if probe
+            .find_voting_height(context)
+            .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)
+        {
+            return self.finish_recovery();
+        }
+        if self.standing != Standing::Resumable {
+            return;
+        }
+        if context.head.state().get_acknowledged_height(context.identity().id) > record.height {
+            return self.report_rollback(context);
+        }
+        if probe.find_resumable_height(context).is_none_or(|height| height > head_height) {
+            return;
+        }
+        self.halt = self.halt.filter(|&(height, _)| height == head_height);
+        let (_, halted_since) = *self.halt.get_or_insert((head_height, context.now));
+        let is_proven =
+            context.spec.total_stake() - probe.recovering_stake < context.spec.quorum_stake();
+        if context
+            .has_elapsed(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
+        {
+            if head_height == Height(0) && record.height == Height(0) {
+                // A new network starts its first height now rather than when the process started.
+                context.height_start = context.now;
+            } else {
+                self.first_chunk_height = context.height().next();
+            }
+            self.finish_recovery();
+        }
+    }
+
+    fn finish_recovery(&mut self) {
+        self.probe = None;
+        if self.standing != Standing::Observing {
+            self.standing = Standing::Voting;
+        }
+    }
+
+    fn report_rollback(&mut self, context: &mut Context) {
+        self.standing = Standing::Rejoining;
+        context.report_event(Event::RollbackDetected);
+    }
+}
+
+fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
+    let scheme = context.spec.scheme();
+    let digest = Statement::Vote(vote).compute_digest(context.spec.chain_id());
+    let signers = vec![context.identity().id];
+    scheme.aggregate_shares(&[share]).is_some_and(|signature| {
+        scheme.verify_claims(&[AggregateClaim { digest, signers, signature }])
+    })
+}

@@ -1,0 +1,100 @@
+//! A query of all validators for their heads.
+//!
+//! Suppose that voting validators with more than two-thirds of stake each report a height of at
+//! most `h`. Any commit shares an honest validator with them, which had finalized the parent of
+//! that commit's block. So no block above `h + 1` was final when the query started, and no honest
+//! validator had voted above `h + 2`. Faulty replies can raise `h`, but never lower it.
+
+use std::collections::BTreeMap;
+
+use basalt_types::{Height, ValidatorId};
+use rand::RngExt;
+
+use crate::{HeadReply, Message, Standing, context::Context, retry::Retry};
+
+const RESEND_TIMEOUT_MS: u32 = 500;
+
+/// Total stake by reported height.
+#[derive(Default)]
+struct HeightStakes(BTreeMap<Height, u64>);
+
+impl HeightStakes {
+    /// Returns the lowest height that bounds the reports of a quorum.
+    fn find_quorum_height(&self, context: &Context) -> Option<Height> {
+        let mut stake = 0;
+        self.0.iter().find_map(|(&height, &height_stake)| {
+            stake += height_stake;
+            (stake >= context.spec.quorum_stake()).then_some(height)
+        })
+    }
+}
+
+pub(super) struct Probe {
+    nonce: u64,
+    retry: Retry,
+    /// The best standing that each validator has reported.
+    standings: BTreeMap<ValidatorId, Standing>,
+    voting: HeightStakes,
+    voting_or_resumable: HeightStakes,
+    /// Stake that was not voting when it first replied.
+    pub recovering_stake: u64,
+}
+
+impl Probe {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            nonce: context.rng.random(),
+            retry: Retry::default(),
+            standings: BTreeMap::new(),
+            voting: HeightStakes::default(),
+            voting_or_resumable: HeightStakes::default(),
+            recovering_stake: 0,
+        }
+    }
+
+    /// Returns whether the reply is fresh and the first with its standing from `from`.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        reply: &HeadReply,
+    ) -> bool {
+        let previous = self.standings.get(&from).copied();
+        if reply.nonce != self.nonce || previous >= Some(reply.standing) {
+            return false;
+        }
+        self.standings.insert(from, reply.standing);
+        let stake = context.spec.get_validator(from).stake;
+        for (minimum, stakes) in [
+            (Standing::Voting, &mut self.voting),
+            (Standing::Resumable, &mut self.voting_or_resumable),
+        ] {
+            if previous < Some(minimum) && reply.standing >= minimum {
+                *stakes.0.entry(reply.height).or_default() += stake;
+            }
+        }
+        if previous.is_none() && reply.standing != Standing::Voting {
+            self.recovering_stake += stake;
+        }
+        true
+    }
+
+    /// Returns the bound `h` of the module documentation. It can only fall with further replies.
+    pub fn find_voting_height(&self, context: &Context) -> Option<Height> {
+        self.voting.find_quorum_height(context)
+    }
+
+    /// Like [`Self::find_voting_height`], but also trusts the logs of recovering validators.
+    pub fn find_resumable_height(&self, context: &Context) -> Option<Height> {
+        self.voting_or_resumable.find_quorum_height(context)
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some() {
+            let validators = context.spec.iter_validators();
+            let recipients =
+                validators.filter(|id| self.standings.get(id) != Some(&Standing::Voting));
+            context.send(recipients, Message::HeadQuery { nonce: self.nonce });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Reed-Solomon coding of a witness into parts under a signed Merkle root.
+//!
+//! Decoding does not check that the parts form a codeword. Members that decode different bytes
+//! from a faulty producer's parts each validate their own, which is no worse than rival chunks.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_trie::{Trie, compute_root};
+use basalt_types::{ChainSpec, Hash, HashDomain, Height, SecretKey, ShardId, Signature};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+
+const MAX_DATA_PART_COUNT: usize = 128;
+/// With fewer parts, a single spare part would add too many bytes.
+const PREFERRED_MIN_DATA_PART_COUNT: usize = 6;
+const MIN_PART_BYTES: usize = 6000;
+
+/// How many parts a witness has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartLayout {
+    /// Size of the witness.
+    pub witness_bytes: u32,
+    /// Number of parts that decode it. The first parts are the witness itself.
+    pub data_part_count: u16,
+}
+
+impl PartLayout {
+    /// Returns the layout whose parts have at most about `part_bytes`.
+    pub fn new(witness_bytes: usize, part_bytes: usize) -> Self {
+        let part_bytes = part_bytes
+            .min(witness_bytes.div_ceil(PREFERRED_MIN_DATA_PART_COUNT))
+            .max(MIN_PART_BYTES);
+        let data_part_count = witness_bytes.div_ceil(part_bytes).clamp(1, MAX_DATA_PART_COUNT);
+        Self { witness_bytes: witness_bytes as u32, data_part_count: data_part_count as u16 }
+    }
+
+    /// Returns the number of data and recovery parts together.
+    pub fn count_parts(self) -> usize {
+        usize::from(self.data_part_count) + self.count_recovery_parts()
+    }
+
+    fn count_recovery_parts(self) -> usize {
+        usize::from(self.data_part_count).max(4)
+    }
+
+    /// Returns the size of each part: a multiple of the codec's 64-byte blocks.
+    pub fn count_part_bytes(self) -> usize {
+        (self.witness_bytes as usize).div_ceil(self.data_part_count.into()).next_multiple_of(64)
+    }
+}
+
+/// What a chunk producer signs for its witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Manifest {
+    pub height: Height,
+    pub shard: ShardId,
+    /// Size of the committee that receives the witness.
+    pub seat_count: u16,
+    pub layout: PartLayout,
+}
+
+/// One part of a witness, with everything needed to authenticate it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct WitnessPart {
+    pub manifest: Manifest,
+    pub parts_root: Hash,
+    /// The producer's signature of `manifest` and `parts_root`.
+    pub signature: Signature,
+    pub index: u16,
+    pub proof: Vec<Hash>,
+    pub bytes: Bytes,
+}
+
+fn compute_digest(spec: &ChainSpec, manifest: &Manifest, parts_root: &Hash) -> Hash {
+    Hash::from_value(HashDomain::WitnessManifest, &(spec.chain_id(), manifest, parts_root))
+}
+
+fn hash_part(bytes: &Bytes) -> Hash {
+    Hash::from_value(HashDomain::WitnessPart, bytes)
+}
+
+impl WitnessPart {
+    /// Returns whether the manifest is within the limits and signed by `producer`.
+    pub(crate) fn verify_manifest(
+        &self,
+        spec: &ChainSpec,
+        producer: basalt_types::ValidatorId,
+    ) -> bool {
+        let layout = self.manifest.layout;
+        let digest = compute_digest(spec, &self.manifest, &self.parts_root);
+        (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
+            && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
+            && spec.get_validator(producer).network_key.verify(&digest, &self.signature)
+    }
+
+    /// Returns whether the bytes belong to the root. The manifest must be verified.
+    pub(crate) fn verify_bytes(&self) -> bool {
+        let layout = self.manifest.layout;
+        self.bytes.len() == layout.count_part_bytes()
+            && compute_root(
+                layout.count_parts() as u32,
+                &[(self.index.into(), hash_part(&self.bytes))],
+                &self.proof,
+            )
+            .is_ok_and(|root| root == self.parts_root)
+    }
+}
+
+/// Builds the codec's tables, which takes about 20 ms on first use.
+pub fn initialize_coding_tables() {
+    let recovery = reed_solomon_simd::encode(1, 1, [[0; 64]]).expect("the layout is supported");
+    let no_data: [(usize, &[u8]); 0] = [];
+    reed_solomon_simd::decode(1, 1, no_data, [(0, &recovery[0])]).expect("one part suffices");
+}
+
+/// Returns all parts of `witness`, which must not be empty and must match `manifest.layout`.
+pub fn encode_witness(
+    spec: &ChainSpec,
+    network_key: &SecretKey,
+    manifest: Manifest,
+    mut witness: Vec<u8>,
+) -> Vec<Arc<WitnessPart>> {
+    let layout = manifest.layout;
+    let (data_part_count, part_bytes) =
+        (usize::from(layout.data_part_count), layout.count_part_bytes());
+    witness.resize(data_part_count * part_bytes, 0);
+    let witness = Bytes::from(witness);
+    let mut parts: Vec<Bytes> =
+        witness.chunks(part_bytes).map(|part| witness.slice_ref(part)).collect();
+    let mut append_recovery_parts = || -> Result<(), reed_solomon_simd::Error> {
+        let mut encoder =
+            ReedSolomonEncoder::new(data_part_count, layout.count_recovery_parts(), part_bytes)?;
+        parts.iter().try_for_each(|part| encoder.add_original_shard(part))?;
+        parts.extend(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice));
+        Ok(())
+    };
+    append_recovery_parts().expect("the codec supports every layout");
+
+    let trie = Trie::from_leaves(parts.iter().map(hash_part).collect());
+    let parts_root = trie.root();
+    let signature = network_key.sign(&compute_digest(spec, &manifest, &parts_root));
+    let build_part = |(bytes, index): (Bytes, u16)| {
+        Arc::new(WitnessPart {
+            manifest,
+            parts_root,
+            signature,
+            index,
+            proof: trie.prove(&[index.into()]),
+            bytes,
+        })
+    };
+    parts.into_iter().zip(0..).map(build_part).collect()
+}
+
+/// Rebuilds a witness from verified `parts`, keyed by index. Returns `None` with too few parts.
+pub fn decode_witness(layout: PartLayout, parts: &BTreeMap<u16, Bytes>) -> Option<Vec<u8>> {
+    let (data_part_count, part_bytes) =
+        (usize::from(layout.data_part_count), layout.count_part_bytes());
+    let mut decoder;
+    let mut restored = None;
+    if parts.range(..layout.data_part_count).count() < data_part_count {
+        decoder =
+            ReedSolomonDecoder::new(data_part_count, layout.count_recovery_parts(), part_bytes)
+                .ok()?;
+        for (&index, bytes) in parts {
+            match usize::from(index).checked_sub(data_part_count) {
+                None => decoder.add_original_shard(index.into(), bytes).ok()?,
+                Some(recovery_index) => decoder.add_recovery_shard(recovery_index, bytes).ok()?,
+            }
+        }
+        restored = Some(decoder.decode().ok()?);
+    }
+    let mut witness = Vec::with_capacity(data_part_count * part_bytes);
+    for index in 0..layout.data_part_count {
+        witness.extend_from_slice(match parts.get(&index) {
+            Some(bytes) => bytes,
+            None => restored.as_ref()?.restored_original(index.into())?,
+        });
+    }
+    witness.truncate(layout.witness_bytes as usize);
+    Some(witness)
+}

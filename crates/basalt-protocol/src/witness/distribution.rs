@@ -1,0 +1,125 @@
+//! The producer's side of witness distribution.
+//!
+//! Each part goes to one relay, which forwards it to the committee and confirms. For each relay
+//! that stays silent, a further part goes to another relay. A member that still lacks parts pulls
+//! them from the producer, within a byte limit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use basalt_types::{Bitmap, ValidatorId};
+
+use crate::{Event, HeightMessage, WitnessPart, context::Context};
+
+const LOCAL_CONFIRMATION_TIMEOUT_MS: u32 = 100;
+const REMOTE_CONFIRMATION_TIMEOUT_MS: u32 = 220;
+/// Limit of the parts served to pulling members, as a multiple of the witness.
+const MAX_PULLED_WITNESS_COUNT: usize = 8;
+
+pub(crate) struct Distribution {
+    parts: Vec<Arc<WitnessPart>>,
+    relays: Vec<ValidatorId>,
+    relayed_count: usize,
+    confirmation_deadlines: BTreeMap<usize, Duration>,
+    /// Members that have not pulled yet.
+    pull_candidates: BTreeSet<ValidatorId>,
+    remaining_pull_count: usize,
+}
+
+impl Distribution {
+    pub fn start(
+        context: &mut Context,
+        parts: Vec<Arc<WitnessPart>>,
+        spare_part_percent: usize,
+    ) -> Self {
+        let manifest = parts[0].manifest;
+        let duties = context.head.duties();
+        let committee = duties
+            .find_committee(manifest.shard, manifest.seat_count)
+            .expect("the plan uses a genesis size");
+        let members: Vec<_> = committee.iter_validators().collect();
+        let data_part_count = usize::from(manifest.layout.data_part_count);
+        let mut distribution = Self {
+            relays: duties.get_relays(manifest.shard, parts.len()),
+            parts,
+            relayed_count: 0,
+            confirmation_deadlines: BTreeMap::new(),
+            pull_candidates: members.iter().copied().collect(),
+            remaining_pull_count: MAX_PULLED_WITNESS_COUNT * data_part_count,
+        };
+        if manifest.layout.witness_bytes as usize * members.len() <= context.config.max_direct_bytes
+        {
+            (0..data_part_count)
+                .for_each(|index| distribution.send_part(context, &members, index, false));
+        } else {
+            let spare_count = data_part_count.saturating_mul(spare_part_percent).div_ceil(100);
+            distribution.relay_parts(context, data_part_count + spare_count);
+        }
+        distribution
+    }
+
+    pub fn handle_confirmation(&mut self, from: ValidatorId, index: u16) {
+        if self.relays.get(usize::from(index)) == Some(&from) {
+            self.confirmation_deadlines.remove(&index.into());
+        }
+    }
+
+    pub fn handle_pull(&mut self, context: &mut Context, from: ValidatorId, held_parts: &Bitmap) {
+        // The last parts are the least likely to be in transit through a relay.
+        let missing: Vec<_> =
+            (0..self.parts.len()).rev().filter(|&index| !held_parts.contains(index)).collect();
+        let held_count = self.parts.len() - missing.len();
+        let part_count =
+            usize::from(self.parts[0].manifest.layout.data_part_count).saturating_sub(held_count);
+        if self.pull_candidates.remove(&from) && part_count <= self.remaining_pull_count {
+            self.remaining_pull_count -= part_count;
+            missing[..part_count]
+                .iter()
+                .for_each(|&index| self.send_part(context, &[from], index, false));
+            context.report_event(Event::PartsResent { part_count, is_pulled: true });
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let part_count = self
+            .confirmation_deadlines
+            .extract_if(.., |_, deadline| context.is_due(*deadline))
+            .count();
+        if part_count > 0 {
+            self.relay_parts(context, part_count);
+            context.report_event(Event::PartsResent { part_count, is_pulled: false });
+        }
+    }
+
+    fn relay_parts(&mut self, context: &mut Context, part_count: usize) {
+        let end_index = self.parts.len().min(self.relayed_count + part_count);
+        for index in std::mem::replace(&mut self.relayed_count, end_index)..end_index {
+            let relay = self.relays[index];
+            let get_region = |id| context.head.topology().get_region_index(id);
+            let is_local = get_region(relay) == get_region(context.identity().id);
+            let timeout_ms = if is_local {
+                LOCAL_CONFIRMATION_TIMEOUT_MS
+            } else {
+                REMOTE_CONFIRMATION_TIMEOUT_MS
+            };
+            let deadline = context.now + context.scale_ms(timeout_ms);
+            context.is_due(deadline);
+            self.confirmation_deadlines.insert(index, deadline);
+            self.send_part(context, &[relay], index, true);
+        }
+    }
+
+    fn send_part(
+        &self,
+        context: &mut Context,
+        recipients: &[ValidatorId],
+        index: usize,
+        should_relay: bool,
+    ) {
+        let part = self.parts[index].clone();
+        context.send_at_height(
+            recipients.iter().copied(),
+            HeightMessage::WitnessPart { part, should_relay },
+        );
+    }
+}

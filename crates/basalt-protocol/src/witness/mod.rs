@@ -1,0 +1,16 @@
+//! The path of one height's chunks: producer, relays, committee members, aggregators.
+
+mod aggregator;
+mod coding;
+mod distribution;
+mod endorser;
+mod planner;
+mod producer;
+
+pub(crate) use aggregator::Aggregator;
+pub use coding::{
+    Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+};
+pub(crate) use endorser::{EndorsementWriter, Endorser};
+pub(crate) use planner::Planner;
+pub(crate) use producer::Producer;

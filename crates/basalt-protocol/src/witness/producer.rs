@@ -1,0 +1,156 @@
+//! Building one shard's chunk at the start of a height, and sending its pieces.
+
+use std::sync::Arc;
+
+use basalt_runtime::{BuiltChunk, build_chunk};
+use basalt_types::ShardId;
+
+use super::distribution::Distribution;
+use super::planner::Plan;
+use crate::context::{Context, HeightJob};
+use crate::replica::Replica;
+use crate::{
+    Event, HeightMessage, HeightStep, Manifest, Message, OmissionCause, PartLayout, WitnessPart,
+    encode_witness,
+};
+
+const REBUILD_DELAY_MS: u32 = 40;
+
+/// This validator's turn as the chunk producer of one shard.
+pub(crate) struct Producer {
+    shard: ShardId,
+    /// Earliest time of the next attempt to build, or `None` once one is running or has succeeded.
+    next_attempt: Option<std::time::Duration>,
+    /// Why no chunk has been built so far.
+    pub obstacle: Option<OmissionCause>,
+    pub distribution: Option<Distribution>,
+}
+
+impl Producer {
+    pub fn new(context: &Context, shard: ShardId) -> Self {
+        Self {
+            shard,
+            next_attempt: Some(context.now),
+            obstacle: Some(OmissionCause::ProducerRecovering),
+            distribution: None,
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
+        if let Some(distribution) = &mut self.distribution {
+            return distribution.poll(context);
+        }
+        let Some(next_attempt) = self.next_attempt else { return };
+        // A chunk that starts in the second half of the window would only delay the others.
+        let latest_start = (context.height_start + context.get_endorsement_deadline()) / 2;
+        if !context.is_due(next_attempt.max(context.height_start)) || context.now > latest_start {
+            return;
+        }
+        if context.head.state().check_replication(&context.spec, self.shard).is_err() {
+            (self.obstacle, self.next_attempt) = (Some(OmissionCause::UnderReplicated), None);
+            return;
+        }
+        self.obstacle = Some(OmissionCause::ProducerBehind);
+        if replica.follower.is_current(context) {
+            self.next_attempt = None;
+            self.start_build(context, replica);
+        }
+    }
+
+    fn start_build(&self, context: &mut Context, replica: &mut Replica) {
+        let (shard, height, plan) =
+            (self.shard, context.height(), replica.planner.get_plan(context));
+        let batches = replica.receipts.list_inbox_batches();
+        let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
+        let (view, chunk_context) =
+            (replica.follower.view.clone(), context.head.get_chunk_context());
+        let (identity, part_bytes) = (context.identity().clone(), context.config.part_bytes);
+        let work = move || {
+            let guard = view.read();
+            let state = &guard.as_ref()?.state;
+            // The state moves on if the height is finalized while the job waits for the lock.
+            let is_current = state.summary() == chunk_context.ledger.shards()[shard.as_index()];
+            let build =
+                || build_chunk(&chunk_context, state, &batches, &candidates, plan.byte_budget).ok();
+            let mut built = is_current.then(build)??;
+            drop(guard);
+            let layout = PartLayout::new(built.witness.len(), part_bytes);
+            let manifest = Manifest { height, shard, seat_count: plan.seat_count, layout };
+            let witness = std::mem::take(&mut built.witness);
+            Some((
+                built,
+                encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness),
+            ))
+        };
+        context.spawn_height_job(
+            HeightJob::new_urgent("build_chunk"),
+            work,
+            move |node, output| {
+                let producer =
+                    node.current.producers.get_mut(&shard).expect("the height has not changed");
+                let (context, replica) = (
+                    &mut node.context,
+                    node.replicas.get_mut(&shard).expect("the shard is stored"),
+                );
+                match output {
+                    Some((built, parts)) => {
+                        producer.send_chunk(context, replica, plan, built, parts)
+                    }
+                    None => {
+                        producer.obstacle = Some(OmissionCause::MissingReceipts);
+                        producer.next_attempt =
+                            Some(context.now + context.scale_ms(REBUILD_DELAY_MS));
+                    }
+                }
+            },
+        );
+    }
+
+    fn send_chunk(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        plan: Plan,
+        built: BuiltChunk,
+        parts: Vec<Arc<WitnessPart>>,
+    ) {
+        let Manifest { height, shard, seat_count, layout: PartLayout { witness_bytes, .. } } =
+            parts[0].manifest;
+        self.obstacle = None;
+        self.distribution = Some(Distribution::start(context, parts, plan.spare_part_percent));
+        let header = Box::new(built.chunk.header.clone());
+        let aggregators = context.head.duties().get_aggregators(shard);
+        context.send_at_height(
+            aggregators,
+            HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes },
+        );
+        context.report_step(HeightStep::ChunkBuilt);
+        let transaction_count = built.chunk.body.transactions.len();
+        context.report_event(Event::ChunkProduced {
+            shard,
+            witness_bytes: witness_bytes as usize,
+            transaction_count,
+        });
+        replica.ingress.mempool.remove(&built.invalid);
+
+        let replicas = context.spec.get_replicas(shard).to_vec();
+        let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
+        if !applied.is_empty() {
+            let own_id = context.identity().id;
+            context.send(
+                replicas.iter().copied().filter(|&id| id != own_id),
+                Message::Receipts(applied),
+            );
+        }
+        context.send(replicas, Message::Chunks(vec![Arc::new(built.chunk)]));
+        for delivery in built.deliveries {
+            // The second producer needs the batch at once if the first one's chunk is omitted.
+            let predict = |offset| {
+                context
+                    .head
+                    .predict_chunk_producer(delivery.id.destination, height.saturating_add(offset))
+            };
+            context.send([1, 2].map(predict), Message::Receipts(vec![delivery]));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The writes that must be on disk before a signature leaves the node.
+//!
+//! One job at a time syncs the pending blocks and then the vote record. A record for a new height
+//! replaces the lock of the previous one, so that height's block must be on disk first.
+
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_store::{Store, StoreError};
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{Block, ChainSpec, FinalizedBlock, Height, ValidatorId, VoteCertificate};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{HeightMessage, Lane, Message, Voter, context::Context};
+
+/// With this many unwritten blocks, the node stops advancing its head.
+const MAX_PENDING_BLOCKS: usize = 256;
+
+/// What a validator has signed at its latest height.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteRecord {
+    pub height: Height,
+    pub voter: Voter,
+    pub entry_certificate: Option<VoteCertificate>,
+    /// The block of the latest precommit, with the prevotes that justified it.
+    pub lock: Option<(VoteCertificate, Arc<Block>)>,
+}
+
+impl VoteRecord {
+    /// Returns `None` if the log is missing or corrupt. An empty record means no vote so far.
+    pub fn load(store: &Store) -> Result<Option<Self>, StoreError> {
+        let bytes = store.votes().load()?;
+        Ok(bytes.and_then(|bytes| {
+            if bytes.is_empty() { Some(Self::default()) } else { decode(&bytes).ok() }
+        }))
+    }
+}
+
+/// Returns the head of the stored chain, and its block unless it is the genesis.
+pub(crate) fn load_head(
+    spec: &Arc<ChainSpec>,
+    store: &Store,
+) -> Result<(ChainHead, Option<FinalizedBlock>), StoreError> {
+    let mut latest = (ChainHead::from_genesis(spec.clone()), None);
+    for height in store.checkpoints().list_keys(..).into_iter().rev() {
+        if let (Some(state), Some(finalized)) =
+            (store.checkpoints().get(&height)?, store.blocks().get(&height)?)
+            && let Ok(head) =
+                ChainHead::from_checkpoint(spec.clone(), &finalized.block.header, &state)
+        {
+            latest = (head, Some(finalized));
+            break;
+        }
+    }
+    while let Some(finalized) = store.blocks().get(&latest.0.height().next())?
+        && let Ok(head) = latest.0.apply_block(&finalized.block)
+    {
+        latest = (head, Some(finalized));
+    }
+    Ok(latest)
+}
+
+#[derive(Default)]
+struct Batch {
+    blocks: Vec<FinalizedBlock>,
+    checkpoints: Vec<Arc<ChainHead>>,
+    record: Option<VoteRecord>,
+    messages: Vec<(Vec<ValidatorId>, Message)>,
+}
+
+impl Batch {
+    fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
+        for finalized in &self.blocks {
+            store.blocks().put(finalized.block.header.height, finalized)?;
+        }
+        if !self.blocks.is_empty() {
+            store.blocks().sync()?;
+        }
+        for head in &self.checkpoints {
+            store.checkpoints().put(head.height(), &encode(head.state()))?;
+            store.checkpoints().sync()?;
+        }
+        self.record.as_ref().map_or(Ok(()), |record| store.votes().write_synced(&encode(record)))
+    }
+}
+
+pub(crate) struct WriteAhead {
+    record: VoteRecord,
+    pending: Batch,
+    is_writing: bool,
+}
+
+impl WriteAhead {
+    pub fn new(record: VoteRecord) -> Self {
+        Self { record, pending: Batch::default(), is_writing: false }
+    }
+
+    /// The latest record, whether or not it is on disk yet.
+    pub fn record(&self) -> &VoteRecord {
+        &self.record
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending.blocks.len() >= MAX_PENDING_BLOCKS
+    }
+
+    pub fn store_block(&mut self, finalized: FinalizedBlock, checkpoint: Option<Arc<ChainHead>>) {
+        self.pending.blocks.push(finalized);
+        self.pending.checkpoints.extend(checkpoint);
+    }
+
+    pub fn store_record(&mut self, record: VoteRecord) {
+        assert!(record.height >= self.record.height, "the vote record's height must not decrease");
+        self.pending.record = Some(record.clone());
+        self.record = record;
+    }
+
+    /// Sends `message` once everything stored so far is on disk.
+    pub fn send_after_sync(
+        &mut self,
+        context: &Context,
+        recipients: Vec<ValidatorId>,
+        message: HeightMessage,
+    ) {
+        self.pending.messages.push((recipients, Message::AtHeight(context.height(), message)));
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.is_writing || (self.pending.blocks.is_empty() && self.pending.messages.is_empty()) {
+            return;
+        }
+        self.is_writing = true;
+        let batch = std::mem::take(&mut self.pending);
+        let work = move |store: &Store| batch.write_synced(store).map(|()| batch.messages);
+        context.spawn_job(Lane::ConsensusDisk, "write_votes", work, |node, messages| {
+            node.write_ahead.is_writing = false;
+            for (recipients, message) in messages {
+                node.context.send(recipients, message);
+            }
+        });
+    }
+}
