@@ -6,7 +6,7 @@ use std::{
     str::FromStr,
 };
 
-use basalt_types::{PublicKey, ShardId};
+use basalt_types::{Genesis, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -79,6 +79,19 @@ impl Default for NetworkConfig {
 pub struct ObserverConfig {
     /// The shards that the observer stores. It routes requests for all others.
     pub shards: Vec<ShardId>,
+}
+
+impl ObserverConfig {
+    /// Checks `shards` against `genesis`, and returns them in ascending order without duplicates.
+    pub fn resolve_shards(&self, genesis: &Genesis) -> Result<Vec<ShardId>, ConfigError> {
+        let (mut shards, shard_count) = (self.shards.clone(), genesis.shards.len());
+        shards.sort();
+        shards.dedup();
+        match shards.last().filter(|shard| shard.as_index() >= shard_count) {
+            Some(&shard) => Err(ConfigError::UnknownShard { shard, shard_count }),
+            None => Ok(shards),
+        }
+    }
 }
 
 /// The `[threads]` table. The node derives an absent count from the number of cores.

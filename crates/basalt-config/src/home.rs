@@ -141,15 +141,7 @@ impl Home {
                 }
                 Ok((NodeRole::Validator { id, consensus_key }, entry.shards.clone()))
             }
-            (None, Some(observer)) => {
-                let (mut shards, shard_count) = (observer.shards.clone(), genesis.shards.len());
-                shards.sort();
-                shards.dedup();
-                match shards.last().filter(|shard| shard.as_index() >= shard_count) {
-                    Some(&shard) => Err(ConfigError::UnknownShard { shard, shard_count }),
-                    None => Ok((NodeRole::Observer, shards)),
-                }
-            }
+            (None, Some(observer)) => Ok((NodeRole::Observer, observer.resolve_shards(genesis)?)),
             (Some(validator), Some(_)) => Err(ConfigError::ObserverIsValidator { validator }),
             (None, None) => Err(ConfigError::UnknownValidator { network_key }),
         }

@@ -11,7 +11,7 @@ use basalt_types::Genesis;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-use crate::{FileError, WithPath};
+use crate::{FileError, FileErrorKind, WithPath};
 
 /// Replaces `path` with `bytes`. After a crash the file has either its old or its new content.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
@@ -46,6 +46,22 @@ pub fn create_directory(path: &Path) -> Result<(), FileError> {
     let missing_directories: Vec<&Path> = path.ancestors().take_while(is_missing).collect();
     fs::create_dir_all(path).with_path(path)?;
     missing_directories.into_iter().try_for_each(sync_parent)
+}
+
+/// Removes the file `path` if it exists, and syncs its directory.
+pub fn remove_synced(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error).with_path(path),
+        _ => sync_parent(path),
+    }
+}
+
+/// Checks the format version read from the file at `path`.
+pub fn check_version(path: &Path, version: u16, expected: u16) -> Result<(), FileError> {
+    if version != expected {
+        return Err(FileErrorKind::Version { version, expected }).with_path(path);
+    }
+    Ok(())
 }
 
 pub(crate) fn get_parent(path: &Path) -> &Path {

@@ -12,7 +12,10 @@ mod network;
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use csv_reader::{CsvError, CsvReader, CsvRow};
 pub use derived_keys::DerivedKeys;
-pub use disk::{create_directory, read_genesis, read_json, write_atomically, write_json};
+pub use disk::{
+    check_version, create_directory, read_genesis, read_json, remove_synced, write_atomically,
+    write_json,
+};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::KeySeed;
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

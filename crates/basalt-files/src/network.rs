@@ -6,8 +6,8 @@ use basalt_types::{Amount, Genesis, Hash, ShardId, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DerivedKeys, FileError, FileErrorKind, WithPath, disk::get_parent, read_genesis, read_json,
-    write_json,
+    DerivedKeys, FileError, FileErrorKind, WithPath, check_version, disk::get_parent, read_genesis,
+    read_json, write_json,
 };
 
 /// Version of the `network.json` format.
@@ -81,10 +81,7 @@ impl NetworkFile {
     /// Reads the file at `path` and resolves its `genesis` path.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut network: Self = read_json(path)?;
-        if network.version != NETWORK_FILE_VERSION {
-            let (version, expected) = (network.version, NETWORK_FILE_VERSION);
-            return Err(FileErrorKind::Version { version, expected }).with_path(path);
-        }
+        check_version(path, network.version, NETWORK_FILE_VERSION)?;
         network.genesis = get_parent(path).join(&network.genesis);
         Ok(network)
     }
