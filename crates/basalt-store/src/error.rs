@@ -17,6 +17,8 @@ pub enum StoreError {
     Poisoned { cause: Box<StoreError> },
     #[error("{path} is in use by another process")]
     Locked { path: String },
+    #[error("cannot modify {path}: the store is read-only")]
+    ReadOnly { path: String },
     #[error("{path} belongs to chain {actual}, expected chain {expected}")]
     WrongChain { path: String, actual: Hash, expected: Hash },
     #[error("{path} has format version {version}, this program supports {supported_version}")]

@@ -17,7 +17,7 @@ pub trait FileSystem: Send + Sync {
     /// Durably creates the root if it is missing, and locks it. Fails with
     /// [`io::ErrorKind::WouldBlock`] while another lock exists.
     fn lock(&self) -> io::Result<FileSystemLock>;
-    /// Opens an existing file for reading and writing.
+    /// Opens an existing file.
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Creates an empty file, replacing any file at `path`.
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>>;
@@ -33,6 +33,10 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self, path: &str) -> io::Result<()>;
     /// Returns the name of `path` for error messages.
     fn describe_path(&self, path: &str) -> String;
+    /// Returns whether the store must use only the operations that modify nothing.
+    fn is_read_only(&self) -> bool {
+        false
+    }
 }
 
 /// An open file.
@@ -58,12 +62,18 @@ pub(crate) fn get_parent(path: &str) -> &str {
 #[derive(Clone, Debug)]
 pub struct DiskFileSystem {
     root: PathBuf,
+    is_read_only: bool,
 }
 
 impl DiskFileSystem {
     /// Uses the directory `root`, which [`crate::Store::open`] creates if it is missing.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self { root: root.into(), is_read_only: false }
+    }
+
+    /// Uses the existing directory `root` without modifying it.
+    pub fn new_read_only(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into(), is_read_only: true }
     }
 }
 
@@ -83,7 +93,8 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.root.join(path))?))
+        let path = self.root.join(path);
+        Ok(Arc::new(OpenOptions::new().read(true).write(!self.is_read_only).open(path)?))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
@@ -118,6 +129,10 @@ impl FileSystem for DiskFileSystem {
 
     fn describe_path(&self, path: &str) -> String {
         self.root.join(path).display().to_string()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.is_read_only
     }
 }
 

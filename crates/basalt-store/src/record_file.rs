@@ -90,11 +90,16 @@ impl RecordFile {
         Ok(value)
     }
 
+    /// Refuses another format version. A corrupt header is no error, because records have their own
+    /// checksums.
+    pub fn check_version(&self, magic: Magic) -> Result<()> {
+        let header = self.file.read_bytes(0, FILE_HEADER_BYTES)?.unwrap_or_default();
+        self.file.volume.check_header(&self.file.path, magic, &header).map(drop)
+    }
+
     /// Lists the records up to the first corrupt prefix, without reading their values.
     pub fn scan_keys<K: BorshDeserialize>(&self, magic: Magic) -> Result<Vec<(K, Extent)>> {
-        let file_header = self.file.read_bytes(0, FILE_HEADER_BYTES)?.unwrap_or_default();
-        // Records have their own checksums, so they remain usable behind a corrupt file header.
-        self.file.volume.check_header(&self.file.path, magic, &file_header)?;
+        self.check_version(magic)?;
         let (mut offset, size) = (FILE_HEADER_BYTES as u64, self.file.get_size()?);
         let mut records = Vec::new();
         while offset < size

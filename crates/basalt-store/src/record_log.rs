@@ -122,6 +122,7 @@ where
         self.seal_segment(&mut writer)?;
         let Some(reader) = self.open_segment(segment)? else { return Ok(Vec::new()) };
         if let Some(mut records) = self.read_index_file(segment)? {
+            reader.check_version(SEGMENT_MAGIC)?;
             let size = reader.file.get_size()?;
             records.retain(|(_, extent)| extent.get_end() <= size);
             self.index.write().sealed_segments.insert(segment);
@@ -166,7 +167,9 @@ where
         let path = self.build_path(writer.segment, INDEX_EXTENSION);
         let mut bytes = [encode_file_header(INDEX_MAGIC), encode(&file.records)].concat();
         self.volume.get_checksummer(&path).append_checksum(&mut bytes, FILE_HEADER_BYTES);
-        self.volume.create_file(&path)?.write_bytes(0, &bytes)?;
+        if !self.volume.is_read_only() {
+            self.volume.create_file(&path)?.write_bytes(0, &bytes)?;
+        }
         self.index.write().sealed_segments.insert(writer.segment);
         writer.segment += 1;
         Ok(())

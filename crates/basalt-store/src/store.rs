@@ -59,6 +59,9 @@ impl Store {
     /// durable. Data of shards outside `shards` is left unchanged.
     ///
     /// Refuses a store of another chain or format version, and one that is already open.
+    ///
+    /// On a read-only file system it neither locks nor repairs, so a writer may be active. The store
+    /// then shows the records that existed when it was opened, until the writer prunes them.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         chain_id: &Hash,
@@ -81,6 +84,7 @@ impl Store {
         };
         volume.sync_directory(SHARDS_DIRECTORY)?;
         volume.sync_directory("")?;
+        volume.finish_opening();
         Ok(store)
     }
 
@@ -129,6 +133,9 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
         }
         let path = volume.describe_path("");
         return Err(StoreError::WrongChain { path, actual, expected: *expected });
+    }
+    if volume.is_read_only() {
+        return Ok(());
     }
     let mut bytes = [&encode_file_header(CHAIN_ID_MAGIC), expected.0.as_slice()].concat();
     Checksummer::default().append_checksum(&mut bytes, FILE_HEADER_BYTES);

@@ -2,6 +2,7 @@
 //! later writes.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::Hash;
@@ -17,7 +18,8 @@ pub(crate) struct Volume {
     file_system: Arc<dyn FileSystem>,
     chain_checksummer: Checksummer,
     first_write_error: OnceLock<StoreError>,
-    _lock: FileSystemLock,
+    is_opening: AtomicBool,
+    _lock: Option<FileSystemLock>,
 }
 
 fn build_io_error(operation: &'static str, path: String, error: &io::Error) -> StoreError {
@@ -35,7 +37,8 @@ fn allow_error<T>(result: io::Result<T>, kind: ErrorKind) -> io::Result<Option<T
 impl Volume {
     pub fn lock(file_system: Arc<dyn FileSystem>, chain_id: &Hash) -> Result<Arc<Self>> {
         let path = file_system.describe_path("");
-        let lock = file_system.lock().map_err(|error| match error.kind() {
+        let lock = (!file_system.is_read_only()).then(|| file_system.lock());
+        let lock = lock.transpose().map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => StoreError::Locked { path },
             _ => build_io_error("lock", path, &error),
         })?;
@@ -43,8 +46,18 @@ impl Volume {
             file_system,
             chain_checksummer: Checksummer::default().with_context(&chain_id.0),
             first_write_error: OnceLock::new(),
+            is_opening: AtomicBool::new(true),
             _lock: lock,
         }))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.file_system.is_read_only()
+    }
+
+    /// Ends the phase in which a read-only volume skips repairs instead of refusing them.
+    pub fn finish_opening(&self) {
+        self.is_opening.store(false, Ordering::Relaxed);
     }
 
     /// Returns a checksummer that covers the chain id and `path`.
@@ -105,9 +118,23 @@ impl Volume {
         write: impl FnOnce() -> io::Result<T>,
     ) -> Result<T> {
         self.check_writable()?;
+        if self.is_read_only() {
+            return Err(StoreError::ReadOnly { path: self.describe_path(path) });
+        }
         self.map_error(operation, path, write()).inspect_err(|error| {
             self.first_write_error.get_or_init(|| error.clone());
         })
+    }
+
+    /// Like [`Self::run_write`], for the operations that opening uses to repair and sync files.
+    fn run_repair(
+        &self,
+        operation: &'static str,
+        path: &str,
+        write: impl FnOnce() -> io::Result<()>,
+    ) -> Result<()> {
+        let is_skipped = self.is_read_only() && self.is_opening.load(Ordering::Relaxed);
+        if is_skipped { Ok(()) } else { self.run_write(operation, path, write) }
     }
 
     /// Opens the file at `path`, if it exists.
@@ -133,18 +160,18 @@ impl Volume {
     /// Removes the file at `path`, if it exists.
     pub fn remove_file(&self, path: &str) -> Result<()> {
         let remove = || allow_error(self.file_system.remove_file(path), ErrorKind::NotFound);
-        self.run_write("remove", path, remove).map(drop)
+        self.run_repair("remove", path, || remove().map(drop))
     }
 
     /// Creates the directory if it is missing and returns the names in it. The caller must sync its
     /// parent.
     pub fn open_directory(&self, path: &str) -> Result<Vec<String>> {
-        self.run_write("create", path, || self.file_system.create_directory(path))?;
+        self.run_repair("create", path, || self.file_system.create_directory(path))?;
         self.map_error("list", path, self.file_system.list_directory(path))
     }
 
     pub fn sync_directory(&self, path: &str) -> Result<()> {
-        self.run_write("sync", path, || self.file_system.sync_directory(path))
+        self.run_repair("sync", path, || self.file_system.sync_directory(path))
     }
 }
 
@@ -173,15 +200,15 @@ impl VolumeFile {
     }
 
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.volume.run_write("write", &self.path, || self.file.write_bytes(offset, bytes))
+        self.volume.run_repair("write", &self.path, || self.file.write_bytes(offset, bytes))
     }
 
     pub fn truncate(&self, size: u64) -> Result<()> {
-        self.volume.run_write("truncate", &self.path, || self.file.truncate(size))
+        self.volume.run_repair("truncate", &self.path, || self.file.truncate(size))
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.volume.run_write("sync", &self.path, || self.file.sync())
+        self.volume.run_repair("sync", &self.path, || self.file.sync())
     }
 
     /// Syncs the contents, renames the file and syncs its directory.

@@ -155,7 +155,7 @@ impl Writer {
         let sectors = [0, 1].map(|slot_index| layout.decode_sectors(&bytes, slot_index));
         let slots = sectors.each_ref().map(|sectors| classify_slot(sectors));
         let Some((slot_index, record)) = select_slot(slots) else { return Ok(None) };
-        if sectors.iter().flatten().any(Option::is_none) {
+        if sectors.iter().flatten().any(Option::is_none) && !file.volume.is_read_only() {
             // An invalid sector would make a later torn write look like corruption.
             return Ok(Some((Self::create(&file.volume, &record)?, record)));
         }

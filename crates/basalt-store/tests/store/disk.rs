@@ -93,3 +93,21 @@ fn serves_reads_during_concurrent_puts_and_prunes() {
     });
     assert_eq!(log.get(&Height(LAST_KEY)), Ok(Some(build_value(LAST_KEY, 100))));
 }
+
+#[test]
+fn reads_beside_a_writer_without_repairing_when_read_only() {
+    let directory = tempdir().unwrap();
+    let writer = open_store(&DiskFileSystem::new(directory.path()));
+    (0..6).for_each(|key| writer.checkpoints().put(Height(key), &vec![1]).unwrap());
+    let index_path = directory.path().join("checkpoints/0000000000.index");
+    let segment_path = directory.path().join("checkpoints/0000000001.log");
+    let torn_segment = [fs::read(&segment_path).unwrap(), vec![9; 5]].concat();
+    fs::write(&segment_path, &torn_segment).unwrap();
+    fs::remove_file(&index_path).unwrap();
+
+    let reader = open_store(&DiskFileSystem::new_read_only(directory.path()));
+    assert_eq!(read_records(&reader), read_records(&writer));
+    let expected = StoreError::ReadOnly { path: segment_path.display().to_string() };
+    assert_eq!(reader.checkpoints().put(Height(9), &vec![1]), Err(expected));
+    assert_eq!((fs::read(segment_path).unwrap(), index_path.exists()), (torn_segment, false));
+}

@@ -3,5 +3,6 @@
 mod disk;
 mod format;
 mod record_log;
+mod snapshots;
 mod support;
 mod vote_log;

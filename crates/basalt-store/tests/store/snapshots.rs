@@ -1,0 +1,150 @@
+//! Snapshots, their downloads, and the recovery of a shard's state.
+
+use basalt_runtime::ShardState;
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_store::{MemoryFileSystem, Result, Store, StoreError};
+use basalt_types::{AccountId, Chunk, Hash, Height, ShardSummary};
+
+use crate::support::*;
+
+/// Six heights of [`SHARD`], each with one transfer.
+struct History {
+    ledger: TestLedger,
+    /// Indexed by height.
+    states: Vec<ShardState>,
+    chunks: Vec<Chunk>,
+}
+
+impl History {
+    fn new() -> Self {
+        let mut ledger = TestLedger::default();
+        let (mut states, mut chunks) = (vec![ledger.states[SHARD.as_index()].clone()], Vec::new());
+        for nonce in 0..6 {
+            let transfer = ledger.sign_transfer(AccountId(5), AccountId(6), 10, nonce);
+            chunks.push(ledger.advance(&[transfer]).swap_remove(SHARD.as_index()).chunk);
+            states.push(ledger.states[SHARD.as_index()].clone());
+        }
+        Self { ledger, states, chunks }
+    }
+
+    /// Stores every chunk and the snapshots at heights 0 and 3, updating `synced_height`.
+    fn write(&self, store: &Store, synced_height: &mut Option<usize>) -> Result<()> {
+        let shard = store.get_shard(SHARD).unwrap();
+        shard.snapshots().write(&self.states[0].freeze())?;
+        *synced_height = Some(0);
+        for (height, chunk) in (1..).zip(&self.chunks) {
+            shard.chunks().put(chunk.header.height, chunk)?;
+            match height {
+                3 => shard.snapshots().write(&self.states[height].freeze())?,
+                _ => shard.chunks().sync()?,
+            }
+            *synced_height = Some(height);
+        }
+        Ok(())
+    }
+
+    fn create_store(&self) -> (MemoryFileSystem, Store) {
+        let file_system = MemoryFileSystem::new();
+        let store = open_store(&file_system);
+        self.write(&store, &mut None).unwrap();
+        (file_system, store)
+    }
+
+    /// Loads the state, checks that it is a state of this history, and returns its height.
+    fn load_height(&self, store: &Store, through: u64) -> Option<usize> {
+        let state = store.get_shard(SHARD).unwrap().load_state(self.ledger.spec(), Height(through));
+        state.unwrap().map(|state| self.states.iter().position(|item| *item == state).unwrap())
+    }
+}
+
+#[test]
+fn loads_the_state_at_each_height() {
+    let history = History::new();
+    let (_, store) = history.create_store();
+    for through in 0..9 {
+        assert_eq!(history.load_height(&store, through), Some(through.min(6) as usize));
+    }
+    let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+    snapshots.remove(Height(0)).unwrap();
+    assert_eq!(snapshots.list_complete(), [history.states[3].summary()]);
+    assert_eq!(history.load_height(&store, 2), None);
+}
+
+#[test]
+fn stops_replay_at_a_chunk_that_does_not_execute() {
+    let mut history = History::new();
+    history.chunks[4].header.state_root = Hash([1; 32]);
+    assert_eq!(history.load_height(&history.create_store().1, 6), Some(4));
+}
+
+#[test]
+fn recovers_the_synced_state_after_power_loss_at_every_operation() {
+    let history = History::new();
+    check_each_power_loss(
+        |store, synced_height| history.write(store, synced_height),
+        |file_system, synced_height, context| {
+            assert!(history.load_height(&open_store(file_system), 6) >= synced_height, "{context}");
+        },
+    );
+}
+
+#[test]
+fn deletes_a_corrupt_snapshot_and_uses_an_older_one() {
+    let history = History::new();
+    let path = "shards/1/snapshots/000000000003.snapshot";
+    let mut retained_count = 0;
+    check_each_corruption(&history.create_store().0, path, |file_system, context| {
+        assert_eq!(history.load_height(&open_store(file_system), 6), Some(6), "{context}");
+        retained_count += file_system.list_files().iter().filter(|file| file.0 == path).count();
+    });
+    assert_eq!(retained_count, 16, "only a flip in the file header leaves the snapshot usable");
+}
+
+#[test]
+fn resumes_a_download_after_power_loss() {
+    let config = TestConfig { accounts_per_shard: 8200, ..TestConfig::default() };
+    let state = config.build_state(SHARD);
+    let (frozen, summary) = (state.freeze(), state.summary());
+    for seed in 0..16 {
+        let file_system = MemoryFileSystem::new();
+        for (expected_missing, index) in [(vec![0, 1, 2], 1), (vec![0, 2], 0)] {
+            let store = open_store(&file_system);
+            let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+            assert_eq!(snapshots.begin(&summary), Ok(expected_missing));
+            snapshots.put_part(Height(0), index, &frozen.encode_part(index)).unwrap();
+            assert_eq!(snapshots.read_part(Height(0), index), Ok(None));
+        }
+        file_system.lose_power(seed);
+
+        let store = open_store(&file_system);
+        let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+        for index in snapshots.begin(&summary).unwrap() {
+            assert_ne!(index, 1, "resuming synced the first part, seed={seed}");
+            snapshots.put_part(Height(0), index, &frozen.encode_part(index)).unwrap();
+        }
+        snapshots.finish(Height(0)).unwrap();
+        file_system.lose_power(seed);
+        let actual = open_store(&file_system).get_shard(SHARD).unwrap().load_snapshot(summary);
+        assert_eq!(actual.unwrap().as_ref(), Some(&state), "seed={seed}");
+    }
+}
+
+#[test]
+fn discards_another_download_and_refuses_an_incomplete_one() {
+    let (history, file_system) = (History::new(), MemoryFileSystem::new());
+    let store = open_store(&file_system);
+    let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+    let rival = ShardSummary { state_root: Hash([1; 32]), ..history.states[2].summary() };
+    for summary in [history.states[1].summary(), rival] {
+        snapshots.begin(&summary).unwrap();
+        snapshots.put_part(summary.last_chunk.height, 0, b"part").unwrap();
+    }
+
+    assert_eq!(snapshots.begin(&history.states[2].summary()), Ok(vec![0]));
+    assert_eq!(file_system.list_files().len(), 2, "the chain id and one download");
+    let (path, height) = ("/shards/1/snapshots".into(), Height(1));
+    assert_eq!(snapshots.finish(height), Err(StoreError::UnknownDownload { path, height }));
+    let path = "/shards/1/snapshots/000000000002.download".into();
+    let expected = StoreError::IncompleteDownload { path, missing_part_count: 1 };
+    assert_eq!(snapshots.finish(Height(2)), Err(expected));
+}
