@@ -39,7 +39,7 @@ pub async fn read_balances(
                     let balance = Balance { height, amount: amount.copied().unwrap_or_default() };
                     return Some(((account, currency), balance));
                 }
-                Err(_) => nodes.suspend_node(node),
+                Err(_) => nodes.mark_failed(node),
             }
         }
         None

@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use basalt_files::NetworkNode;
-use basalt_types::ShardId;
-use futures::{StreamExt, stream};
+use basalt_types::{Height, ShardId};
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Call, Caller, Client};
 
@@ -23,12 +23,23 @@ const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(200);
 const NEARBY_MARGIN: Duration = Duration::from_millis(20);
 /// A response is slow if it takes this long in addition to the expected round trips.
 const SLOW_RESPONSE_MARGIN: Duration = Duration::from_millis(150);
-const MIN_SUSPENSION: Duration = Duration::from_secs(5);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Time that a probed node gets to reach the highest known height.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(250);
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// In order of preference. Every state but `Healthy` is a suspension.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Healthy,
+    /// Has no time, so that a shard keeps its nearest replica if all are slow.
+    Slow,
+    /// Has the time of the last failure, so that failed replicas are tried in turn.
+    Failed(Instant),
+}
 
 struct NodeState {
     round_trip: Duration,
-    suspended_at: Mutex<Option<Instant>>,
+    health: Mutex<Health>,
 }
 
 /// The replicas of one shard, in order of preference.
@@ -69,7 +80,7 @@ impl NodePool {
         let measurements = stream::iter(0..entries.len()).map(|node| measure_node(&client, node));
         let nodes: Vec<NodeState> = measurements.buffered(MAX_CONCURRENT_PROBES).collect().await;
         ensure!(
-            nodes.iter().any(|node| node.suspended_at.lock().is_none()),
+            nodes.iter().any(|node| *node.health.lock() == Health::Healthy),
             "none of the {} nodes is reachable and ready",
             nodes.len()
         );
@@ -90,12 +101,12 @@ impl NodePool {
     }
 
     /// Returns a replica of `shard`. Consecutive values of `rotation` cycle through the nearby
-    /// replicas, or the two nearest. If all are suspended, returns the longest suspended one.
+    /// replicas, or the two nearest. A healthier replica takes precedence.
     pub fn select_nearby_replica(&self, shard: ShardId, rotation: usize) -> usize {
         let Replicas { nodes, nearby_count } = &self.shards[shard.as_index()];
         let first = nodes[rotation % nodes.len().min(*nearby_count.max(&2))];
         let candidates = std::iter::once(first).chain(nodes.iter().copied());
-        candidates.min_by_key(|&node| self.get_suspension(node)).unwrap_or(first)
+        candidates.min_by_key(|&node| self.get_health(node)).unwrap_or(first)
     }
 
     /// Returns the time after which a response of `node` is slow. It allows for a new connection.
@@ -104,15 +115,19 @@ impl NodePool {
     }
 
     pub fn is_suspended(&self, node: usize) -> bool {
-        self.get_suspension(node).is_some()
+        self.get_health(node) != Health::Healthy
     }
 
-    pub fn suspend_node(&self, node: usize) {
-        *self.nodes[node].suspended_at.lock() = Some(Instant::now());
+    pub fn mark_slow(&self, node: usize) {
+        *self.nodes[node].health.lock() = Health::Slow;
     }
 
-    /// Suspends every replica of `shard` that fails a probe. Nearby replicas often fail together,
-    /// and trying them in turn would cost one request timeout each.
+    pub fn mark_failed(&self, node: usize) {
+        *self.nodes[node].health.lock() = Health::Failed(Instant::now());
+    }
+
+    /// Probes the healthy replicas of `shard`. Nearby replicas often fail together, and trying
+    /// them in turn would cost one request timeout each.
     pub async fn probe_replicas(&self, shard: ShardId) {
         let replicas = self.shards[shard.as_index()].nodes.iter().copied();
         self.probe_nodes(replicas.filter(|&node| !self.is_suspended(node)).collect()).await;
@@ -120,28 +135,49 @@ impl NodePool {
 
     /// Probes suspended nodes until the future is dropped.
     pub async fn monitor_suspended_nodes(&self) {
-        let is_due = |&node: &usize| {
-            self.get_suspension(node).is_some_and(|since| since.elapsed() >= MIN_SUSPENSION)
-        };
         loop {
-            sleep(PROBE_INTERVAL).await;
-            self.probe_nodes((0..self.nodes.len()).filter(is_due).collect()).await;
+            sleep(RECOVERY_PROBE_INTERVAL).await;
+            let nodes = (0..self.nodes.len()).filter(|&node| self.is_suspended(node));
+            self.probe_nodes(nodes.collect()).await;
         }
     }
 
-    fn get_suspension(&self, node: usize) -> Option<Instant> {
-        *self.nodes[node].suspended_at.lock()
+    /// Asks distant nodes for their height whenever no new block appears, until the future is
+    /// dropped. Otherwise a partition of all nearby nodes would look like a halted chain.
+    pub async fn monitor_height(&self) {
+        let block_interval_ms = self.client.spec.parameters().block_interval_ms;
+        for shard in self.client.spec.iter_shards().cycle() {
+            let next_block = self.client.wait_for_height(self.client.get_highest_height().next());
+            let limit = Duration::from_millis(block_interval_ms.into()) + CATCH_UP_DELAY;
+            if timeout(limit, next_block).await.is_err() {
+                let replicas = &self.shards[shard.as_index()].nodes;
+                join_all(replicas.iter().map(|&node| self.fetch_height(node))).await;
+            }
+        }
+    }
+
+    fn get_health(&self, node: usize) -> Health {
+        *self.nodes[node].health.lock()
+    }
+
+    /// Returns `None` if `node` is slow, unreachable or not ready.
+    async fn fetch_height(&self, node: usize) -> Option<Height> {
+        let call = Call { caller: Caller::Monitor, node, timeout: self.get_slow_threshold(node) };
+        let status = self.client.get_node_status(call).await.ok()?;
+        status.is_ready.then_some(status.head_height)
     }
 
     async fn probe_nodes(&self, nodes: Vec<usize>) {
         let probe_node = |node| async move {
-            let min_height = self.client.get_highest_height().saturating_sub(1);
-            let call =
-                Call { caller: Caller::Monitor, node, timeout: self.get_slow_threshold(node) };
-            let status = self.client.get_node_status(call).await;
-            let is_healthy =
-                status.is_ok_and(|status| status.is_ready && status.head_height >= min_height);
-            *self.nodes[node].suspended_at.lock() = (!is_healthy).then(Instant::now);
+            let min_height = self.client.get_highest_height();
+            let mut height = self.fetch_height(node).await;
+            if height.is_some_and(|height| height < min_height) {
+                sleep(CATCH_UP_DELAY).await;
+                height = self.fetch_height(node).await;
+            }
+            let mut health = self.nodes[node].health.lock();
+            *health =
+                if height >= Some(min_height) { Health::Healthy } else { health.max(Health::Slow) };
         };
         stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_PROBES, probe_node).await;
     }
@@ -158,7 +194,7 @@ async fn measure_node(client: &Client, node: usize) -> NodeState {
     }
     NodeState {
         round_trip: round_trips.into_iter().min().unwrap_or(DEFAULT_ROUND_TRIP),
-        suspended_at: Mutex::new((!is_ready).then(Instant::now)),
+        health: Mutex::new(if is_ready { Health::Healthy } else { Health::Failed(Instant::now()) }),
     }
 }
 

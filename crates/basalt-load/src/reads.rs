@@ -101,7 +101,7 @@ async fn send_read(context: &RunContext, read: Read) -> bool {
             }
             Err(error) => match error.get_retry_after() {
                 _ if is_direct && get_problem(&error).is_none_or(is_node_failure) => {
-                    nodes.suspend_node(node)
+                    nodes.mark_failed(node)
                 }
                 Some(delay) => sleep(delay).await,
                 None => {}

@@ -155,6 +155,7 @@ async fn run_schedule(context: &Arc<RunContext>, arguments: &LoadArguments, keys
         _ = tasks.join_all() => {}
         () = record_blocks(context, first_height, Height(u64::MAX)) => {}
         () = context.nodes.monitor_suspended_nodes() => {}
+        () = context.nodes.monitor_height() => {}
         () = print_progress(context) => {}
     }
     let last_height = context.client.get_highest_height();

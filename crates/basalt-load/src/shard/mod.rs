@@ -12,13 +12,13 @@ mod tests;
 use std::{sync::Arc, time::Duration};
 
 use basalt_api::{
-    BatchResponse, Problem, StatusResponse, TransactionState, limits::MAX_STATUS_IDS,
+    BatchResponse, Disposition, Problem, StatusResponse, TransactionState, limits::MAX_STATUS_IDS,
 };
 use basalt_client::NodeError;
 use basalt_types::{Height, ShardId};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{
-    sync::mpsc::UnboundedReceiver,
+    sync::{Notify, mpsc::UnboundedReceiver},
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
@@ -54,7 +54,8 @@ struct Submission {
     node: usize,
     sequences: Vec<Sequence>,
     is_slow: bool,
-    result: Result<BatchResponse, NodeError>,
+    /// `None` if the submission was cancelled.
+    result: Option<Result<BatchResponse, NodeError>>,
 }
 
 enum PollResult {
@@ -71,6 +72,8 @@ pub struct ShardTask {
     node: usize,
     pending: PendingTransfers,
     submissions: JoinSet<Submission>,
+    /// Cancels the submissions in progress.
+    cancellation: Arc<Notify>,
     probes: JoinSet<()>,
     /// The head or status request in progress, always on `node`.
     poll: BoxFuture<'static, PollResult>,
@@ -92,6 +95,7 @@ impl ShardTask {
             shard,
             pending: PendingTransfers::default(),
             submissions: JoinSet::new(),
+            cancellation: Arc::default(),
             probes: JoinSet::new(),
             poll: async { PollResult::Repeat }.boxed(),
             min_height: height,
@@ -164,9 +168,13 @@ impl ShardTask {
         let slow_threshold = self.get_slow_threshold(transfers.len());
         let call = self.build_call(slow_threshold);
         let (client, min_height) = (self.context.client.clone(), self.min_height);
+        let cancellation = self.cancellation.clone().notified_owned();
         self.submissions.spawn(async move {
             let sent_at = Instant::now();
-            let result = client.submit_transfers(call, min_height, &transfers).await;
+            let result = tokio::select! {
+                result = client.submit_transfers(call, min_height, &transfers) => Some(result),
+                () = cancellation => None,
+            };
             let is_slow = sent_at.elapsed() > slow_threshold;
             Submission { node: call.node, sequences, is_slow, result }
         });
@@ -174,6 +182,12 @@ impl ShardTask {
 
     fn handle_submission(&mut self, Submission { node, sequences, is_slow, result }: Submission) {
         let now = self.context.get_offset();
+        let Some(result) = result else {
+            for sequence in sequences {
+                self.pending.handle_failure(now, sequence, Disposition::Unknown);
+            }
+            return;
+        };
         let mut has_failed = false;
         for (index, sequence) in sequences.into_iter().enumerate() {
             let item = result.as_ref().map(|response| &response.results[index]);
@@ -192,10 +206,12 @@ impl ShardTask {
         }
         if node == self.node {
             self.slow_since = is_slow.then(|| self.slow_since.unwrap_or_else(Instant::now));
-            has_failed |= self.slow_since.is_some_and(|since| since.elapsed() >= MAX_SLOW_PERIOD);
+            if self.slow_since.is_some_and(|since| since.elapsed() >= MAX_SLOW_PERIOD) {
+                self.context.nodes.mark_slow(node);
+            }
         }
         if has_failed {
-            self.context.nodes.suspend_node(node);
+            self.context.nodes.mark_failed(node);
         }
     }
 
@@ -217,14 +233,14 @@ impl ShardTask {
                     self.pending.handle_status(now, sequence, status);
                 }
                 if lacks_history {
-                    self.context.nodes.suspend_node(self.node);
+                    self.context.nodes.mark_failed(self.node);
                 } else {
                     self.pending.handle_height(self.status_height);
                 }
                 self.timeout_factor = 1;
             }
             PollResult::Repeat => {}
-            PollResult::Failed => self.context.nodes.suspend_node(self.node),
+            PollResult::Failed => self.context.nodes.mark_failed(self.node),
         }
         self.start_head_poll();
     }
@@ -278,6 +294,9 @@ impl ShardTask {
             self.context.results.lock().record.measurements.failovers += 1;
             self.timeout_factor = (2 * self.timeout_factor).min(MAX_TIMEOUT_FACTOR);
             self.pending.handle_failover(self.context.get_offset());
+            if !self.context.nodes.is_suspended(self.node) {
+                self.cancellation.notify_waiters();
+            }
             self.probes.try_join_next();
             if self.probes.is_empty() {
                 let (context, shard) = (self.context.clone(), self.shard);

@@ -195,11 +195,13 @@ impl PendingTransfers {
         }
     }
 
-    /// Makes the transfers due that were accepted at their first attempt and have not executed. A
-    /// failed node may not have forwarded them. Repeated failovers resend none of them again.
+    /// Makes the accepted transfers due that have not executed, because a failed node may not have
+    /// forwarded them. The limit on attempts bounds the load that repeated failovers add.
     pub fn handle_failover(&mut self, now: Duration) {
         for sequence in self.find_sequences(|entry| {
-            entry.attempt_count == 1 && entry.open_attempt_count == 1 && entry.due_at.is_some()
+            (1..MAX_IMMEDIATE_ATTEMPTS).contains(&entry.attempt_count)
+                && entry.open_attempt_count == entry.attempt_count
+                && entry.due_at.is_some()
         }) {
             self.set_due_time(sequence, Some(now));
         }

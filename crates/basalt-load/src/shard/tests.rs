@@ -86,9 +86,9 @@ fn keeps_polling_a_refused_transfer_whose_earlier_attempt_timed_out() {
 }
 
 #[test]
-fn resends_an_accepted_transfer_only_at_the_first_failover() {
+fn resends_an_accepted_transfer_at_no_more_than_two_failovers() {
     let (mut pending, _) = submit_transfer();
-    for expected_count in [1, 0] {
+    for expected_count in [1, 1, 0] {
         pending.handle_status(SECOND, 0, TransactionState::Accepted.into());
         pending.handle_failover(SECOND);
         assert_eq!(pending.take_batch(SECOND, 1).0.len(), expected_count);
