@@ -2,22 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use basalt_types::{AccountId, Amount, Height, Nonce, PublicKey, ShardId};
+use basalt_runtime::Account;
+use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{AccountProof, schema};
-
-/// Consecutive used nonces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct NonceRange {
-    /// The lowest nonce of the range.
-    #[schema(value_type = schema::Nonce)]
-    pub first: Nonce,
-    /// The highest nonce of the range, inclusive.
-    #[schema(value_type = schema::Nonce)]
-    pub last: Nonce,
-}
 
 /// An account as of a finalized block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,9 +33,32 @@ pub struct AccountResponse {
     /// Every nonce below this one is unavailable.
     #[schema(value_type = schema::Nonce)]
     pub nonce_floor: Nonce,
-    /// The used nonces from `nonce_floor` upward, in ascending order.
-    pub used_nonces: Vec<NonceRange>,
     /// Present on request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<AccountProof>,
+}
+
+impl AccountResponse {
+    /// Describes `account`, without a proof.
+    pub fn from_account(
+        spec: &ChainSpec,
+        id: AccountId,
+        height: Height,
+        account: &Account,
+    ) -> Self {
+        let currencies = spec.genesis().currencies.iter().zip(0..);
+        let balances = currencies.map(|(currency, index)| {
+            (currency.code.clone(), account.get_balance(CurrencyId(index)))
+        });
+        Self {
+            id,
+            height,
+            shard: spec.get_shard(id),
+            public_key: account.public_key(),
+            balances: balances.collect(),
+            next_nonce: account.authority.nonces.get_next_nonce(),
+            nonce_floor: account.authority.nonces.floor(),
+            proof: None,
+        }
+    }
 }

@@ -18,8 +18,9 @@ pub mod routes;
 pub mod schema;
 mod status;
 mod transaction;
+mod verifier;
 
-pub use account::{AccountResponse, NonceRange};
+pub use account::AccountResponse;
 pub use chain::{
     BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,
     CreditJson, ExecutedTransaction, HeadResponse, IncludedChunkJson, ReceiptBatchJson,
@@ -43,3 +44,4 @@ pub use status::{
 pub use transaction::{
     BatchRequest, BinaryBatch, OperationJson, SubmitRequest, TransactionJson, get_currency_code,
 };
+pub use verifier::{ProofError, ProofVerifier};

@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ShardProof;
+
 /// Suggested delay before a retry: one default block interval.
 const RETRY_AFTER_MS: u32 = 1000;
 
@@ -113,6 +115,8 @@ define_error_codes! {
     ChunkOmitted = "chunk_omitted", 404, NotAccepted, false;
     /// The node failed to process the request.
     Internal = "internal", 500, Unknown, true;
+    /// The nonce is too far above the used nonces.
+    NonceTooHigh = "nonce_too_high", 422, NotAccepted, false;
 }
 
 impl fmt::Display for ErrorCode {
@@ -145,6 +149,10 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub height: Option<Height>,
+    /// For `account_not_found` on request: proves the number of accounts in the shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub proof: Option<Box<ShardProof>>,
 }
 
 impl Problem {
@@ -159,6 +167,7 @@ impl Problem {
             retryable: code.is_retryable(),
             retry_after_ms: code.is_retryable().then_some(RETRY_AFTER_MS),
             height: None,
+            proof: None,
         }
     }
 

@@ -1,5 +1,6 @@
 //! Proofs that a client can verify from the genesis alone.
 
+use basalt_runtime::Account;
 use basalt_types::{BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardSummary, Transaction};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -28,6 +29,9 @@ pub struct ShardProof {
 pub struct AccountProof {
     /// Proves the state root.
     pub shard: ShardProof,
+    /// The key, used nonces and balances.
+    #[schema(value_type = schema::Encoded)]
+    pub account: Encoded<Account>,
     /// Merkle path from the account to the state root.
     #[schema(value_type = Vec<schema::Hash>)]
     pub path: Vec<Hash>,

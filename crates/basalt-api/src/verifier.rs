@@ -1,0 +1,208 @@
+//! Verification of responses from the genesis alone.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use basalt_trie::compute_root;
+use basalt_types::{
+    AccountId, BatchId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash,
+    Height, Operation, ShardId, ShardSummary, TransactionId,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    AccountResponse, ChunkProof, HeadResponse, Problem, ShardProof, TransactionResponse,
+    TransactionStatus,
+};
+
+/// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
+const MAX_CACHED_HEADERS: usize = 1024;
+
+/// A response that its proof does not support.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ProofError {
+    #[error("the response has no proof")]
+    Missing,
+    #[error("the commit does not finalize the header: {0}")]
+    Commit(#[from] CertificateError),
+    #[error("the Merkle path does not yield {root_name}")]
+    Path { root_name: &'static str },
+    #[error("{field} differs from the proved value")]
+    Mismatch { field: &'static str },
+}
+
+fn check_field(field: &'static str, is_equal: bool) -> Result<(), ProofError> {
+    if is_equal { Ok(()) } else { Err(ProofError::Mismatch { field }) }
+}
+
+fn check_path(
+    root_name: &'static str,
+    root: Hash,
+    leaf_count: u32,
+    leaf: (u32, Hash),
+    path: &[Hash],
+) -> Result<(), ProofError> {
+    if compute_root(leaf_count, &[leaf], path) == Ok(root) {
+        Ok(())
+    } else {
+        Err(ProofError::Path { root_name })
+    }
+}
+
+/// Checks that every field of a response follows from its proof.
+#[derive(Debug)]
+pub struct ProofVerifier {
+    spec: Arc<ChainSpec>,
+    /// Verifying a commit takes about a millisecond, and many responses share one header.
+    verified_headers: Mutex<BTreeSet<(Height, Hash)>>,
+}
+
+impl ProofVerifier {
+    /// Creates a verifier that trusts only `spec`.
+    pub fn new(spec: Arc<ChainSpec>) -> Self {
+        Self { spec, verified_headers: Mutex::default() }
+    }
+
+    /// Checks that `header` is finalized.
+    pub fn verify_header(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
+        let cache_key = (header.height, header.compute_hash());
+        if self.verified_headers.lock().contains(&cache_key) {
+            return Ok(());
+        }
+        self.spec.verify_commit(header, commit)?;
+        let mut verified_headers = self.verified_headers.lock();
+        if verified_headers.len() >= MAX_CACHED_HEADERS {
+            verified_headers.pop_first();
+        }
+        verified_headers.insert(cache_key);
+        Ok(())
+    }
+
+    /// Checks that `response` describes a finalized block. It need not be the latest one.
+    pub fn verify_head(&self, response: &HeadResponse) -> Result<(), ProofError> {
+        let header = &response.header.0;
+        check_field("chain_id", response.chain_id == *self.spec.chain_id())?;
+        check_field("height", response.height == header.height)?;
+        check_field("hash", response.hash == header.compute_hash())?;
+        check_field("timestamp_ms", response.timestamp_ms == header.timestamp_ms)?;
+        self.verify_header(header, &response.commit.0)
+    }
+
+    /// Checks that `response` is the account `id` at `response.height`.
+    pub fn verify_account(
+        &self,
+        id: AccountId,
+        response: &AccountResponse,
+    ) -> Result<(), ProofError> {
+        let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
+        let summary = self.verify_shard(self.spec.get_shard(id), &proof.shard)?;
+        let leaf = basalt_runtime::AccountProof {
+            account: proof.account.0.clone(),
+            path: proof.path.clone(),
+        };
+        leaf.verify(id, self.spec.shard_count(), &summary)
+            .map_err(|_| ProofError::Path { root_name: "state_root" })?;
+        let proved = AccountResponse::from_account(
+            &self.spec,
+            id,
+            proof.shard.header.0.height,
+            &leaf.account,
+        );
+        check_field("account", proved == AccountResponse { proof: None, ..response.clone() })
+    }
+
+    /// Checks that `problem` proves that the account `id` does not exist at `problem.height`.
+    pub fn verify_unopened_account(
+        &self,
+        id: AccountId,
+        problem: &Problem,
+    ) -> Result<(), ProofError> {
+        let proof = problem.proof.as_ref().ok_or(ProofError::Missing)?;
+        let summary = self.verify_shard(self.spec.get_shard(id), proof)?;
+        check_field("height", problem.height == Some(proof.header.0.height))?;
+        check_field(
+            "account",
+            id.get_leaf_index(self.spec.shard_count()) >= summary.account_count.into(),
+        )
+    }
+
+    /// Checks that the transaction `id` executed as `response` states. A proved `credit_height` is
+    /// an upper bound: the credit is final at that height, and may have been final earlier.
+    pub fn verify_transaction(
+        &self,
+        id: &TransactionId,
+        response: &TransactionResponse,
+    ) -> Result<(), ProofError> {
+        let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
+        let (transaction, outcome) = (&proof.transaction.0, proof.outcome.0);
+        check_field(
+            "id",
+            response.id == *id && transaction.compute_id(self.spec.chain_id()) == *id,
+        )?;
+        let debit = self.verify_chunk(self.spec.get_shard(id.from), &proof.debit)?;
+        let leaf = (proof.index, outcome.compute_leaf_hash(&id.hash));
+        check_path(
+            "outcomes_root",
+            debit.outcomes_root,
+            debit.transaction_count,
+            leaf,
+            &proof.path,
+        )?;
+
+        let destination = match transaction.operation {
+            Operation::Transfer { to, .. } => Some(self.spec.get_shard(to)),
+            _ => None,
+        };
+        let credit_height = match (destination, &proof.credit) {
+            (Some(destination), _) if destination == debit.shard => Some(debit.height),
+            (Some(destination), Some(credit_proof)) => {
+                let credit = self.verify_chunk(destination, credit_proof)?;
+                let batch = BatchId { height: debit.height, source: debit.shard, destination };
+                credit.covers_batch(batch).then_some(credit.height)
+            }
+            _ => None,
+        };
+        let status = TransactionStatus::from_outcome(
+            outcome,
+            destination.is_some(),
+            debit.height,
+            credit_height,
+        );
+        check_field("status", response.status == status)?;
+        check_field("height", response.height >= credit_height.or(Some(debit.height)))?;
+        let operation = crate::OperationJson::from_operation(&self.spec, &transaction.operation);
+        check_field(
+            "operation",
+            response.operation.as_ref().is_none_or(|stated| *stated == operation),
+        )
+    }
+
+    /// Returns the summary of `shard` as of the block of `proof`.
+    pub fn verify_shard(
+        &self,
+        shard: ShardId,
+        proof: &ShardProof,
+    ) -> Result<ShardSummary, ProofError> {
+        let (header, summary) = (&proof.header.0, proof.summary.0);
+        let leaf = (shard.0.into(), summary.compute_hash());
+        check_path(
+            "shards_root",
+            header.shards_root,
+            self.spec.shard_count().into(),
+            leaf,
+            &proof.path,
+        )?;
+        self.verify_header(header, &proof.commit.0)?;
+        Ok(summary)
+    }
+
+    fn verify_chunk<'a>(
+        &self,
+        shard: ShardId,
+        proof: &'a ChunkProof,
+    ) -> Result<&'a ChunkHeader, ProofError> {
+        let summary = self.verify_shard(shard, &proof.shard)?;
+        check_field("chunk_header", proof.chunk_header.0.compute_pointer() == summary.last_chunk)?;
+        Ok(&proof.chunk_header.0)
+    }
+}

@@ -1,0 +1,48 @@
+//! What the gateway requires from the node that runs it.
+
+use basalt_mempool::AdmissionError;
+use basalt_runtime::ShardState;
+use basalt_types::{Height, PeerId, ShardId, SignedTransaction};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The local condition of the protocol.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NodeHealth {
+    /// Whether the node has caught up with the chain.
+    pub is_ready: bool,
+    /// The protocol's description of its activity.
+    pub phase: String,
+    /// Number of peers with an open connection.
+    pub connected_peer_count: u32,
+}
+
+/// The node's services. The gateway applies its own timeouts and may drop any returned future.
+pub trait Backend: Send + Sync + 'static {
+    /// Offers `transactions` to the mempool of `shard`, which this node stores. Returns one result
+    /// per transaction, or `None` if it is unknown whether they were accepted.
+    fn submit_transactions(
+        &self,
+        shard: ShardId,
+        transactions: Vec<SignedTransaction>,
+    ) -> BoxFuture<'_, Option<Vec<Result<(), AdmissionError>>>>;
+
+    /// Returns a height that is at least every height that any client saw before this call.
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>>;
+
+    /// Returns the result of [`crate::Gateway::answer_peer_query`] on `peer`.
+    fn query_peer(&self, peer: PeerId, request: Bytes) -> BoxFuture<'_, Option<Bytes>>;
+
+    /// Returns whether a connection to `peer` is open.
+    fn is_peer_connected(&self, peer: PeerId) -> bool;
+
+    /// Calls `reader` with a finalized height and the state of `shard` as of that height. Does not
+    /// call it if the node has no such state.
+    fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState));
+
+    /// Returns the local condition of the protocol.
+    fn get_health(&self) -> NodeHealth;
+
+    /// Returns all metrics in the OpenMetrics text format.
+    fn encode_metrics(&self) -> String;
+}

@@ -1,0 +1,110 @@
+//! The recent finalized blocks that this node knows.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use basalt_api::{Encoded, ErrorCode, Problem, ShardProof};
+use basalt_runtime::{LedgerState, build_shards_trie};
+use basalt_trie::Trie;
+use basalt_types::{FinalizedBlock, Height, ShardId, ShardSummary};
+use tokio::sync::watch;
+
+/// Number of blocks kept in memory. It exceeds the credit delay of a shard that is not stalled.
+const RECENT_BLOCK_COUNT: usize = 32;
+
+/// A finalized block with the summary of every shard after it.
+pub(crate) struct BlockView {
+    pub finalized: FinalizedBlock,
+    pub summaries: Vec<ShardSummary>,
+    /// Built on demand, so that a node without proof requests does no hashing per block.
+    shards_trie: OnceLock<Trie>,
+}
+
+impl BlockView {
+    pub fn new(finalized: FinalizedBlock, summaries: Vec<ShardSummary>) -> Self {
+        Self { finalized, summaries, shards_trie: OnceLock::new() }
+    }
+
+    pub fn height(&self) -> Height {
+        self.finalized.block.header.height
+    }
+
+    /// Returns the height of the latest chunk of `shard` as of this block.
+    pub fn get_chunk_height(&self, shard: ShardId) -> Height {
+        self.summaries[shard.as_index()].last_chunk.height
+    }
+
+    pub fn prove_shard(&self, shard: ShardId) -> ShardProof {
+        let trie = self.shards_trie.get_or_init(|| build_shards_trie(&self.summaries));
+        ShardProof {
+            header: Encoded(self.finalized.block.header.clone()),
+            commit: Encoded(self.finalized.commit.clone()),
+            summary: Encoded(self.summaries[shard.as_index()]),
+            path: trie.prove(&[shard.0.into()]),
+        }
+    }
+}
+
+/// The latest finalized block.
+#[derive(Clone)]
+pub(crate) struct Head {
+    pub view: Arc<BlockView>,
+    pub ledger: Arc<LedgerState>,
+}
+
+#[derive(Default)]
+struct RecentBlocks {
+    head: Option<Head>,
+    /// Newest first.
+    views: VecDeque<Arc<BlockView>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ChainView(watch::Sender<RecentBlocks>);
+
+impl ChainView {
+    /// Makes `block` the head, unless the head is already at its height or above.
+    pub fn advance_head(&self, block: FinalizedBlock, ledger: Arc<LedgerState>) {
+        let view = Arc::new(BlockView::new(block, ledger.shards().to_vec()));
+        self.0.send_if_modified(|recent| {
+            if recent.views.front().is_some_and(|newest| newest.height() >= view.height()) {
+                return false;
+            }
+            recent.views.truncate(RECENT_BLOCK_COUNT - 1);
+            recent.views.push_front(view.clone());
+            recent.head = Some(Head { view, ledger });
+            true
+        });
+    }
+
+    pub fn get_head_height(&self) -> Height {
+        self.0.borrow().views.front().map_or(Height(0), |view| view.height())
+    }
+
+    pub fn find_recent_view(&self, height: Height) -> Option<Arc<BlockView>> {
+        self.0.borrow().views.iter().find(|view| view.height() == height).cloned()
+    }
+
+    /// Returns the head once it is at `min_height` or above, and above the genesis.
+    pub async fn wait_for_head(
+        &self,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<Head, Problem> {
+        let find_head = |recent: &RecentBlocks| {
+            recent.head.as_ref().filter(|head| head.view.height() >= min_height).cloned()
+        };
+        if let Some(head) = find_head(&self.0.borrow()) {
+            return Ok(head);
+        }
+        let mut receiver = self.0.subscribe();
+        let arrival = receiver.wait_for(|recent| find_head(recent).is_some());
+        let recent = tokio::time::timeout(timeout, arrival).await.ok().and_then(Result::ok);
+        // The detail omits the local height, which may be below one that the client has seen.
+        recent.and_then(|recent| find_head(&recent)).ok_or_else(|| {
+            let detail = format!("the node has not finalized height {}", min_height.max(Height(1)));
+            Problem::new(ErrorCode::NodeBehind, detail)
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! The gateway's shared state and its interface to the node.
+
+use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
+
+use basalt_runtime::LedgerState;
+use basalt_store::Store;
+use basalt_types::{ChainSpec, Chunk, FinalizedBlock, Hash, ShardId, ValidatorId};
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+
+use crate::Backend;
+use crate::barrier::ReadBarrier;
+use crate::chain_view::ChainView;
+use crate::concurrency::Limits;
+use crate::index::Indexer;
+use crate::metrics::Metrics;
+use crate::replica::{PastStateCache, Replica};
+use crate::routing::PeerFailures;
+use crate::service::BlockCache;
+
+/// The arguments of [`Gateway::start`].
+pub struct GatewaySetup {
+    /// The chain.
+    pub spec: Arc<ChainSpec>,
+    /// The node's services.
+    pub backend: Arc<dyn Backend>,
+    /// The node's store. The gateway only reads it, and answers locally for its shards.
+    pub store: Arc<Store>,
+    /// Holds the history index, which the gateway rebuilds from `store` if it is lost.
+    pub index_directory: PathBuf,
+    /// The node's id, unless it is an observer.
+    pub validator: Option<ValidatorId>,
+    /// Replicas in this region are asked first.
+    pub region: String,
+}
+
+/// The HTTP API of one node.
+pub struct Gateway {
+    pub(crate) spec: Arc<ChainSpec>,
+    pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) store: Arc<Store>,
+    pub(crate) validator: Option<ValidatorId>,
+    pub(crate) region: String,
+    pub(crate) chain: ChainView,
+    pub(crate) barrier: ReadBarrier,
+    pub(crate) replicas: BTreeMap<ShardId, Arc<Replica>>,
+    pub(crate) block_cache: BlockCache,
+    pub(crate) past_state: Arc<PastStateCache>,
+    pub(crate) peer_failures: PeerFailures,
+    pub(crate) limits: Limits,
+    pub(crate) metrics: Metrics,
+    pub(crate) shutdown: CancellationToken,
+    indexer: Indexer,
+}
+
+impl Gateway {
+    /// Opens the history index and starts its threads. Missing parts of the index are rebuilt in
+    /// the background. Must be called within a tokio runtime.
+    pub fn start(setup: GatewaySetup) -> io::Result<Arc<Self>> {
+        let mut replicas = BTreeMap::new();
+        for shard in setup.store.iter_shards().map(|shard_store| shard_store.shard()) {
+            replicas.insert(shard, Arc::new(Replica::open(&setup, shard)?));
+        }
+        let indexes = replicas.values().map(|replica| replica.index.clone()).collect();
+        let GatewaySetup { spec, backend, store, validator, region, .. } = setup;
+        Ok(Arc::new(Self {
+            indexer: Indexer::start(indexes, Arc::downgrade(&store))?,
+            barrier: ReadBarrier::new(backend.clone()),
+            chain: ChainView::default(),
+            block_cache: BlockCache::default(),
+            past_state: PastStateCache::start(),
+            peer_failures: PeerFailures::default(),
+            limits: Limits::default(),
+            metrics: Metrics::default(),
+            shutdown: CancellationToken::new(),
+            spec,
+            backend,
+            store,
+            validator,
+            region,
+            replicas,
+        }))
+    }
+
+    /// Adds the API's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+    }
+
+    /// Reports a finalized block with the ledger state after it. Does not block.
+    pub fn report_block(&self, block: FinalizedBlock, ledger: Arc<LedgerState>) {
+        self.chain.advance_head(block, ledger);
+    }
+
+    /// Reports a finalized chunk that is already in the store. Does not block.
+    pub fn report_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
+        if let Some(replica) = self.replicas.get(&chunk.header.shard) {
+            let replica = replica.clone();
+            self.indexer.enqueue_job(move || replica.append_chunk(chunk, transaction_hashes));
+        }
+    }
+
+    /// Ends event streams and makes [`Self::serve`] return.
+    pub fn stop(&self) {
+        self.shutdown.cancel();
+    }
+}

@@ -1,0 +1,168 @@
+//! Routes that read the genesis, blocks and checkpoints.
+
+use axum::response::{IntoResponse, Response};
+use axum::{Json, extract::State};
+use basalt_api::limits::MAX_RANGE_BLOCKS;
+use basalt_api::{
+    BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse,
+    Encoded, ErrorCode, HeadQuery, HeadResponse, IncludedChunkJson, routes,
+};
+use basalt_types::{ChainSpec, FinalizedBlock, Height};
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult, Format, Path, Query, resolve_wait_timeout};
+use crate::concurrency::report_internal_error;
+
+/// Get the genesis, whose hash is the chain id
+#[utoipa::path(get, path = routes::GENESIS, tag = "chain",
+    responses((status = 200, description = "The genesis file", body = Object)),
+)]
+pub(super) async fn get_genesis(State(gateway): GatewayState) -> Response {
+    Json(gateway.spec.genesis()).into_response()
+}
+
+/// Get the latest finalized block, or wait for a height
+#[utoipa::path(get, path = routes::HEAD, tag = "chain", params(HeadQuery),
+    responses((status = 200, description = "The head", body = HeadResponse)),
+)]
+pub(super) async fn get_head(
+    State(gateway): GatewayState,
+    Query(query): Query<HeadQuery>,
+) -> ApiResult<Json<HeadResponse>> {
+    let head = match query.min_height {
+        Some(min_height) => {
+            gateway.chain.wait_for_head(min_height, resolve_wait_timeout(query.timeout_ms)).await?
+        }
+        None => gateway.select_head(None).await?,
+    };
+    let FinalizedBlock { block, commit } = &head.view.finalized;
+    Ok(Json(HeadResponse {
+        chain_id: *gateway.spec.chain_id(),
+        height: block.header.height,
+        hash: block.header.compute_hash(),
+        timestamp_ms: block.header.timestamp_ms,
+        header: Encoded(block.header.clone()),
+        commit: Encoded(commit.clone()),
+    }))
+}
+
+/// List consecutive blocks in compact form
+#[utoipa::path(get, path = routes::BLOCKS, tag = "chain", params(BlockRangeQuery),
+    responses((status = 200, description = "The blocks", body = BlockRangeResponse)),
+)]
+pub(super) async fn list_blocks(
+    State(gateway): GatewayState,
+    Query(query): Query<BlockRangeQuery>,
+) -> ApiResult<Json<BlockRangeResponse>> {
+    let height = gateway.select_head(query.min_height).await?.view.height();
+    let max_offset =
+        u64::from(query.limit.unwrap_or(MAX_RANGE_BLOCKS).clamp(1, MAX_RANGE_BLOCKS)) - 1;
+    let first_height =
+        query.from_height.unwrap_or(height.saturating_sub(max_offset)).max(Height(1));
+    let mut blocks = Vec::new();
+    for block_height in
+        (first_height.0..=first_height.saturating_add(max_offset).min(height).0).rev()
+    {
+        match gateway.load_block(Height(block_height)).await {
+            Err(problem)
+                if problem.code == ErrorCode::NotRetained && query.from_height.is_none() =>
+            {
+                break;
+            }
+            result => blocks.push(summarize_block(&gateway.spec, &result?)),
+        }
+    }
+    blocks.reverse();
+    Ok(Json(BlockRangeResponse { height, blocks }))
+}
+
+fn summarize_block(
+    spec: &ChainSpec,
+    FinalizedBlock { block, commit }: &FinalizedBlock,
+) -> BlockSummary {
+    let chunks: Vec<_> = spec.iter_shards().map(|shard| block.body.find_chunk(shard)).collect();
+    BlockSummary {
+        height: block.header.height,
+        timestamp_ms: block.header.timestamp_ms,
+        round: commit.round,
+        transaction_counts: chunks
+            .iter()
+            .map(|&chunk| Some(chunk?.header.transaction_count))
+            .collect(),
+        witness_bytes: chunks.iter().map(|&chunk| Some(chunk?.witness_bytes)).collect(),
+        certified_after_ms: chunks.iter().map(|&chunk| Some(chunk?.certified_after_ms)).collect(),
+    }
+}
+
+/// Get a finalized block
+#[utoipa::path(get, path = routes::BLOCK, tag = "chain", params(("height" = u64, Path, example = 1)),
+    responses((status = 200, description = "The block",
+        content((BlockResponse = "application/json"), ("application/octet-stream")))),
+)]
+pub(super) async fn get_block(
+    State(gateway): GatewayState,
+    Path(height): Path<Height>,
+    format: Format,
+) -> ApiResult<Response> {
+    let finalized = gateway.load_block(height).await?;
+    Ok(format.build_response(finalized, |finalized| describe_block(&gateway.spec, &finalized)))
+}
+
+fn describe_block(
+    spec: &ChainSpec,
+    FinalizedBlock { block, commit }: &FinalizedBlock,
+) -> BlockResponse {
+    let chunks = block.body.chunks.iter().map(|chunk| IncludedChunkJson {
+        shard: chunk.header.shard,
+        hash: chunk.header.compute_hash(),
+        state_root: chunk.header.state_root,
+        account_count: chunk.header.account_count,
+        transaction_count: chunk.header.transaction_count,
+        outgoing_credit_count: chunk.header.credit_counts.iter().copied().map(u32::from).sum(),
+        seat_count: chunk.seat_count,
+        endorser_count: chunk.endorsements.signers.iter().count() as u32,
+        witness_bytes: chunk.witness_bytes,
+        certified_after_ms: chunk.certified_after_ms,
+    });
+    BlockResponse {
+        height: block.header.height,
+        hash: block.header.compute_hash(),
+        parent_hash: block.header.parent_hash,
+        timestamp_ms: block.header.timestamp_ms,
+        proposer: block.header.proposer,
+        round: commit.round,
+        shards_root: block.header.shards_root,
+        chunks: chunks.collect(),
+        omitted_shards: spec
+            .iter_shards()
+            .filter(|&shard| block.body.find_chunk(shard).is_none())
+            .collect(),
+    }
+}
+
+/// List the checkpoints that this node retains
+#[utoipa::path(get, path = routes::CHECKPOINTS, tag = "archive",
+    responses((status = 200, description = "The heights", body = CheckpointListResponse)),
+)]
+pub(super) async fn list_checkpoints(State(gateway): GatewayState) -> Json<CheckpointListResponse> {
+    Json(CheckpointListResponse { heights: gateway.store.checkpoints().list_keys(..) })
+}
+
+/// Download the chain state whose hash is a block's `chain_state_hash`
+#[utoipa::path(get, path = routes::CHECKPOINT, tag = "archive", params(("height" = u64, Path)),
+    responses((status = 200, description = "The state", content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_checkpoint(
+    State(gateway): GatewayState,
+    Path(height): Path<Height>,
+) -> ApiResult<Vec<u8>> {
+    let _permit = gateway.limits.downloads.acquire().await?;
+    let store = gateway.store.clone();
+    let read_record = move || store.checkpoints().get(&height).map_err(report_internal_error);
+    gateway.limits.disk_reads.run_blocking(read_record).await?.ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::NotRetained,
+            format!("the node retains no checkpoint at height {height}"),
+        )
+    })
+}

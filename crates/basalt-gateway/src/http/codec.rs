@@ -1,0 +1,167 @@
+//! Extractors whose rejections are problem details, and selection of JSON or binary bodies.
+
+use std::{convert::Infallible, fmt::Display, time::Duration};
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{StatusCode, request::Parts};
+use axum::response::{IntoResponse, Response};
+use basalt_api::limits::{DEFAULT_WAIT_MS, MAX_BODY_BYTES, MAX_WAIT_MS};
+use basalt_api::routes::{BINARY_MEDIA_TYPE, PROBLEM_MEDIA_TYPE};
+use basalt_api::{ErrorCode, Problem};
+use basalt_types::encoding::{decode, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const JSON_MEDIA_TYPE: &str = "application/json";
+
+pub(super) type ApiResult<T> = Result<T, ApiError>;
+
+pub(super) struct ApiError(Problem);
+
+impl ApiError {
+    pub fn new(code: ErrorCode, detail: impl Display) -> Self {
+        Self(Problem::new(code, detail))
+    }
+
+    pub fn from_parse_error(error: impl Display) -> Self {
+        Self::new(ErrorCode::MalformedRequest, error)
+    }
+}
+
+impl From<Problem> for ApiError {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.get_http_status())
+            .expect("every code has a valid status");
+        let mut response =
+            (status, [(CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&self.0)).into_response();
+        if let Some(retry_after_ms) = self.0.retry_after_ms {
+            response.headers_mut().insert(RETRY_AFTER, retry_after_ms.div_ceil(1000).into());
+        }
+        response.extensions_mut().insert(self.0.code);
+        response
+    }
+}
+
+pub(super) struct Path<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0))
+            .map_err(|rejection| ApiError::from_parse_error(rejection.body_text()))
+    }
+}
+
+pub(super) struct Query<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query
+            .map(|query| Self(query.0))
+            .map_err(|rejection| ApiError::from_parse_error(rejection.body_text()))
+    }
+}
+
+fn is_media_type(header_value: &str, media_type: &str) -> bool {
+    header_value
+        .split(';')
+        .next()
+        .is_some_and(|essence| essence.trim().eq_ignore_ascii_case(media_type))
+}
+
+/// A request body in the format that its `Content-Type` names.
+pub(super) enum Body<J, B> {
+    Json(J),
+    Binary(B),
+}
+
+impl<S: Send + Sync, J: DeserializeOwned, B: BorshDeserialize> FromRequest<S> for Body<J, B> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
+        let content_type = request.headers().get(CONTENT_TYPE).cloned();
+        let bytes = match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state))
+            .await
+        {
+            Ok(Ok(bytes)) => bytes,
+            Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                return Err(ApiError::new(
+                    ErrorCode::RequestTooLarge,
+                    format!("the body exceeds {MAX_BODY_BYTES} bytes"),
+                ));
+            }
+            Ok(Err(rejection)) => return Err(ApiError::from_parse_error(rejection.body_text())),
+            Err(_) => {
+                return Err(ApiError::new(
+                    ErrorCode::RequestTimeout,
+                    format!("the body did not arrive within {BODY_TIMEOUT:?}"),
+                ));
+            }
+        };
+        let content_type =
+            content_type.as_ref().and_then(|value| value.to_str().ok()).unwrap_or_default();
+        if is_media_type(content_type, JSON_MEDIA_TYPE) {
+            let json = Json::from_bytes(&bytes)
+                .map_err(|rejection| ApiError::from_parse_error(rejection.body_text()))?;
+            Ok(Self::Json(json.0))
+        } else if is_media_type(content_type, BINARY_MEDIA_TYPE) {
+            decode(&bytes).map(Self::Binary).map_err(ApiError::from_parse_error)
+        } else {
+            let detail = format!(
+                "Content-Type is {content_type:?}, expected {JSON_MEDIA_TYPE} or {BINARY_MEDIA_TYPE}"
+            );
+            Err(ApiError::new(ErrorCode::UnsupportedMediaType, detail))
+        }
+    }
+}
+
+/// The response format that the `Accept` header selects.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Format {
+    Json,
+    Binary,
+}
+
+impl<S: Sync> FromRequestParts<S> for Format {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let accept = parts.headers.get(ACCEPT).and_then(|value| value.to_str().ok());
+        let first_choice = accept.and_then(|value| value.split(',').next()).unwrap_or_default();
+        Ok(if is_media_type(first_choice, BINARY_MEDIA_TYPE) { Self::Binary } else { Self::Json })
+    }
+}
+
+impl Format {
+    /// Responds with the encoding of `value`, or with the JSON of `to_json(value)`.
+    pub fn build_response<T: BorshSerialize, J: Serialize>(
+        self,
+        value: T,
+        to_json: impl FnOnce(T) -> J,
+    ) -> Response {
+        match self {
+            Self::Json => Json(to_json(value)).into_response(),
+            Self::Binary => encode(&value).into_response(),
+        }
+    }
+}
+
+/// Converts a request's `timeout_ms`.
+pub(super) fn resolve_wait_timeout(timeout_ms: Option<u32>) -> Duration {
+    Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into())
+}

@@ -1,0 +1,78 @@
+//! The stream of server-sent events.
+
+use std::convert::Infallible;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use basalt_api::{Cursor, EventsQuery, HeightEvent, routes, schema};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult, Query};
+use super::shards::check_shard;
+use crate::service::EventSource;
+
+/// Stream the finalized events of a shard or an account
+///
+/// Events named `transaction` carry a `LedgerEvent`, and those named `height` a `HeightEvent`. A
+/// stream that cannot continue without a gap ends with an event named `problem`.
+#[utoipa::path(get, path = routes::EVENTS, tag = "accounts",
+    params(EventsQuery, ("Last-Event-ID" = Option<schema::Cursor>, Header)),
+    responses((status = 200, description = "The stream", content_type = "text/event-stream")),
+)]
+pub(super) async fn stream_events(
+    State(gateway): GatewayState,
+    Query(query): Query<EventsQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let shard = match (query.shard, query.account) {
+        (Some(shard), None) => shard,
+        (None, Some(account)) => gateway.spec.get_shard(account),
+        _ => {
+            return Err(ApiError::from_parse_error("exactly one of shard and account is required"));
+        }
+    };
+    check_shard(&gateway.spec, shard)?;
+    let last_event_id = headers
+        .get("last-event-id")
+        .map(|value| String::from_utf8_lossy(value.as_bytes()).parse::<Cursor>());
+    let cursor = last_event_id.transpose()?.or(query.cursor);
+    let cursor = match cursor.or(query.from_height.map(Cursor::from_height_start)) {
+        Some(cursor) => cursor,
+        None => Cursor::from_height_end(gateway.select_head(query.min_height).await?.view.height()),
+    };
+    let permit = gateway.limits.streams.try_acquire(1)?;
+    let shutdown = gateway.shutdown.clone().cancelled_owned();
+
+    // The first event has only an id, so that a client can resume before it has received any data.
+    let start = stream::iter([Event::default().id(cursor.to_string())]);
+    let source = EventSource { gateway, shard, account: query.account, cursor };
+    let pages = stream::unfold(Some((source, permit)), async |state| {
+        let (mut source, permit) = state?;
+        let events = match source.fetch_next_page().await {
+            Ok(events) => events,
+            Err(problem) => {
+                return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
+            }
+        };
+        let spec = source.gateway.spec.clone();
+        let events = events.into_iter().map(move |event| {
+            build_event("transaction", &event.to_ledger_event(&spec)).id(event.cursor.to_string())
+        });
+        let progress = source.get_completed_height().map(|height| {
+            build_event("height", &HeightEvent { height }).id(source.cursor.to_string())
+        });
+        Some((stream::iter(events.chain(progress)).boxed(), Some((source, permit))))
+    });
+    let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+}
+
+fn build_event(name: &str, data: &impl Serialize) -> Event {
+    Event::default()
+        .event(name)
+        .data(serde_json::to_string(data).expect("event data is serializable"))
+}

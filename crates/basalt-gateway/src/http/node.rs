@@ -1,0 +1,106 @@
+//! Routes that describe this node. They are not ledger reads, and use no read barrier.
+
+use std::sync::Arc;
+
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::{Json, Router, extract::State, response::IntoResponse, routing::get};
+use basalt_api::{ErrorCode, NodeRole, NodeStatusResponse, StoredShardStatus, routes};
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult};
+use crate::{Gateway, NodeHealth};
+
+/// Path, media type and content of each file of the status page.
+const STATUS_PAGE_FILES: [(&str, &str, &str); 4] = [
+    (routes::STATUS_PAGE, "text/html; charset=utf-8", include_str!("../../status-page/index.html")),
+    (
+        "/status-page/style.css",
+        "text/css; charset=utf-8",
+        include_str!("../../status-page/style.css"),
+    ),
+    (
+        "/status-page/main.js",
+        "text/javascript; charset=utf-8",
+        include_str!("../../status-page/main.js"),
+    ),
+    (
+        "/status-page/charts.js",
+        "text/javascript; charset=utf-8",
+        include_str!("../../status-page/charts.js"),
+    ),
+];
+const STATUS_PAGE_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+pub(super) fn build_status_page_router() -> Router<Arc<Gateway>> {
+    STATUS_PAGE_FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+        let headers = [
+            (CONTENT_TYPE, media_type),
+            (CONTENT_SECURITY_POLICY, STATUS_PAGE_POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        ];
+        router.route(path, get((headers, content)))
+    })
+}
+
+/// Get this node's role and local progress
+#[utoipa::path(get, path = routes::NODE_STATUS, tag = "node",
+    responses((status = 200, description = "Local diagnostics", body = NodeStatusResponse)),
+)]
+pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeStatusResponse> {
+    let NodeHealth { is_ready, phase, connected_peer_count } = gateway.backend.get_health();
+    let shards = gateway.replicas.values().map(|replica| {
+        let (history_from_height, history_to_height) =
+            replica.index.get_latest_range().into_inner();
+        StoredShardStatus {
+            shard: replica.shard,
+            state_height: replica.get_state_height(),
+            history_from_height,
+            history_to_height,
+        }
+    });
+    Json(NodeStatusResponse {
+        version: env!("CARGO_PKG_VERSION").into(),
+        chain_id: *gateway.spec.chain_id(),
+        role: gateway.validator.map_or(NodeRole::Observer, |_| NodeRole::Validator),
+        validator: gateway.validator,
+        region: gateway.region.clone(),
+        is_ready,
+        phase,
+        connected_peer_count,
+        head_height: gateway.chain.get_head_height(),
+        first_block_height: gateway.store.blocks().get_first_key(),
+        shards: shards.collect(),
+    })
+}
+
+/// Check that the process serves requests
+#[utoipa::path(get, path = routes::HEALTH, tag = "node",
+    responses((status = 200, description = "The process is running", body = str)),
+)]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the node has caught up with the chain
+#[utoipa::path(get, path = routes::READINESS, tag = "node",
+    responses((status = 200, description = "The node is ready", body = str)),
+)]
+pub(super) async fn check_readiness(State(gateway): GatewayState) -> ApiResult<&'static str> {
+    let NodeHealth { is_ready, phase, .. } = gateway.backend.get_health();
+    if is_ready {
+        return Ok("ready\n");
+    }
+    Err(ApiError::new(
+        ErrorCode::NodeBehind,
+        format!("the node is not ready; its phase is {phase}"),
+    ))
+}
+
+/// Get this node's metrics
+#[utoipa::path(get, path = routes::METRICS, tag = "node",
+    responses((status = 200, description = "Metrics", content_type = "application/openmetrics-text")),
+)]
+pub(super) async fn get_metrics(State(gateway): GatewayState) -> impl IntoResponse {
+    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, media_type)], gateway.backend.encode_metrics())
+}

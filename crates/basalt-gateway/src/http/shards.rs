@@ -1,0 +1,145 @@
+//! Routes that read shards, chunks and snapshots.
+
+use axum::{Json, extract::State, response::Response};
+use basalt_api::{
+    ChunkResponse, CreditJson, ErrorCode, ExecutedTransaction, ReadQuery, ReceiptBatchJson,
+    ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse, TransactionJson,
+    TransactionStatus, get_currency_code, routes,
+};
+use basalt_runtime::count_snapshot_parts;
+use basalt_types::{ChainSpec, Chunk, Height, ShardId};
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult, Format, Path, Query};
+use crate::replica::{SnapshotListQuery, SnapshotPartQuery};
+use crate::routing::Route;
+
+pub(super) fn check_shard(spec: &ChainSpec, shard: ShardId) -> ApiResult<()> {
+    let shard_count = spec.shard_count();
+    if shard.0 < shard_count {
+        return Ok(());
+    }
+    Err(ApiError::new(
+        ErrorCode::ShardNotFound,
+        format!("shard {shard} must be below shard_count {shard_count}"),
+    ))
+}
+
+/// List the state roots and inboxes of all shards
+#[utoipa::path(get, path = routes::SHARDS, tag = "chain", params(ReadQuery),
+    responses((status = 200, description = "The shards", body = ShardListResponse)),
+)]
+pub(super) async fn list_shards(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<ShardListResponse>> {
+    let head = gateway.select_head(query.min_height).await?;
+    let shards = gateway.spec.iter_shards().zip(&head.view.summaries).map(|(shard, summary)| {
+        let inbox = head.ledger.get_inbox(shard);
+        ShardOverview {
+            shard,
+            state_root: summary.state_root,
+            account_count: summary.account_count,
+            last_chunk_height: summary.last_chunk.height,
+            inbox_batch_count: inbox.len() as u32,
+            inbox_credit_count: inbox.iter().map(|entry| u32::from(entry.credit_count)).sum(),
+            is_stalled: head.ledger.is_stalled(shard),
+        }
+    });
+    Ok(Json(ShardListResponse { height: head.view.height(), shards: shards.collect() }))
+}
+
+/// Get the transactions, outcomes and applied credits of a finalized chunk
+#[utoipa::path(get, path = routes::CHUNK, tag = "chain",
+    params(("shard" = u16, Path, example = 0), ("height" = u64, Path, example = 2)),
+    responses((status = 200, description = "The chunk",
+        content((ChunkResponse = "application/json"), ("application/octet-stream")))),
+)]
+pub(super) async fn get_chunk(
+    State(gateway): GatewayState,
+    Path((shard, height)): Path<(ShardId, Height)>,
+    format: Format,
+) -> ApiResult<Response> {
+    check_shard(&gateway.spec, shard)?;
+    let _permit = gateway.limits.downloads.acquire().await?;
+    let (chunk, spec) = (gateway.load_chunk(shard, height).await?, gateway.spec.clone());
+    // Encoding megabytes would delay the other tasks of the runtime.
+    let encode_chunk =
+        move || Ok(format.build_response(chunk, |chunk| describe_chunk(&spec, &chunk)));
+    Ok(gateway.limits.disk_reads.run_blocking(encode_chunk).await?)
+}
+
+fn describe_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> ChunkResponse {
+    let applied_batches = body.incoming.iter().map(|batch| {
+        let credits = batch.credits.iter().map(|credit| CreditJson {
+            account: credit.account,
+            currency: get_currency_code(spec, credit.currency),
+            amount: credit.amount,
+        });
+        ReceiptBatchJson {
+            source_shard: batch.id.source,
+            debit_height: batch.id.height,
+            credits: credits.collect(),
+        }
+    });
+    let transactions = body.transactions.iter().zip(&body.outcomes).map(|(signed, &outcome)| {
+        let status = TransactionStatus::from_outcome(outcome, false, header.height, None);
+        ExecutedTransaction {
+            id: signed.transaction.compute_id(spec.chain_id()),
+            transaction: TransactionJson::from_signed(spec, signed),
+            decline_reason: status.decline_reason,
+            opened_account: status.opened_account,
+        }
+    });
+    ChunkResponse {
+        shard: header.shard,
+        height: header.height,
+        hash: header.compute_hash(),
+        previous_height: header.previous.height,
+        state_root: header.state_root,
+        applied_batches: applied_batches.collect(),
+        transactions: transactions.collect(),
+    }
+}
+
+/// List the snapshots that one replica of a shard retains
+#[utoipa::path(get, path = routes::SNAPSHOTS, tag = "archive", params(("shard" = u16, Path, example = 0)),
+    responses((status = 200, description = "The snapshots", body = SnapshotListResponse)),
+)]
+pub(super) async fn list_snapshots(
+    State(gateway): GatewayState,
+    Path(shard): Path<ShardId>,
+) -> ApiResult<Json<SnapshotListResponse>> {
+    check_shard(&gateway.spec, shard)?;
+    let summaries =
+        Route::new(&gateway, shard).fetch_valid_reply(&SnapshotListQuery, |_| true).await?;
+    let snapshots = summaries.iter().map(|summary| SnapshotJson {
+        height: summary.last_chunk.height,
+        chunk_hash: summary.last_chunk.hash,
+        state_root: summary.state_root,
+        account_count: summary.account_count,
+        part_count: count_snapshot_parts(summary.account_count),
+    });
+    Ok(Json(SnapshotListResponse { shard, snapshots: snapshots.collect() }))
+}
+
+/// Download one part of a snapshot
+///
+/// The client verifies the part against a finalized state root.
+#[utoipa::path(get, path = routes::SNAPSHOT_PART, tag = "archive",
+    params(
+        ("shard" = u16, Path, example = 0),
+        ("height" = u64, Path, example = 0),
+        ("index" = u32, Path, example = 0),
+    ),
+    responses((status = 200, description = "The part", content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_snapshot_part(
+    State(gateway): GatewayState,
+    Path((shard, height, index)): Path<(ShardId, Height, u32)>,
+) -> ApiResult<Vec<u8>> {
+    check_shard(&gateway.spec, shard)?;
+    let _permit = gateway.limits.downloads.acquire().await?;
+    let query = SnapshotPartQuery { height, index };
+    Ok(Route::new(&gateway, shard).fetch_valid_reply(&query, |_| true).await?)
+}

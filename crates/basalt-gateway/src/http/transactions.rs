@@ -1,0 +1,121 @@
+//! Routes that submit transactions and report their status.
+
+use axum::{Json, extract::State, http::StatusCode, response::Response};
+use basalt_api::limits::MAX_STATUS_IDS;
+use basalt_api::{
+    BatchItem, BatchRequest, BatchResponse, BinaryBatch, ReadQuery, StatusRequest, StatusResponse,
+    SubmitRequest, TransactionQuery, TransactionResponse, TransactionState, WaitStage, routes,
+    schema,
+};
+use basalt_types::{Hash, SignedTransaction, TransactionId};
+use tokio::time::Instant;
+
+use super::GatewayState;
+use super::codec::{ApiResult, Body, Format, Path, Query, resolve_wait_timeout};
+use crate::{concurrency::check_item_count, service::Confirmation};
+
+fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Instant)> {
+    query.wait.map(|stage| (stage, Instant::now() + resolve_wait_timeout(query.timeout_ms)))
+}
+
+/// Submit a transaction
+///
+/// Submitting the same transaction again is always safe, and returns its recorded outcome.
+#[utoipa::path(post, path = routes::TRANSACTIONS, tag = "transactions", params(TransactionQuery),
+    request_body = SubmitRequest,
+    responses(
+        (status = 200, description = "The transaction has executed or expired", body = TransactionResponse),
+        (status = 202, description = "The transaction is accepted or pending", body = TransactionResponse),
+    ),
+)]
+pub(super) async fn submit_transaction(
+    State(gateway): GatewayState,
+    Query(query): Query<TransactionQuery>,
+    body: Body<SubmitRequest, (Hash, SignedTransaction)>,
+) -> ApiResult<(StatusCode, Json<TransactionResponse>)> {
+    let wait = resolve_wait(&query);
+    let (chain_id, signed) = match body {
+        Body::Json(request) => (request.chain_id, request.transaction.to_signed(&gateway.spec)?),
+        Body::Binary(request) => request,
+    };
+    let batch = BinaryBatch { chain_id, transactions: vec![signed] };
+    let BatchResponse { height, mut results } =
+        gateway.submit_batch(batch, query.min_height).await?;
+    let BatchItem { id, status, error } = results.remove(0);
+    error.map_or(Ok(()), Err)?;
+
+    let mut response = TransactionResponse { id, height, status, operation: None, proof: None };
+    // The submission has taken effect, so a failed read falls back to its result.
+    if (wait.is_some() || status.state.is_executed())
+        && let Ok(head) = gateway.select_head(height.or(query.min_height)).await
+        && let Ok(latest) =
+            gateway.read_transaction(id, head.view, wait, query.proof == Some(true)).await
+        && (latest.status.state.is_executed() || !status.state.is_executed())
+    {
+        response = latest;
+    }
+    let is_undecided =
+        matches!(response.status.state, TransactionState::Accepted | TransactionState::Pending);
+    Ok((if is_undecided { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(response)))
+}
+
+/// Submit independent transactions
+///
+/// With `application/octet-stream` in `Content-Type` or `Accept`, that body is binary.
+#[utoipa::path(post, path = routes::TRANSACTION_BATCH, tag = "transactions", params(ReadQuery),
+    request_body = BatchRequest,
+    responses((status = 200, description = "A result per transaction", body = BatchResponse)),
+)]
+pub(super) async fn submit_batch(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+    format: Format,
+    body: Body<BatchRequest, BinaryBatch>,
+) -> ApiResult<Response> {
+    let batch = match body {
+        Body::Json(BatchRequest { chain_id, transactions }) => {
+            let transactions =
+                transactions.iter().map(|transaction| transaction.to_signed(&gateway.spec));
+            BinaryBatch { chain_id, transactions: transactions.collect::<Result<_, _>>()? }
+        }
+        Body::Binary(batch) => batch,
+    };
+    let response = gateway.submit_batch(batch, query.min_height).await?;
+    Ok(format.build_response(response, |response| response))
+}
+
+/// Get the status of many transactions at one height
+///
+/// With `application/octet-stream` in `Content-Type` or `Accept`, that body is binary.
+#[utoipa::path(post, path = routes::TRANSACTION_STATUS, tag = "transactions", params(ReadQuery),
+    request_body = StatusRequest,
+    responses((status = 200, description = "A status per id", body = StatusResponse)),
+)]
+pub(super) async fn get_statuses(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+    format: Format,
+    body: Body<StatusRequest, StatusRequest>,
+) -> ApiResult<Response> {
+    let (Body::Json(request) | Body::Binary(request)) = body;
+    check_item_count("ids", request.ids.len(), MAX_STATUS_IDS)?;
+    let view = gateway.select_head(query.min_height).await?.view;
+    let statuses = gateway.read_statuses(&request.ids, &view, Confirmation::ExpiredOnly).await;
+    Ok(format
+        .build_response(StatusResponse { height: view.height(), statuses }, |response| response))
+}
+
+/// Get the status of a transaction
+#[utoipa::path(get, path = routes::TRANSACTION, tag = "transactions",
+    params(("id" = schema::TransactionId, Path), TransactionQuery),
+    responses((status = 200, description = "The status", body = TransactionResponse)),
+)]
+pub(super) async fn get_transaction(
+    State(gateway): GatewayState,
+    Path(id): Path<TransactionId>,
+    Query(query): Query<TransactionQuery>,
+) -> ApiResult<Json<TransactionResponse>> {
+    let wait = resolve_wait(&query);
+    let view = gateway.select_head(query.min_height).await?.view;
+    Ok(Json(gateway.read_transaction(id, view, wait, query.proof == Some(true)).await?))
+}

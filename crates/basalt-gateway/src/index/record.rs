@@ -1,0 +1,207 @@
+//! The fixed-size records of the history index, and their derivation from a chunk.
+
+use basalt_types::{
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Operation, Outcome, ShardId, Transaction,
+    TransactionId,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use siphasher::sip128::SipHasher13;
+
+/// A value whose Borsh encoding always has `BYTE_COUNT` bytes.
+pub(super) trait Record: Copy + BorshSerialize + BorshDeserialize {
+    const BYTE_COUNT: usize;
+    type Key: Ord + Copy;
+
+    fn key(&self) -> Self::Key;
+}
+
+/// 96 bits of a keyed hash of a transaction id. The key is secret, so a sender cannot search for
+/// two transactions with one fingerprint.
+pub(super) type Fingerprint = [u32; 3];
+
+pub(super) fn compute_fingerprint(key: &[u8; 16], id: &TransactionId) -> Fingerprint {
+    let mut input = [0; 48];
+    input[..8].copy_from_slice(&id.expiry_height.0.to_le_bytes());
+    input[8..16].copy_from_slice(&id.from.0.to_le_bytes());
+    input[16..].copy_from_slice(&id.hash.0);
+    let (low, high) = SipHasher13::new_with_key(key).hash(&input).as_u64();
+    [low as u32, (low >> 32) as u32, high as u32]
+}
+
+/// Where and how a transaction executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Execution {
+    pub height: Height,
+    /// Position in the chunk.
+    pub index: u32,
+    pub outcome: Outcome,
+    /// The recipient's shard, if the transaction debited the sender.
+    pub destination: Option<ShardId>,
+}
+
+impl Execution {
+    pub fn new(
+        height: Height,
+        index: u32,
+        transaction: &Transaction,
+        outcome: Outcome,
+        shard_count: u16,
+    ) -> Self {
+        let destination = match (&transaction.operation, outcome) {
+            (Operation::Transfer { to, .. }, Outcome::Applied) => Some(to.get_shard(shard_count)),
+            _ => None,
+        };
+        Self { height, index, outcome, destination }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum OutcomeKind {
+    Debited,
+    Opened,
+    Rotated,
+    InsufficientFunds,
+    UnknownRecipient,
+    ShardFull,
+}
+
+/// An [`Execution`] without the parts that follow from the transaction's id.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct PackedExecution {
+    index: u32,
+    /// The destination shard if `kind` is `Debited`, and the new leaf index if it is `Opened`.
+    argument: u32,
+    blocks_before_expiry: u16,
+    kind: OutcomeKind,
+}
+
+impl PackedExecution {
+    pub fn pack(execution: Execution, id: &TransactionId, shard_count: u16) -> Self {
+        let (kind, argument) = match (execution.outcome, execution.destination) {
+            (Outcome::Applied, Some(destination)) => (OutcomeKind::Debited, destination.0.into()),
+            (Outcome::Applied, None) => (OutcomeKind::Rotated, 0),
+            (Outcome::Opened(account), _) => {
+                (OutcomeKind::Opened, account.get_leaf_index(shard_count) as u32)
+            }
+            (Outcome::Declined(DeclineReason::InsufficientFunds), _) => {
+                (OutcomeKind::InsufficientFunds, 0)
+            }
+            (Outcome::Declined(DeclineReason::UnknownRecipient), _) => {
+                (OutcomeKind::UnknownRecipient, 0)
+            }
+            (Outcome::Declined(DeclineReason::ShardFull), _) => (OutcomeKind::ShardFull, 0),
+        };
+        let blocks_before_expiry = u16::try_from(
+            id.expiry_height.count_blocks_since(execution.height),
+        )
+        .expect("a finalized transaction executes within max_expiry_blocks of expiry_height");
+        Self { index: execution.index, argument, blocks_before_expiry, kind }
+    }
+
+    pub fn unpack(self, id: &TransactionId, shard_count: u16) -> Execution {
+        let outcome = match self.kind {
+            OutcomeKind::Debited | OutcomeKind::Rotated => Outcome::Applied,
+            OutcomeKind::Opened => {
+                let shard = id.from.get_shard(shard_count);
+                Outcome::Opened(AccountId::from_leaf_index(shard, self.argument, shard_count))
+            }
+            OutcomeKind::InsufficientFunds => Outcome::Declined(DeclineReason::InsufficientFunds),
+            OutcomeKind::UnknownRecipient => Outcome::Declined(DeclineReason::UnknownRecipient),
+            OutcomeKind::ShardFull => Outcome::Declined(DeclineReason::ShardFull),
+        };
+        Execution {
+            height: id.expiry_height.saturating_sub(self.blocks_before_expiry.into()),
+            index: self.index,
+            outcome,
+            destination: matches!(self.kind, OutcomeKind::Debited)
+                .then_some(ShardId(self.argument as u16)),
+        }
+    }
+}
+
+pub(super) type TransactionRecord = (Fingerprint, PackedExecution);
+
+impl Record for TransactionRecord {
+    const BYTE_COUNT: usize = 23;
+    type Key = Fingerprint;
+
+    fn key(&self) -> Fingerprint {
+        self.0
+    }
+}
+
+/// The net effect of one chunk on one balance. A transaction that moves no money has a record with
+/// a `change` of 0, so that the records locate every event of the account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ActivityRecord {
+    /// The account's leaf index in the upper 24 bits and the currency in the lower 8.
+    balance_key: u32,
+    /// The chunk's height minus the first height of the segment.
+    height_offset: u32,
+    change: i64,
+}
+
+impl Record for ActivityRecord {
+    const BYTE_COUNT: usize = 16;
+    type Key = u64;
+
+    fn key(&self) -> u64 {
+        (self.balance_key >> 8).into()
+    }
+}
+
+/// The net effect of the chunk at `height` on one balance of an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Activity {
+    pub height: Height,
+    pub currency: CurrencyId,
+    pub change: i64,
+}
+
+impl ActivityRecord {
+    pub fn unpack(self, first_height: Height) -> Activity {
+        Activity {
+            height: first_height.saturating_add(self.height_offset.into()),
+            currency: CurrencyId(self.balance_key as u8),
+            change: self.change,
+        }
+    }
+}
+
+/// Returns one record per balance that `chunk` touches, sorted by account.
+pub(super) fn derive_activity(
+    chunk: &Chunk,
+    height_offset: u32,
+    shard_count: u16,
+) -> Vec<ActivityRecord> {
+    let mut records = Vec::with_capacity(2 * chunk.body.transactions.len());
+    let mut add_record = |account: AccountId, currency: CurrencyId, change: i64| {
+        let balance_key = (account.get_leaf_index(shard_count) as u32) << 8 | u32::from(currency.0);
+        records.push(ActivityRecord { balance_key, height_offset, change });
+    };
+    for credit in chunk.body.incoming.iter().flat_map(|batch| &batch.credits) {
+        add_record(credit.account, credit.currency, credit.amount.0.cast_signed());
+    }
+    for (signed, outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
+        match (&signed.transaction.operation, outcome) {
+            (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
+                add_record(signed.transaction.from, currency, -amount.0.cast_signed());
+                if to.get_shard(shard_count) == chunk.header.shard {
+                    add_record(to, currency, amount.0.cast_signed());
+                }
+            }
+            _ => add_record(signed.transaction.from, CurrencyId(0), 0),
+        }
+    }
+    records.sort_unstable_by_key(|record| record.balance_key);
+    // Partial sums may wrap in this order, but a net change is below the supply, which fits in i64.
+    records.dedup_by(|next, sum| {
+        let is_same_balance = next.balance_key == sum.balance_key;
+        if is_same_balance {
+            sum.change = sum.change.wrapping_add(next.change);
+        }
+        is_same_balance
+    });
+    records.shrink_to_fit();
+    records
+}

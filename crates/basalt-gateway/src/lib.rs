@@ -1,0 +1,22 @@
+//! The HTTP API of a Basalt node.
+//!
+//! A request passes through three layers. `http` parses it and applies limits. `service` selects a
+//! finalized height, asks replicas through `routing`, and verifies their replies against this node's
+//! finalized headers. `replica` answers from the state, the store and the history `index`, on this
+//! node if it stores the shard and otherwise on a peer.
+
+mod backend;
+mod barrier;
+mod chain_view;
+mod concurrency;
+mod gateway;
+mod http;
+mod index;
+mod metrics;
+mod replica;
+mod routing;
+mod service;
+
+pub use backend::{Backend, NodeHealth};
+pub use gateway::{Gateway, GatewaySetup};
+pub use routing::MAX_PEER_MESSAGE_BYTES;

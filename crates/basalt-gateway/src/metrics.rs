@@ -1,0 +1,35 @@
+//! Metrics of the HTTP API.
+
+use prometheus_client::metrics::{counter::Counter, family::Family, histogram::Histogram};
+use prometheus_client::registry::Registry;
+
+type Label = [(&'static str, &'static str); 1];
+type RouteLabel = [(&'static str, String); 1];
+
+pub(crate) struct Metrics {
+    pub request_seconds: Family<RouteLabel, Histogram>,
+    pub problems: Family<Label, Counter>,
+    pub peer_queries: Family<Label, Counter>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            request_seconds: Family::new_with_constructor(|| {
+                Histogram::new([0.001, 0.005, 0.025, 0.1, 0.25, 1.0, 2.0, 3.0, 10.0])
+            }),
+            problems: Family::default(),
+            peer_queries: Family::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        let help = "Time from an HTTP request to its response, requested waits included";
+        registry.register("api_request_seconds", help, self.request_seconds.clone());
+        registry.register("api_problems", "HTTP error responses", self.problems.clone());
+        let help = "Queries routed to replicas on other nodes";
+        registry.register("api_peer_queries", help, self.peer_queries.clone());
+    }
+}

@@ -1,0 +1,111 @@
+//! Stored blocks, chunks and snapshots.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_api::{ErrorCode, Problem};
+use basalt_types::{Chunk, FinalizedBlock, Height, ShardSummary};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
+use crate::{Gateway, concurrency::report_internal_error};
+
+/// Returns the block at `height` from this node's memory or store.
+pub(crate) async fn read_block(
+    gateway: &Gateway,
+    height: Height,
+) -> Result<FinalizedBlock, Problem> {
+    if let Some(view) = gateway.chain.find_recent_view(height) {
+        return Ok(view.finalized.clone());
+    }
+    gateway.chain.wait_for_head(height, Duration::ZERO).await?;
+    let store = gateway.store.clone();
+    let read_record = move || store.blocks().get(&height).map_err(report_internal_error);
+    let block = gateway.limits.disk_reads.run_blocking(read_record).await?;
+    block.ok_or_else(|| {
+        Problem::new(
+            ErrorCode::NotRetained,
+            format!("the block at height {height} is not retained"),
+        )
+    })
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockQuery(pub Height);
+
+impl Query for BlockQuery {
+    const KIND: QueryKind = QueryKind::Block;
+    type Reply = FinalizedBlock;
+
+    async fn answer(self, gateway: &Gateway, _: &Arc<Replica>) -> Result<Self::Reply, Problem> {
+        read_block(gateway, self.0).await
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChunkQuery(pub Height);
+
+impl Query for ChunkQuery {
+    const KIND: QueryKind = QueryKind::Chunk;
+    type Reply = Arc<Chunk>;
+
+    fn get_timeout(&self) -> Duration {
+        BULK_QUERY_TIMEOUT
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        replica.wait_for_index(self.0).await?;
+        let replica = replica.clone();
+        gateway
+            .limits
+            .disk_reads
+            .run_blocking(move || Ok(replica.load_chunk(self.0)?.chunk.clone()))
+            .await
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotListQuery;
+
+impl Query for SnapshotListQuery {
+    const KIND: QueryKind = QueryKind::SnapshotList;
+    type Reply = Vec<ShardSummary>;
+
+    async fn answer(self, _: &Gateway, replica: &Arc<Replica>) -> Result<Self::Reply, Problem> {
+        Ok(replica.get_store().snapshots().list_complete())
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotPartQuery {
+    pub height: Height,
+    pub index: u32,
+}
+
+impl Query for SnapshotPartQuery {
+    const KIND: QueryKind = QueryKind::SnapshotPart;
+    type Reply = Vec<u8>;
+
+    fn get_timeout(&self) -> Duration {
+        BULK_QUERY_TIMEOUT
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        let (Self { height, index }, replica) = (self, replica.clone());
+        let read_part = move || {
+            replica.get_store().snapshots().read_part(height, index).map_err(report_internal_error)
+        };
+        gateway.limits.disk_reads.run_blocking(read_part).await?.ok_or_else(|| {
+            let detail =
+                format!("no retained snapshot at height {height} has a part with index {index}");
+            Problem::new(ErrorCode::NotRetained, detail)
+        })
+    }
+}

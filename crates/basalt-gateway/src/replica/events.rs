@@ -1,0 +1,195 @@
+//! The events of a shard's chunks, in the order that statements and streams share.
+//!
+//! Within a chunk, the credits from other shards have the cursor indexes from 1, in the order of
+//! their batches. Transaction `i` has `2^31 + 2i`, and its credit within the shard the next index.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use basalt_api::{Cursor, ErrorCode, Problem};
+use basalt_types::{AccountId, Height, Operation, Outcome, Transaction};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{CachedChunk, Query, QueryKind, Replica};
+use crate::{Gateway, concurrency::report_internal_error, index::Activity};
+
+const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
+/// Limits on the work of one reply.
+pub(super) const MAX_PAGE_CHUNKS: usize = 128;
+const MAX_PAGE_EVENTS: usize = 4096;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChunkEvent {
+    pub cursor: Cursor,
+    /// The recipient if `is_credit`, otherwise the sender.
+    pub account: AccountId,
+    pub is_credit: bool,
+    pub transaction: Transaction,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EventsQuery {
+    pub account: Option<AccountId>,
+    pub after: Cursor,
+    /// The last chunk to list.
+    pub chunk_height: Height,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct EventsReply {
+    pub events: Vec<ChunkEvent>,
+    /// `events` has every matching event through this position.
+    pub through: Cursor,
+}
+
+impl Query for EventsQuery {
+    const KIND: QueryKind = QueryKind::Events;
+    type Reply = EventsReply;
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        replica.wait_for_index(self.chunk_height).await?;
+        let replica = replica.clone();
+        gateway.limits.disk_reads.run_blocking(move || replica.read_event_page(&self)).await
+    }
+}
+
+/// Returns the lowest height that can have an event after `cursor`.
+pub(super) fn get_resume_height(cursor: Cursor) -> Height {
+    cursor.height.saturating_add((cursor.index == u32::MAX).into()).max(Height(1))
+}
+
+impl Replica {
+    fn read_event_page(&self, query: &EventsQuery) -> Result<EventsReply, Problem> {
+        let mut reply = EventsReply { events: Vec::new(), through: query.after };
+        match self.fill_event_page(query, &mut reply) {
+            // A partial page is returned, and the next query reports the error.
+            Err(problem) if reply.through == query.after => Err(problem),
+            _ => Ok(reply),
+        }
+    }
+
+    fn fill_event_page(&self, query: &EventsQuery, reply: &mut EventsReply) -> Result<(), Problem> {
+        let first_height = get_resume_height(query.after);
+        let mut heights = match query.account {
+            Some(account) => self
+                .find_activity(account, first_height..=query.chunk_height)?
+                .iter()
+                .map(|record| record.height)
+                .collect(),
+            None => self.get_store().chunks().list_keys(first_height..=query.chunk_height),
+        };
+        heights.dedup();
+        for (chunk_count, height) in heights.into_iter().enumerate() {
+            if chunk_count == MAX_PAGE_CHUNKS {
+                return Ok(());
+            }
+            let cached = self.load_chunk(height)?;
+            let resume_height = get_resume_height(reply.through);
+            if query.account.is_none() && cached.chunk.header.previous.height >= resume_height {
+                return Err(self.build_history_problem(resume_height));
+            }
+            self.visit_events(&cached, query.account, &mut |cursor, build_event| {
+                if cursor > query.after && reply.events.len() < MAX_PAGE_EVENTS {
+                    reply.events.push(build_event());
+                    reply.through = cursor;
+                }
+            })?;
+            if reply.events.len() == MAX_PAGE_EVENTS {
+                return Ok(());
+            }
+            reply.through = Cursor::from_height_end(height);
+        }
+        // The shard has a chunk at `chunk_height`, so a complete listing ends with it.
+        let end = Cursor::from_height_end(query.chunk_height);
+        if query.account.is_none() && reply.through < end {
+            return Err(self.build_history_problem(get_resume_height(reply.through)));
+        }
+        reply.through = end;
+        Ok(())
+    }
+
+    /// Returns the complete activity of `account` at `heights`. May read files.
+    pub(super) fn find_activity(
+        &self,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Vec<Activity>, Problem> {
+        let activity = self
+            .index
+            .find_activity(account.get_leaf_index(self.spec.shard_count()), heights.clone());
+        activity.ok_or_else(|| self.build_history_problem(*heights.start()))
+    }
+
+    /// Calls `visit` for each event of `cached`, or only for those of `filter`, with the event's
+    /// cursor and a function that builds it. Fails before the first call or not at all.
+    pub(super) fn visit_events(
+        &self,
+        cached: &CachedChunk,
+        filter: Option<AccountId>,
+        visit: &mut impl FnMut(Cursor, &dyn Fn() -> ChunkEvent),
+    ) -> Result<(), Problem> {
+        let (height, body) = (cached.chunk.header.height, &cached.chunk.body);
+        let is_selected = |account| filter.is_none_or(|filter| filter == account);
+        let mut emit_event = |index, account, is_credit, transaction: &Transaction, outcome| {
+            if is_selected(account) {
+                let cursor = Cursor { height, index };
+                visit(cursor, &|| ChunkEvent {
+                    cursor,
+                    account,
+                    is_credit,
+                    transaction: transaction.clone(),
+                    outcome,
+                });
+            }
+        };
+        if body
+            .incoming
+            .iter()
+            .flat_map(|batch| &batch.credits)
+            .any(|credit| is_selected(credit.account))
+        {
+            for (index, transfer) in (1..).zip(self.load_credit_details(cached)?.iter().flatten()) {
+                if let Operation::Transfer { to, .. } = transfer.operation {
+                    emit_event(index, to, true, transfer, Outcome::Applied);
+                }
+            }
+        }
+        let indexes = (FIRST_TRANSACTION_INDEX..).step_by(2);
+        for (index, (signed, &outcome)) in indexes.zip(body.transactions.iter().zip(&body.outcomes))
+        {
+            let transaction = &signed.transaction;
+            emit_event(index, transaction.from, false, transaction, outcome);
+            if let (&Operation::Transfer { to, .. }, Outcome::Applied) =
+                (&transaction.operation, outcome)
+                && self.spec.get_shard(to) == self.shard
+            {
+                emit_event(index + 1, to, true, transaction, outcome);
+            }
+        }
+        Ok(())
+    }
+
+    fn load_credit_details<'a>(
+        &self,
+        cached: &'a CachedChunk,
+    ) -> Result<&'a [Vec<Transaction>], Problem> {
+        if let Some(details) = cached.credit_details.get() {
+            return Ok(&details.batches);
+        }
+        let height = cached.chunk.header.height;
+        let details =
+            self.get_store().credit_details().get(&height).map_err(report_internal_error)?;
+        let details = details.ok_or_else(|| {
+            let detail = format!(
+                "the credit details of shard {} at height {height} have not arrived",
+                self.shard
+            );
+            Problem::new(ErrorCode::HistoryUnavailable, detail)
+        })?;
+        Ok(&cached.credit_details.get_or_init(|| details).batches)
+    }
+}

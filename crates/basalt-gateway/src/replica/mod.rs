@@ -1,0 +1,223 @@
+//! Answers from the local data of one stored shard. Each [`Query`] runs on the node that received
+//! the HTTP request, or on a peer.
+
+mod account;
+mod archive;
+mod events;
+mod outcomes;
+mod statement;
+mod submit;
+
+use std::sync::{Arc, OnceLock};
+use std::{io, num::NonZeroUsize, time::Duration};
+
+use basalt_api::{ErrorCode, Problem};
+use basalt_runtime::ShardState;
+use basalt_store::{ShardStore, Store};
+use basalt_trie::Trie;
+use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use account::{AccountQuery, PastStateCache};
+pub(crate) use archive::{
+    BlockQuery, ChunkQuery, SnapshotListQuery, SnapshotPartQuery, read_block,
+};
+pub(crate) use events::{ChunkEvent, EventsQuery};
+pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, ProvedChunk};
+pub(crate) use statement::StatementQuery;
+pub(crate) use submit::{Admission, SubmitQuery};
+
+use crate::concurrency::report_internal_error;
+use crate::index::{ShardIndex, compute_transaction_hashes};
+use crate::{Backend, Gateway, GatewaySetup};
+
+/// Time that a replica waits for a chunk that is finalized and not yet applied.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1000);
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_millis(2000);
+/// Timeout of a query that reads many chunks or transfers megabytes.
+const BULK_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+
+/// Identifies the type of a query on the wire.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum QueryKind {
+    Submit,
+    Outcomes,
+    Account,
+    Statement,
+    Events,
+    Block,
+    Chunk,
+    SnapshotList,
+    SnapshotPart,
+}
+
+/// A request to a replica. A peer may have sent it, so its fields are untrusted.
+pub(crate) trait Query: Clone + Send + Sync + BorshSerialize + BorshDeserialize {
+    const KIND: QueryKind;
+    type Reply: Send + BorshSerialize + BorshDeserialize;
+
+    /// Returns the time after which the next replica is asked.
+    fn get_timeout(&self) -> Duration {
+        DEFAULT_QUERY_TIMEOUT
+    }
+
+    fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> impl Future<Output = Result<Self::Reply, Problem>> + Send;
+}
+
+/// A finalized chunk with the values that queries derive from it.
+pub(crate) struct CachedChunk {
+    pub chunk: Arc<Chunk>,
+    transaction_hashes: OnceLock<Arc<[Hash]>>,
+    outcomes_trie: OnceLock<Trie>,
+    credit_details: OnceLock<CreditDetails>,
+}
+
+impl CachedChunk {
+    fn new(chunk: Arc<Chunk>, transaction_hashes: OnceLock<Arc<[Hash]>>) -> Arc<Self> {
+        Arc::new(Self {
+            chunk,
+            transaction_hashes,
+            outcomes_trie: OnceLock::new(),
+            credit_details: OnceLock::new(),
+        })
+    }
+
+    fn get_outcomes_trie(&self, chain_id: &Hash) -> &Trie {
+        self.outcomes_trie.get_or_init(|| {
+            let hashes = self
+                .transaction_hashes
+                .get_or_init(|| compute_transaction_hashes(&self.chunk, chain_id));
+            let outcomes = self.chunk.body.outcomes.iter().zip(hashes.iter());
+            Trie::from_leaves(
+                outcomes.map(|(outcome, hash)| outcome.compute_leaf_hash(hash)).collect(),
+            )
+        })
+    }
+}
+
+/// The local data of one stored shard.
+pub(crate) struct Replica {
+    pub shard: ShardId,
+    pub index: Arc<ShardIndex>,
+    spec: Arc<ChainSpec>,
+    backend: Arc<dyn Backend>,
+    store: Arc<Store>,
+    chunk_cache: Mutex<LruCache<Height, Arc<CachedChunk>>>,
+}
+
+impl Replica {
+    pub fn open(setup: &GatewaySetup, shard: ShardId) -> io::Result<Self> {
+        let last_height =
+            setup.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
+        let directory = setup.index_directory.join(format!("shard-{shard}"));
+        let index = ShardIndex::open(
+            setup.spec.clone(),
+            shard,
+            directory,
+            last_height.unwrap_or_default(),
+        )?;
+        Ok(Self {
+            shard,
+            index: Arc::new(index),
+            spec: setup.spec.clone(),
+            backend: setup.backend.clone(),
+            store: setup.store.clone(),
+            chunk_cache: Mutex::new(LruCache::new(CACHED_CHUNK_COUNT)),
+        })
+    }
+
+    pub fn append_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
+        self.cache_chunk(CachedChunk::new(chunk.clone(), transaction_hashes.clone().into()));
+        self.index.append_chunk(&chunk, &transaction_hashes);
+    }
+
+    /// Returns once the index has passed the chunk at `chunk_height`.
+    pub async fn wait_for_index(&self, chunk_height: Height) -> Result<(), Problem> {
+        let result = timeout(CATCH_UP_TIMEOUT, self.index.wait_for_chunk(chunk_height)).await;
+        result.map_err(|_| self.build_behind_problem(chunk_height))
+    }
+
+    /// Returns the finalized height of the local state.
+    pub fn get_state_height(&self) -> Option<Height> {
+        let mut state_height = None;
+        self.backend.read_shard_state(self.shard, &mut |height, _| state_height = Some(height));
+        state_height
+    }
+
+    /// Calls `reader` once the state includes the chunk at `chunk_height`.
+    async fn read_state<T>(
+        &self,
+        chunk_height: Height,
+        reader: impl Fn(&ShardState) -> T,
+    ) -> Result<T, Problem> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        loop {
+            let mut value = None;
+            self.backend.read_shard_state(self.shard, &mut |_, state| {
+                value = (state.summary().last_chunk.height >= chunk_height).then(|| reader(state));
+            });
+            match value {
+                Some(value) => return Ok(value),
+                None if Instant::now() >= deadline => {
+                    return Err(self.build_behind_problem(chunk_height));
+                }
+                // The state also advances through snapshot sync, which reports no chunk.
+                None => sleep(STATE_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn get_store(&self) -> &ShardStore {
+        self.store.get_shard(self.shard).expect("a replica exists only for a stored shard")
+    }
+
+    /// Returns the finalized chunk at `height`. May read a file.
+    fn load_chunk(&self, height: Height) -> Result<Arc<CachedChunk>, Problem> {
+        if let Some(cached) = self.chunk_cache.lock().get(&height) {
+            return Ok(cached.clone());
+        }
+        let chunk = self.get_store().chunks().get(&height).map_err(report_internal_error)?;
+        let chunk = chunk.ok_or_else(|| self.build_history_problem(height))?;
+        let cached = CachedChunk::new(Arc::new(chunk), OnceLock::new());
+        self.cache_chunk(cached.clone());
+        Ok(cached)
+    }
+
+    fn cache_chunk(&self, cached: Arc<CachedChunk>) {
+        // The evicted chunk is freed after the lock is released.
+        let _evicted = self.chunk_cache.lock().push(cached.chunk.header.height, cached);
+    }
+
+    /// Builds the error for missing history that starts at `height`.
+    fn build_history_problem(&self, height: Height) -> Problem {
+        let shard = self.shard;
+        match self.get_store().chunks().get_first_key() {
+            Some(first_height) if height < first_height => {
+                let detail = format!(
+                    "height {height} is below the first retained chunk of shard {shard}, at height {first_height}"
+                );
+                Problem::new(ErrorCode::NotRetained, detail)
+            }
+            _ => {
+                let detail = format!(
+                    "the history of shard {shard} from height {height} is incomplete on the replica"
+                );
+                Problem::new(ErrorCode::HistoryUnavailable, detail)
+            }
+        }
+    }
+
+    fn build_behind_problem(&self, height: Height) -> Problem {
+        let detail = format!("the replica of shard {} has not reached height {height}", self.shard);
+        Problem::new(ErrorCode::NodeBehind, detail)
+    }
+}

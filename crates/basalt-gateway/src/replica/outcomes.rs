@@ -1,0 +1,91 @@
+//! Proved outcomes of transactions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use basalt_api::{Problem, limits::MAX_STATUS_IDS};
+use basalt_types::{Hash, Height, Outcome, Transaction, TransactionId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Query, QueryKind, Replica};
+use crate::concurrency::check_item_count;
+use crate::{Gateway, index::Lookup};
+
+/// A reply stops adding chunks once it has hashed this many outcomes, counting each chunk as at
+/// least [`MIN_CHUNK_COST`]. The remaining ids are unknown until the next query.
+const MAX_HASHED_OUTCOMES: usize = 500_000;
+const MIN_CHUNK_COST: usize = 500;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutcomesQuery {
+    /// The answer covers the chunks through this height.
+    pub chunk_height: Height,
+    pub ids: Vec<TransactionId>,
+}
+
+/// Some transactions of one chunk, with their multiproof against its `outcomes_root`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProvedChunk {
+    pub height: Height,
+    /// In ascending order of the index in the chunk.
+    pub transactions: Vec<(u32, Transaction, Outcome)>,
+    pub proof: Vec<Hash>,
+}
+
+/// An id that is neither absent nor in `chunks` is unknown.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutcomesReply {
+    /// One flag per id.
+    pub is_absent: Vec<bool>,
+    pub chunks: Vec<ProvedChunk>,
+}
+
+impl Query for OutcomesQuery {
+    const KIND: QueryKind = QueryKind::Outcomes;
+    type Reply = OutcomesReply;
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        check_item_count("ids", self.ids.len(), MAX_STATUS_IDS)?;
+        replica.wait_for_index(self.chunk_height).await?;
+        let replica = replica.clone();
+        gateway.limits.disk_reads.run_blocking(move || Ok(replica.prove_outcomes(&self))).await
+    }
+}
+
+impl Replica {
+    fn prove_outcomes(&self, query: &OutcomesQuery) -> OutcomesReply {
+        let lookups = self.index.find_transactions(&query.ids, query.chunk_height);
+        let mut indexes_by_height = BTreeMap::<Height, BTreeSet<u32>>::new();
+        for lookup in &lookups {
+            if let Lookup::Executed(execution) = lookup {
+                indexes_by_height.entry(execution.height).or_default().insert(execution.index);
+            }
+        }
+        let (mut chunks, mut total_cost) = (Vec::new(), 0);
+        for (height, indexes) in indexes_by_height {
+            let Ok(cached) = self.load_chunk(height) else { continue };
+            let (body, indexes) = (&cached.chunk.body, Vec::from_iter(indexes));
+            let transactions = indexes.iter().map(|&index| {
+                (
+                    index,
+                    body.transactions[index as usize].transaction.clone(),
+                    body.outcomes[index as usize],
+                )
+            });
+            let proof = cached.get_outcomes_trie(self.spec.chain_id()).prove(&indexes);
+            chunks.push(ProvedChunk { height, transactions: transactions.collect(), proof });
+            total_cost += body.transactions.len().max(MIN_CHUNK_COST);
+            if total_cost >= MAX_HASHED_OUTCOMES {
+                break;
+            }
+        }
+        OutcomesReply {
+            is_absent: lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect(),
+            chunks,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Finalized blocks at any retained height, and what follows from their chunk headers.
+
+use std::{num::NonZeroUsize, sync::Arc};
+
+use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem};
+use basalt_runtime::LedgerState;
+use basalt_types::{BatchId, Block, Chunk, ChunkHeader, FinalizedBlock, Height, ShardId};
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use crate::replica::{BlockQuery, ChunkQuery, read_block};
+use crate::{Gateway, chain_view::BlockView, routing::Route};
+
+const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
+/// Recently requested blocks that are older than those of the chain view.
+pub(crate) struct BlockCache {
+    blocks: Mutex<LruCache<Height, FinalizedBlock>>,
+    views: Mutex<LruCache<Height, Arc<BlockView>>>,
+}
+
+impl Default for BlockCache {
+    fn default() -> Self {
+        Self {
+            blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
+            views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
+        }
+    }
+}
+
+pub(super) fn find_chunk_header(block: &Block, shard: ShardId) -> Result<&ChunkHeader, Problem> {
+    block.body.find_chunk(shard).map(|chunk| &chunk.header).ok_or_else(|| {
+        let height = block.header.height;
+        let detail = format!("the block at height {height} has no chunk of shard {shard}");
+        Problem::new(ErrorCode::ChunkOmitted, detail).with_height(height)
+    })
+}
+
+impl Gateway {
+    /// Returns the block at `height`, from a peer if this node has not retained it.
+    pub(crate) async fn load_block(
+        self: &Arc<Self>,
+        height: Height,
+    ) -> Result<FinalizedBlock, Problem> {
+        if let Some(view) = self.chain.find_recent_view(height) {
+            return Ok(view.finalized.clone());
+        }
+        if let Some(block) = self.block_cache.blocks.lock().get(&height) {
+            return Ok(block.clone());
+        }
+        if height == Height(0) {
+            return Err(Problem::new(
+                ErrorCode::NotRetained,
+                "height 0 is the genesis; blocks start at height 1",
+            ));
+        }
+        self.select_head(Some(height)).await?;
+        let block = match read_block(self, height).await {
+            Err(problem) if problem.code == ErrorCode::NotRetained => {
+                Box::pin(self.fetch_block(height)).await?
+            }
+            result => result?,
+        };
+        self.block_cache.blocks.lock().put(height, block.clone());
+        Ok(block)
+    }
+
+    async fn fetch_block(self: &Arc<Self>, height: Height) -> Result<FinalizedBlock, Problem> {
+        let is_valid = |FinalizedBlock { block, commit }: &FinalizedBlock| {
+            block.header.height == height
+                && block.header.body_hash == block.body.compute_hash()
+                && self.spec.verify_commit(&block.header, commit).is_ok()
+        };
+        // Every validator stores blocks, so the replicas of any shard can answer.
+        let shard = ShardId(rand::random_range(0..self.spec.shard_count()));
+        Route::new_remote(self, shard).fetch_valid_reply(&BlockQuery(height), is_valid).await
+    }
+
+    /// Returns the block at `height` with the summary of every shard.
+    pub(crate) async fn load_view(
+        self: &Arc<Self>,
+        height: Height,
+    ) -> Result<Arc<BlockView>, Problem> {
+        let head = self.select_head(Some(height)).await?;
+        let cached_view = self
+            .chain
+            .find_recent_view(height)
+            .or_else(|| self.block_cache.views.lock().get(&height).cloned());
+        if let Some(view) = cached_view {
+            return Ok(view);
+        }
+        let finalized = self.load_block(height).await?;
+        // A shard's summary is that of its latest chunk at or below `height`.
+        let mut summaries = head.view.summaries.clone();
+        let mut scanned_height = height;
+        while scanned_height > Height(0)
+            && summaries.iter().any(|summary| summary.last_chunk.height > height)
+        {
+            for chunk in &self.load_block(scanned_height).await?.block.body.chunks {
+                let summary = &mut summaries[chunk.header.shard.as_index()];
+                if summary.last_chunk.height > height {
+                    *summary = chunk.header.compute_summary();
+                }
+            }
+            scanned_height = scanned_height.saturating_sub(1);
+        }
+        for (summary, genesis_summary) in
+            summaries.iter_mut().zip(LedgerState::from_genesis(&self.spec).shards())
+        {
+            if summary.last_chunk.height > height {
+                *summary = *genesis_summary;
+            }
+        }
+        let view = Arc::new(BlockView::new(finalized, summaries));
+        self.block_cache.views.lock().put(height, view.clone());
+        Ok(view)
+    }
+
+    /// Returns the chunk of `shard` that the block at `height` includes.
+    pub(crate) async fn load_chunk(
+        self: &Arc<Self>,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<Arc<Chunk>, Problem> {
+        let block = self.load_block(height).await?.block;
+        let header = find_chunk_header(&block, shard)?;
+        let is_valid = |chunk: &Arc<Chunk>| {
+            chunk.header == *header && chunk.body.compute_hash() == header.body_hash
+        };
+        Route::new(self, shard).fetch_valid_reply(&ChunkQuery(height), is_valid).await
+    }
+
+    pub(super) async fn prove_chunk(
+        self: &Arc<Self>,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<ChunkProof, Problem> {
+        let view = self.load_view(height).await?;
+        let chunk_header = Encoded(find_chunk_header(&view.finalized.block, shard)?.clone());
+        Ok(ChunkProof { shard: view.prove_shard(shard), chunk_header })
+    }
+
+    /// Returns the height at which `batch` was credited, if that is not above `view`.
+    pub(super) async fn find_credit_height(
+        self: &Arc<Self>,
+        batch: BatchId,
+        view: &BlockView,
+    ) -> Result<Option<Height>, Problem> {
+        if batch.source == batch.destination {
+            return Ok(Some(batch.height));
+        }
+        for height in
+            (batch.height.next().0..=view.get_chunk_height(batch.destination).0).map(Height)
+        {
+            let block = self.load_block(height).await?.block;
+            if block
+                .body
+                .find_chunk(batch.destination)
+                .is_some_and(|chunk| chunk.header.covers_batch(batch))
+            {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+}

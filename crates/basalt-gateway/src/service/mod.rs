@@ -1,0 +1,49 @@
+//! Answers to API requests at one finalized height. Replies from other nodes are verified here
+//! against this node's finalized headers.
+
+mod account;
+mod blocks;
+mod history;
+mod refusal;
+mod status;
+mod submit;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_api::{ErrorCode, Problem, limits::MIN_HEIGHT_WAIT_MS};
+use basalt_types::{AccountId, Height, ShardId};
+
+pub(crate) use blocks::BlockCache;
+pub(crate) use history::EventSource;
+pub(crate) use status::Confirmation;
+
+use crate::{Gateway, chain_view::Head};
+
+const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_millis(MIN_HEIGHT_WAIT_MS as u64);
+
+impl Gateway {
+    /// Returns a head that is not below any height that the client has seen: at least `min_height`
+    /// if the client sent one, and otherwise at least a new read barrier.
+    pub(crate) async fn select_head(&self, min_height: Option<Height>) -> Result<Head, Problem> {
+        let min_height = match min_height {
+            Some(min_height) => min_height,
+            None => self.barrier.wait_for_height().await.ok_or_else(|| {
+                let detail = "the read barrier timed out; a request with min_height needs none";
+                Problem::new(ErrorCode::NodeBehind, detail)
+            })?,
+        };
+        self.chain.wait_for_head(min_height, MIN_HEIGHT_TIMEOUT).await
+    }
+
+    /// Groups the indexes of `senders` by the shard that stores each account.
+    fn group_by_shard(
+        &self,
+        senders: impl Iterator<Item = (usize, AccountId)>,
+    ) -> BTreeMap<ShardId, Vec<usize>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        senders.for_each(|(index, sender)| {
+            groups.entry(self.spec.get_shard(sender)).or_default().push(index)
+        });
+        groups
+    }
+}
