@@ -159,6 +159,8 @@ impl<'a> Connection<'a> {
             }
             self.deliver_plaintext()?;
             if ciphertext.is_empty() {
+                // rustls shrinks its record buffer only at the start of a read.
+                let _ = self.session.read_tls(&mut BlockedReader);
                 self.report_reassembly_usage();
                 return Ok(());
             }
@@ -196,6 +198,15 @@ impl<'a> Connection<'a> {
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
         self.mesh.reassembly_budget.lock().set_usage(self.peer.id, 0);
+    }
+}
+
+/// A reader that never has data.
+struct BlockedReader;
+
+impl io::Read for BlockedReader {
+    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
     }
 }
 

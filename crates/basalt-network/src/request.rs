@@ -25,7 +25,7 @@ const MAX_PENDING_REQUESTS: usize = 16_384;
 /// Bytes of unanswered inbound requests. Further requests are refused.
 const MAX_TOTAL_REQUEST_BYTES: usize = 64 << 20;
 /// The share of `MAX_TOTAL_REQUEST_BYTES` that one peer may hold.
-pub(crate) const MAX_PEER_REQUEST_BYTES: usize = 8 << 20;
+pub(crate) const MAX_PEER_REQUEST_BYTES: usize = 10 << 20;
 /// Minimum charge of a request, which covers its handler and bounds the number of requests.
 pub(crate) const MIN_REQUEST_BYTES: usize = 4 << 10;
 /// Time after which an unsent response is dropped.

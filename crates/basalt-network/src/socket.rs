@@ -7,6 +7,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Idle time before the kernel probes a connection.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
+/// Shorter, because a validator that abandons a connection to an observer cannot dial a new one.
+const OBSERVER_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// A connection fails when data or a probe is unacknowledged for this long. That also caps TCP's
 /// retransmission backoff, which would otherwise outlast a partition by as long as it lasted.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -48,20 +50,25 @@ pub(crate) async fn connect_stream(host_and_port: &str) -> io::Result<TcpStream>
     Err(last_error)
 }
 
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub(crate) fn configure_stream(
-    stream: &TcpStream,
-    congestion_control: Option<&str>,
-) -> io::Result<()> {
+/// The socket options that differ between nodes.
+pub(crate) struct SocketOptions {
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    pub congestion_control: Option<String>,
+    pub is_observer: bool,
+}
+
+pub(crate) fn configure_stream(stream: &TcpStream, options: &SocketOptions) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
-    socket.set_tcp_keepalive(&keepalive.with_interval(ACKNOWLEDGEMENT_TIMEOUT).with_retries(1))?;
+    let idle_time =
+        if options.is_observer { OBSERVER_KEEPALIVE_IDLE_TIME } else { KEEPALIVE_IDLE_TIME };
+    let keepalive = TcpKeepalive::new().with_time(idle_time).with_retries(1);
+    socket.set_tcp_keepalive(&keepalive.with_interval(idle_time.min(ACKNOWLEDGEMENT_TIMEOUT)))?;
     #[cfg(target_os = "linux")]
     {
         socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
         socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        if let Some(algorithm) = congestion_control
+        if let Some(algorithm) = &options.congestion_control
             && let Err(error) = socket.set_tcp_congestion(algorithm.as_bytes())
         {
             static LOG_ONCE: std::sync::Once = std::sync::Once::new();

@@ -135,7 +135,7 @@ pub(crate) struct Authenticator {
     pinned_keys: Arc<PinnedKeys>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    congestion_control: Option<String>,
+    socket_options: socket::SocketOptions,
 }
 
 impl Authenticator {
@@ -178,7 +178,10 @@ impl Authenticator {
             pinned_keys,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
-            congestion_control: config.congestion_control.clone(),
+            socket_options: socket::SocketOptions {
+                congestion_control: config.congestion_control.clone(),
+                is_observer: config.validators.iter().all(|entry| entry.public_key != local_key),
+            },
         })
     }
 
@@ -188,7 +191,7 @@ impl Authenticator {
         stream: TcpStream,
         expected_peer: PeerId,
     ) -> io::Result<Box<TlsStream>> {
-        socket::configure_stream(&stream, self.congestion_control.as_deref())?;
+        socket::configure_stream(&stream, &self.socket_options)?;
         let handshake = async {
             // The key identifies the server. An IP address as the name suppresses SNI.
             let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
@@ -211,7 +214,7 @@ impl Authenticator {
         &self,
         stream: TcpStream,
     ) -> io::Result<(PeerId, Box<TlsStream>)> {
-        socket::configure_stream(&stream, self.congestion_control.as_deref())?;
+        socket::configure_stream(&stream, &self.socket_options)?;
         let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(stream)).await??;
         let peer = self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
         Ok((peer, Box::new(stream.into())))
