@@ -1,0 +1,74 @@
+# Prometheus alert rules. They assume 1 s blocks and a scrape job named "basalt" with an interval of
+# at most 30 s. Test them with: promtool test rules deploy/alerts.test.yml
+groups:
+  - name: basalt
+    rules:
+      - alert: BasaltNodeDown
+        expr: up{job="basalt"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: BasaltFinalityHalted
+        expr: max by (job) (changes(basalt_height[1m])) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No monitored node finalizes blocks."
+      - alert: BasaltInvalidChunkFinalized
+        expr: basalt_invalid_chunks_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found an invalid finalized chunk. Stop payouts and run basalt audit."
+      - alert: BasaltShardStalled
+        expr: max by (job) (basalt_stalled_shards and basalt_ready == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards produce no chunks."
+      - alert: BasaltNodeBehind
+        expr: max by (job) (basalt_height) - on (job) group_right basalt_height > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind."
+      - alert: BasaltNodeNotReady
+        expr: basalt_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still syncing or does not vote."
+      - alert: BasaltPeersMissing
+        expr: basalt_network_connected_peers < 0.8 * (basalt_validators - 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value }} peers."
+      - alert: BasaltChunksMissing
+        expr: max by (job) (rate(basalt_missing_chunks_total[5m]) / (rate(basalt_missing_chunks_total[5m]) + rate(basalt_included_chunks_total[5m]))) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks lack {{ $value | humanizePercentage }} of the chunks. basalt_omitted_chunks_total gives the causes."
+      - alert: BasaltFinalitySlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(basalt_height_step_seconds_bucket{step="finalized"}[5m]))) > 1.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time from the start of a height to finality is {{ $value | humanizeDuration }}."
+      - alert: BasaltVoteLogRolledBack
+        expr: basalt_detected_rollbacks_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} started from an outdated disk, or another process uses its keys."
+      - alert: BasaltPeerBanned
+        expr: increase(basalt_peer_bans_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} banned a peer. Its log names the peer and the reason."
+      - alert: BasaltDiskAlmostFull
+        expr: basalt_disk_available_bytes / basalt_disk_capacity_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free, and stops when it is full."
