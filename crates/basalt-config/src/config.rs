@@ -57,6 +57,8 @@ impl Default for ApiConfig {
 pub struct NetworkConfig {
     /// Accepts mutually authenticated connections from other nodes.
     pub listen_address: SocketAddr,
+    /// TCP congestion control of peer connections. Empty selects the system default.
+    pub congestion_control: String,
     /// Network keys of the observers that may connect. Entry `i` has peer id `validator_count + i`.
     pub allowed_observers: Vec<PublicKey>,
     /// `host:port` of every validator, indexed by validator id.
@@ -67,6 +69,7 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            congestion_control: "bbr".into(),
             allowed_observers: Vec::new(),
             validator_addresses: Vec::new(),
         }
@@ -100,8 +103,10 @@ impl ObserverConfig {
 pub struct ThreadConfig {
     /// Threads that build and validate chunks and verify signatures.
     pub worker_count: Option<NonZeroUsize>,
-    /// Threads that serve peer connections and the HTTP API.
+    /// Threads that run the peer connections and the event loop.
     pub io_count: Option<NonZeroUsize>,
+    /// Threads that serve the HTTP API.
+    pub api_count: Option<NonZeroUsize>,
 }
 
 /// The `[log]` table.

@@ -18,6 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// pending or executed, which the caller looks up by id.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum AdmissionError {
     #[error(transparent)]
     Transaction(#[from] TransactionError),

@@ -1,0 +1,29 @@
+//! Reasons for which a node fails to start or stops.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+use basalt_network::NetworkError;
+use basalt_store::StoreError;
+use basalt_types::GenesisError;
+
+/// A failure that ends the node.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum NodeError {
+    #[error("the [protocol] table of the configuration is invalid")]
+    ProtocolConfig(#[source] Box<toml::de::Error>),
+    #[error("the genesis is invalid")]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("cannot listen for API clients on {address}")]
+    ApiListener { address: SocketAddr, source: io::Error },
+    #[error("cannot open the history index in {path}")]
+    Index { path: PathBuf, source: io::Error },
+    #[error("cannot start threads")]
+    Threads(#[source] io::Error),
+    #[error("cannot install signal handlers")]
+    Signals(#[source] io::Error),
+}

@@ -1,0 +1,163 @@
+//! The task that owns the protocol state machine.
+
+use std::{collections::HashMap, pin::pin};
+
+use basalt_mempool::AdmissionError;
+use basalt_network::{InboundMessage, Network};
+use basalt_protocol::{Action, Input, Node, Priority, RequestId};
+use basalt_store::StoreError;
+use basalt_types::{Height, ShardId, SignedTransaction, encoding};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{clock::Clock, executor::Executor, reporter::Reporter};
+
+/// Unanswered client requests at which the event loop stops taking new ones from its channel.
+const MAX_UNANSWERED_REQUESTS: usize = 16_384;
+
+pub(crate) type AdmissionResults = Vec<Result<(), AdmissionError>>;
+
+/// A request of the gateway to the protocol.
+pub(crate) enum ClientRequest {
+    Submit {
+        shard: ShardId,
+        transactions: Vec<SignedTransaction>,
+        reply: oneshot::Sender<AdmissionResults>,
+    },
+    ReadBarrier {
+        reply: oneshot::Sender<Option<Height>>,
+    },
+}
+
+/// The reply channels of the requests that the protocol has not answered.
+#[derive(Default)]
+pub(crate) struct PendingReplies {
+    next_request_id: u64,
+    submissions: HashMap<RequestId, oneshot::Sender<AdmissionResults>>,
+    read_barriers: HashMap<RequestId, oneshot::Sender<Option<Height>>>,
+}
+
+impl PendingReplies {
+    fn has_capacity(&self) -> bool {
+        self.submissions.len() + self.read_barriers.len() < MAX_UNANSWERED_REQUESTS
+    }
+
+    fn register_request(&mut self, client_request: ClientRequest) -> Input {
+        let request = RequestId(self.next_request_id);
+        self.next_request_id += 1;
+        match client_request {
+            ClientRequest::Submit { shard, transactions, reply } => {
+                self.submissions.insert(request, reply);
+                Input::Submit { request, shard, transactions }
+            }
+            ClientRequest::ReadBarrier { reply } => {
+                self.read_barriers.insert(request, reply);
+                Input::ReadBarrier { request }
+            }
+        }
+    }
+}
+
+pub(crate) struct EventLoop {
+    pub node: Node,
+    pub clock: Clock,
+    pub network: Network,
+    pub executor: Executor,
+    pub reporter: Reporter,
+    pub client_requests: mpsc::Receiver<ClientRequest>,
+    pub pending_replies: PendingReplies,
+}
+
+impl EventLoop {
+    /// Handles inputs until a job reports a storage failure.
+    pub async fn handle_inputs(&mut self) -> StoreError {
+        let mut timer = pin!(tokio::time::sleep_until(self.get_next_deadline()));
+        loop {
+            if self.perform_actions() {
+                // The connection tasks that were woken may be queued on this thread.
+                tokio::task::yield_now().await;
+            }
+            timer.as_mut().reset(self.get_next_deadline());
+            let accepts_messages = self.executor.has_capacity();
+            let accepts_requests = accepts_messages && self.pending_replies.has_capacity();
+            // The branches are polled in random order, so no source starves another.
+            let input = tokio::select! {
+                result = self.executor.receive_completion() => match result {
+                    Ok(completion) => Some(Input::JobFinished(completion)),
+                    Err(error) => return error,
+                },
+                message = self.network.receive_message(), if accepts_messages => {
+                    self.decode_message(message)
+                }
+                Some(request) = self.client_requests.recv(), if accepts_requests => {
+                    Some(self.pending_replies.register_request(request))
+                }
+                () = &mut timer => Some(Input::Timeout),
+            };
+            if let Some(input) = input {
+                let now = self.clock.read_time();
+                self.node.handle(now, input);
+                self.reporter.metrics.record_input(self.clock.to_instant(now.monotonic).elapsed());
+            }
+        }
+    }
+
+    fn get_next_deadline(&self) -> tokio::time::Instant {
+        self.clock.to_instant(self.node.get_next_deadline()).into()
+    }
+
+    fn decode_message(
+        &self,
+        InboundMessage { from, payload, .. }: InboundMessage,
+    ) -> Option<Input> {
+        match encoding::decode(&payload) {
+            Ok(message) => Some(Input::Message { from, message }),
+            Err(error) => {
+                self.reporter.metrics.record_undecodable_message();
+                tracing::debug!(peer = %from, %error, "cannot decode a message");
+                None
+            }
+        }
+    }
+
+    /// Returns whether any action sent a message.
+    fn perform_actions(&mut self) -> bool {
+        let mut has_sent = false;
+        for action in self.node.take_actions() {
+            match action {
+                Action::Send { recipients, message, expires_at } => {
+                    let priority = convert_priority(message.get_priority());
+                    let payload = encoding::encode(&message).into();
+                    let expires_at = self.clock.to_instant(expires_at);
+                    self.network.send_message(&recipients, priority, payload, expires_at);
+                    has_sent = true;
+                }
+                Action::Run(job) => self.executor.submit_job(job),
+                Action::Submitted { request, results } => {
+                    self.reporter.metrics.record_admissions(&results);
+                    send_reply(self.pending_replies.submissions.remove(&request), results);
+                }
+                Action::ReadBarrier { request, height } => {
+                    send_reply(self.pending_replies.read_barriers.remove(&request), height);
+                }
+                Action::Report(event) => self.reporter.report_event(event),
+            }
+        }
+        has_sent
+    }
+}
+
+fn send_reply<T>(sender: Option<oneshot::Sender<T>>, reply: T) {
+    if let Some(sender) = sender {
+        // The gateway drops the receiver after its timeout.
+        let _ = sender.send(reply);
+    }
+}
+
+fn convert_priority(priority: Priority) -> basalt_network::Priority {
+    match priority {
+        Priority::Consensus => basalt_network::Priority::Consensus,
+        Priority::Witness => basalt_network::Priority::Witness,
+        Priority::Transactions => basalt_network::Priority::Transactions,
+        Priority::Sync => basalt_network::Priority::Sync,
+    }
+}

@@ -1,0 +1,19 @@
+//! The production driver of the protocol state machine.
+//!
+//! A node has three groups of threads. The network runtime runs the peer connections and the event
+//! loop, which owns the state machine. Each lane of jobs has its own threads. The API runtime runs
+//! the gateway. Thread niceness orders them, so clients cannot delay validation or voting.
+
+mod backend;
+mod clock;
+mod error;
+mod event_loop;
+mod executor;
+mod metrics;
+mod process;
+mod reporter;
+mod scheduling;
+mod thread_pool;
+
+pub use error::NodeError;
+pub use process::run_node;

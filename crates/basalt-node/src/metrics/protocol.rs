@@ -1,0 +1,193 @@
+//! Metrics derived from the protocol's events.
+
+use std::time::Duration;
+
+use basalt_chain::ChainHead;
+use basalt_mempool::AdmissionError;
+use basalt_protocol::{Event, NodeStatus};
+use basalt_types::FinalizedBlock;
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        gauge::{ConstGauge, Gauge},
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+use super::{Labeled, jobs::create_duration_histogram, register_metric};
+use crate::backend::Phase;
+
+/// Returns a histogram for times within a height, with 25 ms buckets up to 1.2 s.
+fn create_step_histogram() -> Histogram {
+    let bounds_ms = (25..=1200).step_by(25).chain([1500, 2000, 3000, 5000, 10_000]);
+    Histogram::new(bounds_ms.map(|bound_ms| f64::from(bound_ms) / 1000.0))
+}
+
+/// Defines `ProtocolMetrics`. The name of each field is the name of its metric.
+macro_rules! define_protocol_metrics {
+    ($($name:ident: $type:ty $(= $value:expr)?, $help:literal;)*) => {
+        pub(crate) struct ProtocolMetrics {
+            $($name: $type,)*
+        }
+
+        impl ProtocolMetrics {
+            pub fn register(registry: &mut Registry, validator_count: usize) -> Self {
+                let validators = ConstGauge::new(validator_count as i64);
+                registry.register("validators", "Size of the validator set", validators);
+                $(let $name = define_protocol_metrics!(@value $($value)?);)*
+                Self { $($name: register_metric(registry, stringify!($name), $help, $name),)* }
+            }
+        }
+    };
+    (@value) => { Default::default() };
+    (@value $value:expr) => { $value };
+}
+
+define_protocol_metrics! {
+    height: Gauge, "Height of the latest finalized block";
+    ready: Gauge, "1 if the node has caught up and, as a validator, votes";
+    height_step_seconds: Labeled<Histogram> = Labeled::new_with_constructor(create_step_histogram),
+        "Time from the start of a height to each step";
+    chunk_certified_seconds: Histogram = create_step_histogram(),
+        "Time from the start of a height to the certificate of each included chunk";
+    witness_bytes: Histogram = Histogram::new(exponential_buckets(1024.0, 2.0, 14)),
+        "Witness size of each included chunk";
+    input_seconds: Histogram = create_duration_histogram(),
+        "Time for which each input occupies the event loop";
+    finalized_transactions: Counter, "Transactions in finalized chunks of all shards";
+    included_chunks: Counter, "Chunks in finalized blocks";
+    missing_chunks: Counter, "Shards without a chunk in finalized blocks";
+    omitted_chunks: Labeled<Counter>, "Missing chunks that this node produced or aggregated";
+    produced_chunks: Counter, "Chunks that this node built";
+    resent_parts: Labeled<Counter>, "Witness parts sent beyond the initial ones";
+    extra_rounds: Counter, "Consensus rounds entered after round 0";
+    stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
+    inbox_credits: Labeled<Gauge, u16>, "Unapplied credits of each stored shard";
+    mempool_transactions: Labeled<Gauge, u16>, "Pending transactions of each stored shard";
+    chunk_budget_bytes: Labeled<Gauge, u16>, "Witness size allowed for the next chunk";
+    shard_lag_blocks: Labeled<Gauge, u16>, "Heights by which each stored shard trails the head";
+    accepted_transactions: Counter, "Submitted transactions that the mempool accepted";
+    refused_transactions: Labeled<Counter>, "Submitted transactions that the mempool refused";
+    undecodable_messages: Counter, "Peer messages that failed to decode";
+    peer_bans: Counter, "Bans of peers that violated the protocol";
+    installed_snapshots: Counter, "Snapshots downloaded from peers";
+    detected_rollbacks: Counter, "Detections of an outdated vote log";
+    invalid_chunks: Counter, "Finalized chunks that failed to execute";
+}
+
+impl ProtocolMetrics {
+    pub fn record_event(&self, event: &Event) {
+        let counter = match event {
+            Event::BlockFinalized { block, head } => return self.record_block(block, head),
+            Event::Status(status) => return self.record_status(status),
+            Event::StepReached { step, elapsed } => {
+                let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
+                return histogram.observe(elapsed.as_secs_f64());
+            }
+            Event::PartsResent { part_count, is_pulled } => {
+                let trigger = if *is_pulled { "pull" } else { "timeout" };
+                self.resent_parts.get_or_create(&[("trigger", trigger)]).inc_by(*part_count as u64);
+                return;
+            }
+            Event::ChunkOmitted { cause, .. } => {
+                &self.omitted_chunks.get_or_create_owned(&[("cause", cause.into())])
+            }
+            Event::ChunkProduced { .. } => &self.produced_chunks,
+            Event::RoundEntered { .. } => &self.extra_rounds,
+            Event::PeerBanned { .. } => &self.peer_bans,
+            Event::RollbackDetected => &self.detected_rollbacks,
+            Event::SnapshotInstalled { .. } => &self.installed_snapshots,
+            Event::InvalidChunkFinalized { .. } => &self.invalid_chunks,
+            Event::ChunkApplied { .. } | Event::CreditDetailsStored { .. } => return,
+        };
+        counter.inc();
+    }
+
+    pub fn record_admissions(&self, results: &[Result<(), AdmissionError>]) {
+        for result in results {
+            match result {
+                Ok(()) => self.accepted_transactions.inc(),
+                Err(error) => {
+                    self.refused_transactions.get_or_create(&[("cause", error.into())]).inc()
+                }
+            };
+        }
+    }
+
+    pub fn record_input(&self, elapsed: Duration) {
+        self.input_seconds.observe(elapsed.as_secs_f64());
+    }
+
+    pub fn record_undecodable_message(&self) {
+        self.undecodable_messages.inc();
+    }
+
+    fn record_block(&self, finalized: &FinalizedBlock, head: &ChainHead) {
+        let (chunks, ledger, spec) = (&finalized.block.body.chunks, head.ledger(), head.spec());
+        self.included_chunks.inc_by(chunks.len() as u64);
+        self.missing_chunks
+            .inc_by(u64::from(spec.shard_count()).saturating_sub(chunks.len() as u64));
+        for chunk in chunks {
+            self.finalized_transactions.inc_by(chunk.header.transaction_count.into());
+            self.witness_bytes.observe(chunk.witness_bytes.into());
+            self.chunk_certified_seconds.observe(f64::from(chunk.certified_after_ms) / 1000.0);
+        }
+        self.stalled_shards
+            .set(spec.iter_shards().filter(|&shard| ledger.is_stalled(shard)).count() as i64);
+        for shard in spec.iter_shards() {
+            // `record_status` creates the series of the stored shards.
+            if let Some(gauge) = self.inbox_credits.get(&[("shard", shard.0)]) {
+                gauge.set(
+                    ledger.get_inbox(shard).iter().map(|entry| i64::from(entry.credit_count)).sum(),
+                );
+            }
+        }
+    }
+
+    fn record_status(&self, status: &NodeStatus) {
+        self.height.set(status.height.0 as i64);
+        self.ready.set(Phase::from_status(status).is_ready().into());
+        for shard in &status.shards {
+            let labels = &[("shard", shard.shard.0)];
+            let lag_blocks = status.height.count_blocks_since(shard.height.unwrap_or_default());
+            self.shard_lag_blocks.get_or_create(labels).set(lag_blocks as i64);
+            self.mempool_transactions.get_or_create(labels).set(shard.pending_count as i64);
+            self.chunk_budget_bytes.get_or_create(labels).set(shard.byte_budget as i64);
+            self.inbox_credits.get_or_create_owned(labels);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_protocol::HeightStep;
+
+    use super::*;
+    use crate::metrics::find_sample;
+
+    #[test]
+    fn records_steps_with_25_ms_resolution() {
+        let mut registry = Registry::default();
+        let elapsed = Duration::from_millis(1190);
+        ProtocolMetrics::register(&mut registry, 4)
+            .record_event(&Event::StepReached { step: HeightStep::Finalized, elapsed });
+        let counts = ["1.175", "1.2"].map(|bound| {
+            let series = format!(r#"height_step_seconds_bucket{{le="{bound}",step="finalized"}}"#);
+            find_sample(&registry, &series)
+        });
+        assert_eq!(counts, [Some(0.0), Some(1.0)]);
+    }
+
+    #[test]
+    fn counts_refusals_by_cause() {
+        let mut registry = Registry::default();
+        let results = [Ok(()), Err(AdmissionError::Overloaded), Ok(())];
+        ProtocolMetrics::register(&mut registry, 4).record_admissions(&results);
+        assert_eq!(find_sample(&registry, "accepted_transactions_total"), Some(2.0));
+        assert_eq!(
+            find_sample(&registry, r#"refused_transactions_total{cause="overloaded"}"#),
+            Some(1.0)
+        );
+    }
+}

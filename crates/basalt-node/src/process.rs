@@ -1,0 +1,255 @@
+//! Start-up and shutdown.
+
+use std::{
+    num::NonZeroUsize,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use basalt_config::{LoadedHome, NodeRole};
+use basalt_gateway::{Gateway, GatewaySetup, MAX_PEER_MESSAGE_BYTES};
+use basalt_network::{Network, NetworkConfig, NetworkDriver, ValidatorEndpoint};
+use basalt_protocol::{MAX_MESSAGE_BYTES, Node, NodeSetup, Role};
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::ChainSpec;
+use prometheus_client::registry::Registry;
+use tokio::{
+    net::TcpListener,
+    runtime::{Handle, Runtime},
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+    task::JoinHandle,
+};
+
+use crate::{
+    NodeError,
+    backend::{NodeBackend, answer_peer_queries},
+    clock::Clock,
+    event_loop::{EventLoop, PendingReplies},
+    executor::Executor,
+    metrics::{JobMetrics, ProtocolMetrics, ResourceCollector},
+    reporter::Reporter,
+    scheduling::SchedulingClass,
+};
+
+/// Client requests that wait for the event loop. Further submissions are refused retryably.
+const MAX_QUEUED_CLIENT_REQUESTS: usize = 4096;
+/// Threads that resolve the host names of peers.
+const MAX_RESOLVER_THREADS: usize = 8;
+/// Threads for the gateway's disk reads and long computations.
+const MAX_API_BLOCKING_THREADS: usize = 16;
+/// Time that blocking tasks of a runtime get to finish at shutdown.
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs a node until SIGINT, SIGTERM or a storage failure.
+///
+/// It takes over the process: it installs signal handlers and makes a panic on any thread abort.
+pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
+    install_panic_hook();
+    let threads = home.config.threads;
+    let network_runtime = SchedulingClass::Critical
+        .build_runtime("network", resolve_thread_count(threads.io_count, 2), MAX_RESOLVER_THREADS)
+        .map_err(NodeError::Threads)?;
+    // Serving the API is the purpose of an observer, and secondary for a validator.
+    let max_api_count = if home.config.observer.is_some() { usize::MAX } else { 2 };
+    let api_count = resolve_thread_count(threads.api_count, max_api_count);
+    let api_runtime = SchedulingClass::Background
+        .build_runtime("api", api_count, MAX_API_BLOCKING_THREADS)
+        .map_err(NodeError::Threads)?;
+
+    let task = {
+        let _context = network_runtime.enter();
+        let stop_signal = listen_for_stop_signal().map_err(NodeError::Signals)?;
+        tokio::spawn(RunningNode::start(&home, &api_runtime)?.run_until_stopped(stop_signal))
+    };
+    let result = network_runtime.block_on(task).expect("a panic aborts the process");
+    api_runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+    network_runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+    tracing::info!("node stopped");
+    result
+}
+
+struct RunningNode {
+    event_loop: EventLoop,
+    network_driver: NetworkDriver,
+    api_server: JoinHandle<()>,
+}
+
+impl RunningNode {
+    /// Opens the store and starts every component. The network runtime must be the current one.
+    fn start(home: &LoadedHome, api_runtime: &Runtime) -> Result<Self, NodeError> {
+        let setup = build_node_setup(home)?;
+        let (spec, clock) = (setup.spec.clone(), Clock::start());
+        let file_system = Arc::new(DiskFileSystem::new(home.home.data_directory()));
+        let store =
+            Store::open(file_system, spec.chain_id(), &home.shards, StoreOptions::default())?;
+        let store = Arc::new(store);
+        basalt_protocol::initialize_coding_tables();
+        let node = Node::open(setup, &store, clock.read_time())?;
+        let (network, network_driver) = Network::start(&build_network_config(home, &spec))?;
+
+        let (request_sender, client_requests) = mpsc::channel(MAX_QUEUED_CLIENT_REQUESTS);
+        let backend = Arc::new(NodeBackend {
+            client_requests: request_sender,
+            network: network.clone(),
+            shard_views: node.get_shard_views(),
+            phase: Arc::default(),
+            registry: OnceLock::new(),
+        });
+        let gateway = start_gateway(home, &spec, &store, &backend, api_runtime.handle())?;
+
+        let mut root_registry = Registry::default();
+        root_registry
+            .register_collector(Box::new(ResourceCollector::new(home.home.data_directory())));
+        let registry = root_registry.sub_registry_with_prefix("basalt");
+        network.register_metrics(registry);
+        gateway.register_metrics(registry);
+        let metrics = ProtocolMetrics::register(registry, spec.validator_count());
+        let job_metrics = Arc::new(JobMetrics::register(registry));
+        backend.registry.get_or_init(|| root_registry);
+
+        let worker_count = resolve_thread_count(home.config.threads.worker_count, 4);
+        let executor =
+            Executor::start(store, clock, worker_count, job_metrics).map_err(NodeError::Threads)?;
+        let address = home.config.api.listen_address;
+        let listener = api_runtime
+            .block_on(TcpListener::bind(address))
+            .map_err(|source| NodeError::ApiListener { address, source })?;
+        api_runtime.spawn(answer_peer_queries(network.clone(), gateway.clone()));
+        let api_server = api_runtime.spawn(gateway.clone().serve(listener));
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            chain_id = %spec.chain_id(),
+            height = node.head().height().0,
+            api_address = %address,
+            "node started"
+        );
+
+        let reporter = Reporter { gateway, metrics, phase: backend.phase.clone() };
+        let pending_replies = PendingReplies::default();
+        let event_loop = EventLoop {
+            node,
+            clock,
+            network,
+            executor,
+            reporter,
+            client_requests,
+            pending_replies,
+        };
+        Ok(Self { event_loop, network_driver, api_server })
+    }
+
+    async fn run_until_stopped(
+        mut self,
+        stop_signal: impl Future<Output = &'static str>,
+    ) -> Result<(), NodeError> {
+        let gateway = self.event_loop.reporter.gateway.clone();
+        // The protocol keeps running while the API drains, so that requests in progress complete.
+        let drain_api = async {
+            let signal = stop_signal.await;
+            tracing::info!(signal, "stopping the node");
+            gateway.stop();
+            let _ = self.api_server.await;
+        };
+        let result = tokio::select! {
+            () = drain_api => Ok(()),
+            error = self.event_loop.handle_inputs() => {
+                tracing::error!(error = &error as &dyn std::error::Error, "storage failed, stopping the node");
+                gateway.stop();
+                Err(error.into())
+            }
+        };
+        self.network_driver.shut_down().await;
+        tokio::task::block_in_place(|| drop(self.event_loop));
+        result
+    }
+}
+
+/// Starts the gateway on a thread of `api_runtime`, whose niceness its own threads then inherit.
+fn start_gateway(
+    home: &LoadedHome,
+    spec: &Arc<ChainSpec>,
+    store: &Arc<Store>,
+    backend: &Arc<NodeBackend>,
+    api_runtime: &Handle,
+) -> Result<Arc<Gateway>, NodeError> {
+    let path = home.home.data_directory().join("index");
+    let validator = match home.role {
+        NodeRole::Validator { id, .. } => Some(id),
+        NodeRole::Observer => None,
+    };
+    let setup = GatewaySetup {
+        spec: spec.clone(),
+        backend: backend.clone(),
+        store: store.clone(),
+        index_directory: path.clone(),
+        validator,
+        region: validator.map(|id| spec.get_validator(id).region.clone()).unwrap_or_default(),
+    };
+    let result = api_runtime.block_on(api_runtime.spawn_blocking(|| Gateway::start(setup)));
+    result.expect("a panic aborts the process").map_err(|source| NodeError::Index { path, source })
+}
+
+fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
+    let config = home.config.protocol.clone().try_into();
+    let role = match &home.role {
+        NodeRole::Validator { id, consensus_key } => Role::Validator {
+            id: *id,
+            consensus_key: Arc::new(consensus_key.clone()),
+            network_key: home.network_key.to_secret_key(),
+        },
+        NodeRole::Observer => Role::Observer { shards: home.shards.clone() },
+    };
+    Ok(NodeSetup {
+        config: config.map_err(|error| NodeError::ProtocolConfig(Box::new(error)))?,
+        spec: Arc::new(ChainSpec::new(home.genesis.clone())?),
+        role,
+        random_seed: rand::random(),
+    })
+}
+
+fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
+    let config = &home.config.network;
+    let validators = home.genesis.validators.iter().zip(config.validator_addresses.clone());
+    NetworkConfig {
+        chain_id: *spec.chain_id(),
+        secret_seed: home.network_key.0,
+        listen_address: home.config.observer.is_none().then_some(config.listen_address),
+        validators: validators
+            .map(|(validator, address)| ValidatorEndpoint {
+                public_key: validator.network_key,
+                address,
+            })
+            .collect(),
+        observers: config.allowed_observers.clone(),
+        max_message_bytes: MAX_MESSAGE_BYTES.max(MAX_PEER_MESSAGE_BYTES) as u32,
+        congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
+    }
+}
+
+/// Returns `configured`, or else the number of cores up to `max_default`.
+fn resolve_thread_count(configured: Option<NonZeroUsize>, max_default: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    configured.map_or(core_count.min(max_default), usize::from)
+}
+
+/// Installs the handlers at once. The returned future yields the name of the first signal.
+fn listen_for_stop_signal() -> std::io::Result<impl Future<Output = &'static str>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => "SIGINT",
+            _ = terminate.recv() => "SIGTERM",
+        }
+    })
+}
+
+/// In a build that unwinds, a panic would otherwise leave the node running without one component.
+fn install_panic_hook() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,77 @@
+//! Passes the protocol's events to the gateway, the metrics and the log.
+
+use std::sync::Arc;
+
+use basalt_gateway::Gateway;
+use basalt_protocol::Event;
+use parking_lot::Mutex;
+use tracing::{debug, error, info, warn};
+
+use crate::{backend::Phase, metrics::ProtocolMetrics};
+
+/// Number of heights between two progress lines at the info level.
+const PROGRESS_INTERVAL_BLOCKS: u64 = 60;
+
+pub(crate) struct Reporter {
+    pub gateway: Arc<Gateway>,
+    pub metrics: ProtocolMetrics,
+    pub phase: Arc<Mutex<Phase>>,
+}
+
+impl Reporter {
+    pub fn report_event(&self, event: Event) {
+        self.metrics.record_event(&event);
+        log_event(&event);
+        match event {
+            Event::BlockFinalized { block, head } => {
+                self.gateway.report_block(block, head.ledger().clone())
+            }
+            Event::ChunkApplied { chunk, transaction_hashes } => {
+                self.gateway.report_chunk(chunk, transaction_hashes)
+            }
+            Event::Status(status) => {
+                let phase = Phase::from_status(&status);
+                if std::mem::replace(&mut *self.phase.lock(), phase) != phase {
+                    info!(phase = <&str>::from(phase), height = status.height.0, "phase changed");
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn log_event(event: &Event) {
+    match event {
+        Event::BlockFinalized { block, head } => {
+            let (height, chunk_count) = (head.height().0, block.block.body.chunks.len());
+            if height % PROGRESS_INTERVAL_BLOCKS == 0 {
+                info!(height, chunk_count, hash = %head.hash(), "block finalized");
+            } else {
+                debug!(height, chunk_count, hash = %head.hash(), "block finalized");
+            }
+        }
+        Event::StepReached { step, elapsed } => {
+            debug!(
+                step = <&str>::from(step),
+                elapsed_ms = elapsed.as_millis() as u64,
+                "step reached"
+            );
+        }
+        Event::ChunkOmitted { shard, height, cause, is_producer } => {
+            let cause = <&str>::from(cause);
+            info!(shard = shard.0, height = height.0, cause, is_producer, "chunk omitted");
+        }
+        Event::RoundEntered { height, round } => {
+            info!(height = height.0, round = round.0, "round entered")
+        }
+        Event::PeerBanned { peer, reason } => warn!(peer = peer.0, reason, "peer banned"),
+        Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
+        Event::SnapshotInstalled { shard, height } => {
+            info!(shard = shard.0, height = height.0, "snapshot installed")
+        }
+        Event::InvalidChunkFinalized { shard, height, reason } => {
+            error!(shard = shard.0, height = height.0, reason, "a finalized chunk is invalid");
+        }
+        _ => {}
+    }
+}
