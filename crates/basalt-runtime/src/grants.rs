@@ -51,3 +51,33 @@ fn divide_max_min(total: u32, limits: &[u32], rotation: u64) -> Vec<u32> {
     uncapped.take((remaining % uncapped_count) as usize).for_each(|index| shares[index] += 1);
     shares
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    #[test]
+    fn rotates_space_that_is_smaller_than_the_source_count() {
+        let allocate =
+            |rotation| allocate_grants(&Parameters::default(), 1, &[2048, 0, 9], rotation);
+        assert_eq!([0, 1, 2].map(allocate), [[1, 0, 0], [0, 1, 0], [0, 0, 1]]);
+    }
+
+    proptest! {
+        #[test]
+        fn stays_within_the_free_space_and_the_batch_limit(
+            free_credits in 0..=8192_u32,
+            demands in vec(prop_oneof![0..50_u16, 0..=2048_u16], 1..70),
+            rotation: u64,
+        ) {
+            let grants = allocate_grants(&Parameters::default(), free_credits, &demands, rotation);
+            prop_assert!(grants.iter().copied().map(u32::from).sum::<u32>() <= free_credits);
+            let equal_share = (free_credits.min(4096) / demands.len() as u32) as u16;
+            for (grant, demand) in grants.into_iter().zip(demands) {
+                prop_assert!((demand.min(equal_share)..=2048).contains(&grant));
+            }
+        }
+    }
+}

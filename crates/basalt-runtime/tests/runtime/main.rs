@@ -1,3 +1,10 @@
 //! Tests of the runtime through its public API.
 
+mod execution;
+mod fixtures;
+mod grants;
+mod inbox;
+mod nonces;
 mod random_chains;
+mod snapshots;
+mod witnesses;

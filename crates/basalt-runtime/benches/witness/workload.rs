@@ -1,0 +1,133 @@
+//! One shard of the reference network at peak: 400 uniform transfers out and 400 credits in.
+
+use std::sync::Arc;
+
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_runtime::{
+    BuiltChunk, ChunkContext, ShardState, VerifiedBatch, VerifiedTransaction, build_chunk,
+    derive_batches, derive_deliveries,
+};
+use basalt_trie::compute_root;
+use basalt_types::{AccountId, Amount, Chunk, CurrencyId, Operation, Outcome, ShardId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const SHARD_COUNT: u16 = 64;
+pub const ACCOUNT_COUNT: u32 = 625_000;
+pub const TRANSFER_COUNT: usize = 400;
+const SHARD: ShardId = ShardId(0);
+
+/// Generates chunks of shard 0. The other shards have headers but no state.
+pub struct Workload {
+    fixture: TestLedger,
+    random: ChaCha8Rng,
+}
+
+/// The inputs of one chunk.
+pub struct Sample {
+    pub context: ChunkContext,
+    pub batches: Vec<Arc<VerifiedBatch>>,
+    pub candidates: Vec<Arc<VerifiedTransaction>>,
+}
+
+impl Sample {
+    pub fn build_chunk(&self, state: &ShardState) -> BuiltChunk {
+        build_chunk(&self.context, state, &self.batches, &self.candidates, usize::MAX).unwrap()
+    }
+
+    /// Returns the sorted indexes of the leaves that the chunk touches.
+    pub fn list_leaf_indexes(&self) -> Vec<u32> {
+        let credits = self.batches.iter().flat_map(|batch| &batch.batch().credits);
+        let mut accounts: Vec<AccountId> = credits.map(|credit| credit.account).collect();
+        for transaction in self.candidates.iter().map(|entry| &entry.signed.transaction) {
+            if let Operation::Transfer { to, .. } = transaction.operation {
+                accounts.extend([transaction.from, to]);
+            }
+        }
+        accounts.retain(|account| account.get_shard(SHARD_COUNT) == SHARD);
+        accounts.sort();
+        accounts.dedup();
+        accounts.iter().map(|account| account.get_leaf_index(SHARD_COUNT) as u32).collect()
+    }
+}
+
+impl Workload {
+    pub fn new() -> Self {
+        let config = TestConfig {
+            shard_count: SHARD_COUNT,
+            accounts_per_shard: ACCOUNT_COUNT,
+            ..TestConfig::default()
+        };
+        let states = vec![config.build_state(SHARD)];
+        let mut genesis = config.build_genesis(&states);
+        genesis.shards = vec![genesis.shards[0]; SHARD_COUNT.into()];
+        Self {
+            fixture: TestLedger::from_genesis(genesis, states),
+            random: ChaCha8Rng::seed_from_u64(1),
+        }
+    }
+
+    pub fn state(&self) -> &ShardState {
+        &self.fixture.states[0]
+    }
+
+    fn generate_transfer(
+        &mut self,
+        source: ShardId,
+        destination: ShardId,
+    ) -> Arc<VerifiedTransaction> {
+        let [from, to] = [source, destination].map(|shard| {
+            AccountId::from_leaf_index(
+                shard,
+                self.random.random_range(0..ACCOUNT_COUNT),
+                SHARD_COUNT,
+            )
+        });
+        let amount = Amount(self.random.random_range(1..100_000));
+        let reference = "order-123456".parse().unwrap();
+        let operation = Operation::Transfer { to, currency: CurrencyId(0), amount, reference };
+        self.fixture.sign_operation(from, self.random.random_range(0..1 << 20), operation)
+    }
+
+    /// Turns `chunk`, an empty one, into a chunk of `source` with one batch for shard 0.
+    fn add_batch(
+        &mut self,
+        chunk: &mut Chunk,
+        source: ShardId,
+        transfer_count: usize,
+    ) -> VerifiedBatch {
+        let transfers = (0..transfer_count).map(|_| self.generate_transfer(source, SHARD));
+        chunk.body.transactions = transfers.map(|transfer| transfer.signed.clone()).collect();
+        chunk.body.outcomes = vec![Outcome::Applied; transfer_count];
+        chunk.header.shard = source;
+        let spec = self.fixture.spec();
+        let batch = derive_batches(spec, chunk).remove(0);
+        let delivery = derive_deliveries(spec, chunk).remove(0);
+        let root = compute_root(SHARD_COUNT.into(), &[(0, batch.compute_hash())], &delivery.proof);
+        chunk.header.receipts_root = root.unwrap();
+        chunk.header.credit_counts[0] = batch.credits.len() as u16;
+        VerifiedBatch::new(spec, delivery, &chunk.header.receipts_root).unwrap()
+    }
+
+    pub fn generate_sample(&mut self) -> Sample {
+        let mut transfer_counts = [0; SHARD_COUNT as usize];
+        let mut candidates = Vec::new();
+        for _ in 0..TRANSFER_COUNT {
+            let other_shard = ShardId(self.random.random_range(0..SHARD_COUNT));
+            transfer_counts[other_shard.as_index()] += 1;
+            candidates.push(self.generate_transfer(SHARD, other_shard));
+        }
+        let mut context = self.fixture.context.clone();
+        let (mut headers, mut batches) = (Vec::new(), Vec::new());
+        let sources = context.spec.iter_shards().zip(transfer_counts).skip(1);
+        for (source, transfer_count) in sources.filter(|&(_, count)| count > 0) {
+            let mut chunk = self.fixture.build_chunk(SHARD, &[], 0).chunk;
+            batches.push(Arc::new(self.add_batch(&mut chunk, source, transfer_count)));
+            headers.push(chunk.header);
+        }
+        let ledger =
+            context.ledger.apply_headers(&context.spec, &Vec::from_iter(&headers)).unwrap();
+        context.ledger = Arc::new(ledger);
+        Sample { context, batches, candidates }
+    }
+}

@@ -1,0 +1,73 @@
+//! Snapshots and account proofs.
+
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_runtime::{
+    AccountProofError, ShardState, SnapshotError, count_snapshot_parts, verify_snapshot_part,
+};
+use basalt_types::{AccountId, Amount, CurrencyId, ShardId};
+
+#[test]
+fn restores_the_state_at_the_time_of_the_freeze() {
+    for accounts_per_shard in [1, 4096, 8193] {
+        let mut fixture = TestLedger::new(&TestConfig {
+            shard_count: 2,
+            accounts_per_shard,
+            ..TestConfig::default()
+        });
+        fixture.advance(&[fixture.sign_transfer(AccountId(0), AccountId(1), 5, 3)]);
+        let (expected, frozen) = (fixture.states[0].clone(), fixture.states[0].freeze());
+        fixture.advance(&[fixture.sign_transfer(AccountId(0), AccountId(1), 5, 4)]);
+
+        let summary = frozen.summary();
+        let part_count = count_snapshot_parts(summary.account_count);
+        let verify_part =
+            |index| verify_snapshot_part(&summary, index, &frozen.encode_part(index)).unwrap();
+        let parts = (0..part_count).rev().map(verify_part);
+        assert_eq!(ShardState::from_parts(ShardId(0), summary, parts.clone()), Ok(expected));
+        let expected = SnapshotError::Incomplete { part_count, state_root: summary.state_root };
+        assert_eq!(ShardState::from_parts(ShardId(0), summary, parts.skip(1)), Err(expected));
+    }
+}
+
+#[test]
+fn rejects_an_altered_or_misplaced_part() {
+    let frozen = TestConfig { accounts_per_shard: 8195, ..TestConfig::default() }
+        .build_state(ShardId(0))
+        .freeze();
+    let find_error =
+        |index, bytes: &[u8]| verify_snapshot_part(&frozen.summary(), index, bytes).err();
+    let last_part = frozen.encode_part(2);
+    assert_eq!(find_error(2, &last_part), None);
+    assert_eq!(
+        find_error(3, &last_part),
+        Some(SnapshotError::PartIndex { index: 3, part_count: 3 })
+    );
+    assert_eq!(
+        find_error(1, &last_part),
+        Some(SnapshotError::AccountCount { actual: 3, expected: 4096 })
+    );
+    assert!(matches!(find_error(1, &frozen.encode_part(0)), Some(SnapshotError::Proof(_))));
+    for offset in 0..last_part.len() {
+        let mut altered = last_part.clone();
+        altered[offset] ^= 1;
+        assert!(find_error(2, &altered).is_some(), "offset {offset}");
+    }
+}
+
+#[test]
+fn an_account_proof_binds_the_id_and_the_balance() {
+    let (fixture, id) = (TestLedger::default(), AccountId(21));
+    let (spec, state) = (fixture.spec(), &fixture.states[1]);
+    assert_eq!([20, 65].map(|number| state.prove_account(spec, AccountId(number))), [None, None]);
+
+    let mut proof = state.prove_account(spec, id).unwrap();
+    assert_eq!(proof.verify(id, 4, &state.summary()), Ok(()));
+    for other_id in [AccountId(25), AccountId(21 + (4 << 32))] {
+        assert!(proof.verify(other_id, 4, &state.summary()).is_err());
+    }
+    proof.account.balances.set(CurrencyId(1), Amount(7));
+    assert!(matches!(
+        proof.verify(id, 4, &state.summary()),
+        Err(AccountProofError::StateRoot { .. })
+    ));
+}

@@ -1,0 +1,180 @@
+//! Exactness and size of witnesses.
+
+use std::ops::Range;
+
+use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
+use basalt_runtime::{
+    Account, BuiltChunk, ExecutionError, HeaderError, ShardState, WitnessError, WitnessLimitError,
+    compute_max_mandatory_witness_bytes, validate_witness, validate_witness_limit,
+};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Parameters, ShardId};
+use proptest::prelude::*;
+
+use crate::random_chains::RandomChain;
+
+/// The offset of the demands while the height and the shard are below 128.
+const DEMANDS_OFFSET: usize = 3;
+
+fn validate_spliced(
+    fixture: &TestLedger,
+    witness: &[u8],
+    range: Range<usize>,
+    replacement: &[u8],
+) -> WitnessError {
+    let altered = [&witness[..range.start], replacement, &witness[range.end..]].concat();
+    validate_witness(&fixture.context, &altered).expect_err("an altered witness must be invalid")
+}
+
+/// A producer can recompute the final chunk hash, so this error alone protects no other item.
+fn is_chunk_hash_error(error: &WitnessError) -> bool {
+    matches!(error, WitnessError::Execution(ExecutionError::ChunkHash { .. }))
+}
+
+fn assert_witness_is_exact(fixture: &TestLedger, built: &BuiltChunk, mask: u8) {
+    let witness = &built.witness;
+    let demands = DEMANDS_OFFSET..DEMANDS_OFFSET + fixture.states.len();
+    let chunk_hash_offset = witness.len() - 32;
+    // A chunk without leaves is valid for any shard, apart from its hash.
+    let is_empty = built.chunk.body == Default::default();
+    for offset in 0..witness.len() {
+        let error =
+            validate_spliced(fixture, witness, offset..offset + 1, &[witness[offset] ^ mask]);
+        let is_unconstrained = is_empty || demands.contains(&offset) || offset >= chunk_hash_offset;
+        assert!(is_unconstrained || !is_chunk_hash_error(&error), "offset {offset}");
+
+        // One byte, one hash, one typical leaf, and the whole remainder.
+        for byte_count in [1, 32, 48, witness.len()] {
+            let item = offset..witness.len().min(offset + byte_count);
+            let repeated =
+                validate_spliced(fixture, witness, offset..offset, &witness[item.clone()]);
+            let removed = validate_spliced(fixture, witness, item, &[]);
+            assert!(
+                ![repeated, removed].iter().any(is_chunk_hash_error),
+                "{byte_count} bytes at {offset}"
+            );
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(8) })]
+
+    #[test]
+    fn rejects_every_altered_removed_or_added_item(seed: u64, mask in 1..=u8::MAX) {
+        let mut chain = RandomChain::new(seed);
+        for _ in 0..5 {
+            let chunks = chain.build_chunks(1.0);
+            chain.fixture.include_chunks(&chunks);
+        }
+        for built in chain.build_chunks(1.0) {
+            assert_witness_is_exact(&chain.fixture, &built, mask);
+        }
+    }
+
+    #[test]
+    fn fills_the_byte_budget_without_exceeding_it(byte_budget in 100..12_000_usize) {
+        let fixture = TestLedger::new(&TestConfig { accounts_per_shard: 256, ..TestConfig::default() });
+        let sign_transfer = |index| fixture.sign_transfer(AccountId(index * 148 % 1024), AccountId(index), 1, 0);
+        let transfers: Vec<_> = (0..200).map(sign_transfer).collect();
+        let witness_bytes = fixture.build_chunk(ShardId(0), &transfers, byte_budget).witness.len();
+        prop_assert!((byte_budget.saturating_sub(400)..=byte_budget).contains(&witness_bytes));
+    }
+}
+
+#[test]
+fn binds_the_height_and_the_parent_block() {
+    let mut fixture = TestLedger::default();
+    let witness = fixture.build_chunk(ShardId(0), &[], 0).witness;
+    fixture.context.parent_hash.0[0] ^= 1;
+    assert!(is_chunk_hash_error(&validate_witness(&fixture.context, &witness).unwrap_err()));
+    fixture.include_chunks(&[]);
+    let expected = HeaderError::Height { actual: Height(1), expected: Height(2) };
+    assert_eq!(validate_witness(&fixture.context, &witness), Err(expected.into()));
+}
+
+#[test]
+fn rejects_a_skipped_repeated_or_missing_batch() {
+    let mut fixture = TestLedger::default();
+    for nonce in 0..3 {
+        fixture.advance_without(
+            &[ShardId(0)],
+            &[fixture.sign_transfer(AccountId(1), AccountId(0), 1, nonce)],
+        );
+    }
+    let BuiltChunk { witness, chunk, .. } = fixture.build_chunk(ShardId(0), &[], usize::MAX);
+    // A batch has an inbox index, a credit of 3 bytes, the details hash and 2 proof hashes.
+    let (count_offset, batch_bytes) = (DEMANDS_OFFSET + 4, 100);
+    let batches: Vec<&[u8]> = witness[count_offset + 1..].chunks(batch_bytes).collect();
+    let section = count_offset..count_offset + 1 + 3 * batch_bytes;
+
+    let error = validate_spliced(
+        &fixture,
+        &witness,
+        section.clone(),
+        &[&[2], batches[0], batches[2]].concat(),
+    );
+    assert_eq!(error, ExecutionError::IncomingBatch { id: chunk.body.incoming[2].id }.into());
+    let error =
+        validate_spliced(&fixture, &witness, section, &[&[2], batches[0], batches[0]].concat());
+    assert_eq!(error, WitnessError::InboxIndex { index: 0, batch_count: 3 });
+    let error = validate_spliced(&fixture, &witness, count_offset..witness.len() - 32, &[0, 0]);
+    assert_eq!(error, HeaderError::MandatoryBatch { id: chunk.body.incoming[0].id }.into());
+}
+
+#[test]
+fn enforces_max_witness_bytes() {
+    let max_witness_bytes = 4096;
+    let parameters = Parameters { max_witness_bytes, ..Parameters::default() };
+    let mut fixture = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let expected = ExecutionError::WitnessTooLarge { witness_bytes: 4097, max_witness_bytes };
+    assert_eq!(validate_witness(&fixture.context, &[0; 4097]), Err(expected.into()));
+    assert_eq!(
+        validate_witness(&fixture.context, &[0; 4096]),
+        Err(WitnessError::Version { version: 0 })
+    );
+
+    let transfers = Vec::from_iter(
+        (0..100).map(|nonce| fixture.sign_transfer(AccountId(0), AccountId(1), 1, nonce)),
+    );
+    assert!((3900..=4096).contains(&fixture.advance(&transfers)[0].witness.len()));
+
+    let required_bytes = compute_max_mandatory_witness_bytes(fixture.spec().genesis());
+    let expected = WitnessLimitError { required_bytes, max_witness_bytes };
+    assert_eq!(validate_witness_limit(fixture.spec().genesis()), Err(expected));
+}
+
+#[test]
+fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
+    let config = TestConfig { currency_count: 32, ..TestConfig::default() };
+    let key = derive_account_key(AccountId(0)).get_public_key();
+    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 50))));
+    // Evenly spaced recipients share the fewest proof hashes.
+    let (credit_count, spacing) = (4095 + 2048, 32);
+    let accounts = (0..credit_count * spacing)
+        .map(|index| if index % spacing == 0 { recipient.clone() } else { Account::new(key, []) });
+    let mut states = vec![ShardState::from_accounts(ShardId(0), accounts)];
+    states.extend((1..4).map(|shard| config.build_state(ShardId(shard))));
+    let mut genesis = config.build_genesis(&states);
+    let mut fixture = TestLedger::from_genesis(genesis.clone(), states);
+
+    let transfers = Vec::from_iter((0..credit_count).map(|index| {
+        fixture.sign_transfer(
+            AccountId(3 - index % 3),
+            AccountId(4 * spacing * index),
+            400,
+            index / 3,
+        )
+    }));
+    for candidates in [transfers.as_slice(), &[], &[]] {
+        fixture.advance_without(&[ShardId(0)], candidates);
+    }
+    let built = fixture.build_chunk(ShardId(0), &[], 0);
+    let credit_counts = built.chunk.body.incoming.iter().map(|batch| batch.credits.len());
+    assert_eq!(Vec::from_iter(credit_counts), [2047, 2048, 2048]);
+    assert!(built.witness.len() <= compute_max_mandatory_witness_bytes(&genesis));
+    assert_eq!(validate_witness(&fixture.context, &built.witness), Ok(built.chunk));
+
+    genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
+    assert_eq!(compute_max_mandatory_witness_bytes(&genesis), 5_939_556);
+    assert_eq!(validate_witness_limit(&genesis), Ok(()));
+}
