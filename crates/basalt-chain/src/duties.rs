@@ -171,12 +171,17 @@ impl Duties {
             };
             producers.iter().filter(shares_table).count()
         };
-        // Each shard walks the evenly spaced sequence from its own equal slice of the table.
-        let slice_width = u64::MAX / count_sharing(&self.chunk_producers) as u64;
-        let shift = slice_width * count_sharing(&self.chunk_producers[..shard.as_index()]) as u64;
+        // The table is cut into one slice per shard. For each part index the shards take different
+        // slices, and successive indexes are evenly spaced within a slice.
+        let slice_count = count_sharing(&self.chunk_producers) as u64;
+        let first_slice = count_sharing(&self.chunk_producers[..shard.as_index()]) as u64;
         generate_spaced_fractions(&self.input.seed, Purpose::Relays)
+            .zip(first_slice..)
+            .map(|(fraction, slice)| {
+                u64::MAX / slice_count * (slice % slice_count) + fraction / slice_count
+            })
+            .map(|fraction| table.select_validator(fraction))
             .take(part_count)
-            .map(|fraction| table.select_validator(fraction.wrapping_add(shift)))
             .collect()
     }
 

@@ -38,7 +38,7 @@ pub use message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
 };
 pub use node::Node;
-pub use recovery::Standing;
+pub use recovery::{SILENT_BLOCK_COUNT, Standing};
 pub use witness::{
     Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };

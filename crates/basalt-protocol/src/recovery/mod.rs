@@ -19,6 +19,8 @@ pub(crate) use self::barrier::ReadBarrier;
 use self::probe::Probe;
 use crate::{Event, HeadReply, Message, SignedVote, context::Context, write_ahead::VoteRecord};
 
+/// Number of heights above the head reported by a quorum at which a started node does not vote.
+pub const SILENT_BLOCK_COUNT: u64 = 2;
 /// Time without a new block before resuming, if replies show that no quorum can be voting. It
 /// lets further replies and blocks reveal a rollback.
 const PROVEN_HALT_MS: u32 = 1000;
@@ -137,7 +139,8 @@ impl Recovery {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
         let head_height = context.head.height();
-        let silent_block_count = if self.standing == Standing::Observing { 0 } else { 2 };
+        let silent_block_count =
+            if self.standing == Standing::Observing { 0 } else { SILENT_BLOCK_COUNT };
         if probe
             .find_voting_height(context)
             .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)

@@ -1,0 +1,70 @@
+use basalt_chain::{BlockError, MAX_UNREPLICATED_BLOCKS};
+use basalt_types::*;
+
+use crate::fixture::{TestChain, build_genesis};
+
+const SILENT: ValidatorId = ValidatorId(5);
+
+fn append_without(chain: &mut TestChain, proposers: &[u16], silent: &[ValidatorId]) {
+    for &proposer in proposers {
+        let acknowledgements = chain.acknowledge_without(silent);
+        chain.append_block(
+            ValidatorId(proposer),
+            BlockBody { acknowledgements, ..BlockBody::default() },
+        );
+    }
+}
+
+#[test]
+fn one_proposer_cannot_make_a_validator_absent() {
+    let mut chain = TestChain::new(build_genesis(2, 4));
+    for _ in 0..3 {
+        append_without(&mut chain, &[0; 5], &[SILENT]);
+        assert!(chain.head.duties().is_present(SILENT));
+        append_without(&mut chain, &[1], &[]);
+    }
+}
+
+#[test]
+fn blocks_without_a_quorum_of_acknowledgements_count_no_miss() {
+    let mut chain = TestChain::new(build_genesis(2, 4));
+    append_without(&mut chain, &[0, 1, 2, 3], &[SILENT, ValidatorId(6), ValidatorId(7)]);
+    assert!(chain.head.duties().is_present(SILENT));
+}
+
+#[test]
+fn an_absent_validator_loses_duties_keeps_seats_and_returns() {
+    let mut chain = TestChain::new(build_genesis(2, 4));
+    let mut seat_count = 0;
+    for _ in 0..8 {
+        append_without(&mut chain, &[0, 1, 2], &[SILENT]);
+        let (duties, shard) = (chain.head.duties(), ShardId(1));
+        assert!(!duties.get_aggregators(shard).contains(&SILENT));
+        assert!(!duties.get_relays(shard, 64).contains(&SILENT));
+        assert!((0..4).all(|round| !duties.get_collectors(Round(round)).contains(&SILENT)));
+        seat_count += duties.find_committee(shard, 12).unwrap().count_seats(SILENT);
+    }
+    assert!(seat_count > 0);
+    append_without(&mut chain, &[0, 1], &[]);
+    assert!(chain.head.duties().is_present(SILENT));
+}
+
+#[test]
+fn suspends_a_shard_with_one_copy_until_a_second_replica_confirms() {
+    let (mut chain, shard) = (TestChain::new(build_genesis(4, 2)), ShardId(1));
+    for _ in 0..MAX_UNREPLICATED_BLOCKS {
+        let (chunks, acknowledgements) =
+            (vec![chain.certify_chunk(shard, usize::MAX)], chain.acknowledge_without(&[SILENT]));
+        chain.append_block(
+            ValidatorId(0),
+            BlockBody { chunks, acknowledgements, seed_reveal: None },
+        );
+    }
+    let expected = BlockError::UnderReplicated { shard, durable_height: Height(0) };
+    assert_eq!(
+        chain.head.validate_chunk(&chain.certify_chunk(shard, usize::MAX)).err(),
+        Some(expected)
+    );
+    append_without(&mut chain, &[0], &[]);
+    assert!(chain.head.validate_chunk(&chain.certify_chunk(shard, usize::MAX)).is_ok());
+}

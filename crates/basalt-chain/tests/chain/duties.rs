@@ -1,0 +1,47 @@
+use basalt_types::*;
+
+use crate::fixture::{TestChain, build_genesis};
+
+#[test]
+fn draws_seats_by_stake_from_non_replicas() {
+    let (mut genesis, states) = build_genesis(16, 4);
+    // Validator 1 holds a quarter of the stake outside shard 0.
+    genesis.validators[1].stake = 1967;
+    let mut chain = TestChain::new((genesis, states));
+    let mut seat_count = 0;
+    for _ in 0..500 {
+        let committee = chain.head.duties().find_committee(ShardId(0), 12).unwrap();
+        assert_eq!(committee.members.iter().map(|member| member.seat_count).sum::<u16>(), 12);
+        assert!(committee.iter_validators().all(|id| id.0 % 16 != 0));
+        seat_count += committee.count_seats(ValidatorId(1));
+        chain.append_block(ValidatorId(0), BlockBody::default());
+    }
+    assert!((1350..1650).contains(&seat_count), "seat_count {seat_count} of 6000");
+}
+
+#[test]
+fn spreads_producers_relays_and_collectors_evenly() {
+    let mut chain = TestChain::new(build_genesis(16, 8));
+    for _ in 0..8 {
+        let (duties, topology) = (chain.head.duties(), chain.head.topology());
+        let (mut producer_counts, mut relay_counts) = ([0; 4], [0; 128]);
+        for shard in chain.head.spec().iter_shards() {
+            let region_index = topology.get_region_index(duties.get_chunk_producer(shard));
+            producer_counts[region_index] += 1;
+            for relay in duties.get_relays(shard, 16) {
+                assert_eq!(topology.get_region_index(relay), region_index);
+                relay_counts[relay.as_index()] += 1;
+            }
+        }
+        assert_eq!(producer_counts, [4; 4]);
+        assert!(relay_counts.iter().all(|count| (1..=3).contains(count)), "{relay_counts:?}");
+        let mut regions: Vec<_> = duties
+            .get_collectors(Round(0))
+            .iter()
+            .map(|&id| topology.get_region_index(id))
+            .collect();
+        regions.sort();
+        assert_eq!(regions, [0, 1, 2, 3]);
+        chain.append_block(ValidatorId(0), BlockBody::default());
+    }
+}

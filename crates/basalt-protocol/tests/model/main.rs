@@ -1,0 +1,4 @@
+//! Exhaustive model checks. Each model also runs with a weakened rule, which it must reject.
+
+mod locking;
+mod rejoining;
