@@ -73,7 +73,8 @@ impl BlockSync {
         mut blocks: Vec<FinalizedBlock>,
     ) {
         blocks.retain(|finalized| finalized.block.header.height > context.head.height());
-        if blocks.is_empty() {
+        // An answer to an earlier process, whose disk held more blocks, may start at a later height.
+        if blocks.first().is_none_or(|first| first.block.header.height != context.height()) {
             return;
         }
         let mut head = context.head.clone();

@@ -153,11 +153,18 @@ impl Recovery {
         if context.head.state().get_acknowledged_height(context.identity().id) > record.height {
             return self.report_rollback(context);
         }
-        if probe.find_resumable_height(context).is_none_or(|height| height > head_height) {
-            return;
-        }
+        let Some(reported_height) = probe.find_resumable_height(context) else { return };
         self.halt = self.halt.filter(|&(height, _)| height == head_height);
         let (_, halted_since) = *self.halt.get_or_insert((head_height, context.now));
+        if reported_height > head_height {
+            // A validator reports its head before that block is on disk. After a power loss the
+            // block may exist nowhere, and finalizing it again may need this node's vote.
+            if context.has_elapsed(halted_since, SUSPECTED_HALT_MS) {
+                (self.probe, self.halt) = (Some(Probe::new(context)), None);
+                self.poll(context, record);
+            }
+            return;
+        }
         let is_proven =
             context.spec.total_stake() - probe.recovering_stake < context.spec.quorum_stake();
         if context

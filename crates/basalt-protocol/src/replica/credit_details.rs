@@ -21,6 +21,7 @@ const MAX_ATTEMPT_COUNT: u32 = 60;
 /// The other replicas store their details at about the same time as this one.
 const FIRST_DELAY_MS: u32 = 100;
 const REQUEST_TIMEOUT_MS: u32 = 400;
+const SCAN_INTERVAL_BLOCKS: u64 = 16;
 
 struct IncompleteChunk {
     details: CreditDetails,
@@ -38,17 +39,37 @@ pub(crate) struct DetailsCollector {
     incomplete: BTreeMap<Height, IncompleteChunk>,
     missing: BTreeMap<BatchId, MissingBatch>,
     retry: Retry,
+    next_scan_height: Height,
+    /// Scans skip the chunks through this height, whose details no peer supplied.
+    abandoned_height: Height,
 }
 
 impl DetailsCollector {
-    /// Also looks for stored chunks whose details an earlier process did not complete.
-    pub(super) fn new(context: &mut Context, shard: ShardId) -> Self {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            incomplete: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            retry: Retry::default(),
+            next_scan_height: Height(0),
+            abandoned_height: Height(0),
+        }
+    }
+
+    /// Periodically looks for stored chunks through `applied_height` that lack their details,
+    /// because an earlier process did not complete them or a read has found them corrupt.
+    pub(super) fn scan_store(&mut self, context: &mut Context, applied_height: Height) {
+        if applied_height < self.next_scan_height || !self.incomplete.is_empty() {
+            return;
+        }
+        self.next_scan_height = applied_height.saturating_add(SCAN_INTERVAL_BLOCKS);
+        let floor =
+            applied_height.saturating_sub(MAX_INCOMPLETE_CHUNKS as u64).max(self.abandoned_height);
+        let (shard, heights) = (self.shard, floor.next()..applied_height.max(floor).next());
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
             let mut chunks = Vec::new();
-            for height in
-                stored.chunks().list_keys(..).into_iter().rev().take(MAX_INCOMPLETE_CHUNKS)
-            {
+            for height in stored.chunks().list_keys(heights) {
                 if !stored.credit_details().contains(&height)
                     && let Some(mut chunk) = stored.chunks().get(&height)?
                 {
@@ -62,12 +83,6 @@ impl DetailsCollector {
             let (context, replica) = node.split_replica(shard);
             chunks.iter().for_each(|chunk| replica.details.add_chunk(context, chunk, |_| None));
         });
-        Self {
-            shard,
-            incomplete: BTreeMap::new(),
-            missing: BTreeMap::new(),
-            retry: Retry::default(),
-        }
     }
 
     pub(super) fn is_missing(&self, id: BatchId) -> bool {
@@ -146,7 +161,9 @@ impl DetailsCollector {
     }
 
     fn abandon_oldest(&mut self) {
-        (0..MAX_REQUEST_ITEMS).for_each(|_| _ = self.incomplete.pop_first());
+        let oldest = std::iter::from_fn(|| self.incomplete.pop_first()).take(MAX_REQUEST_ITEMS);
+        self.abandoned_height =
+            oldest.map(|(height, _)| height).fold(self.abandoned_height, Height::max);
         self.missing.retain(|_, batch| self.incomplete.contains_key(&batch.applied_height));
     }
 

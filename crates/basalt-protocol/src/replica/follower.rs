@@ -165,6 +165,7 @@ impl Follower {
         };
         context.spawn_job(Lane::ShardDisk, "install_snapshot", work, move |node, is_installed| {
             let (context, replica) = node.split_replica(shard);
+            replica.snapshots.is_busy = false;
             if is_installed {
                 replica.follower.position = Some(position);
                 (replica.follower.retry, replica.follower.headers.retry) = Default::default();

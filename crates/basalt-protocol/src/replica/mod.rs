@@ -33,7 +33,7 @@ impl Replica {
             follower: Follower::new(shard, state),
             snapshots: Snapshots::new(shard),
             receipts: ReceiptPool::new(shard),
-            details: DetailsCollector::new(context, shard),
+            details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(context, shard),
         };
@@ -80,6 +80,9 @@ impl Replica {
         self.follower.poll(context);
         self.snapshots.poll(context, &mut self.follower);
         self.receipts.poll(context);
+        if let Some(applied_height) = self.follower.get_applied_height() {
+            self.details.scan_store(context, applied_height);
+        }
         self.details.poll(context);
         self.ingress.poll(context, &self.follower);
     }

@@ -3,7 +3,7 @@
 //! An offered snapshot is authenticated by the chunk headers that link it to the head, and each
 //! part by its proof. Parts go to disk as they arrive, so a restart resumes the download.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::Store;
@@ -17,6 +17,12 @@ const MAX_PARTS_IN_FLIGHT: usize = 8;
 const PART_TIMEOUT_MS: u32 = 1500;
 /// A download without a new part for this long is replaced by the newest offer.
 const DOWNLOAD_TIMEOUT_MS: u32 = 6000;
+/// The same applies once every source has let this many requests time out.
+const MAX_PART_TIMEOUTS: u32 = 32;
+/// An offer is dropped after this many unanswered requests for the headers that authenticate it.
+const MAX_HEADER_ATTEMPTS: u32 = 6;
+/// Number of blocks without a chunk after which a replica takes a snapshot of the last one.
+const STOPPED_SHARD_BLOCKS: u64 = 16;
 
 struct Download {
     /// Distinguishes the jobs of this download from those of abandoned ones.
@@ -34,11 +40,15 @@ struct Download {
 pub(crate) struct Snapshots {
     shard: ShardId,
     offers: BTreeMap<ValidatorId, ShardSummary>,
+    /// Number of abandoned downloads from each replica.
+    failure_counts: BTreeMap<ValidatorId, u32>,
     offer_retry: Retry,
     download: Option<Download>,
     download_count: u64,
-    /// Whether a job is writing or loading a whole snapshot.
-    is_busy: bool,
+    /// Height of the last snapshot that this process wrote.
+    written_height: Height,
+    /// Whether a job is writing, loading or installing a whole snapshot.
+    pub(super) is_busy: bool,
 }
 
 fn find_download(node: &mut Node, shard: ShardId, id: u64) -> Option<&mut Download> {
@@ -50,9 +60,11 @@ impl Snapshots {
         Self {
             shard,
             offers: BTreeMap::new(),
+            failure_counts: BTreeMap::new(),
             offer_retry: Retry::default(),
             download: None,
             download_count: 0,
+            written_height: Height(0),
             is_busy: false,
         }
     }
@@ -61,11 +73,26 @@ impl Snapshots {
         if self.download.is_some() || std::mem::replace(&mut self.is_busy, true) {
             return;
         }
+        self.written_height = frozen.summary().last_chunk.height;
         let shard = self.shard;
         let work = move |store: &Store| get_shard_store(store, shard).snapshots().write(&frozen);
         context.spawn_job(Lane::Maintenance, "write_snapshot", work, move |node, ()| {
             node.split_replica(shard).1.snapshots.is_busy = false;
         });
+    }
+
+    /// A stopped shard reaches no further snapshot interval, and the chunks that link its latest
+    /// snapshot to the head may be pruned or corrupt. The head alone authenticates this snapshot.
+    fn snapshot_stopped_shard(&mut self, context: &mut Context, follower: &Follower) {
+        let height = follower.headers.get_head_summary(context).last_chunk.height;
+        if height > self.written_height
+            && !self.is_busy
+            && context.head.height().count_blocks_since(height) >= STOPPED_SHARD_BLOCKS
+            && follower.is_current(context)
+            && let Some(view) = follower.view.read().as_ref()
+        {
+            self.write_snapshot(context, view.state.freeze());
+        }
     }
 
     pub fn handle_offer(&mut self, from: ValidatorId, summary: ShardSummary) {
@@ -113,16 +140,21 @@ impl Snapshots {
         if let Some(download) = &mut self.download {
             let is_obsolete =
                 follower.get_applied_height() >= Some(download.summary.last_chunk.height);
-            if is_obsolete || context.has_elapsed(download.progressed_at, DOWNLOAD_TIMEOUT_MS) {
-                // Replicas that offer a snapshot and do not serve it must not win every choice.
-                download.timeout_counts.keys().for_each(|source| _ = self.offers.remove(source));
+            if is_obsolete {
                 self.download = None;
+            } else if download.has_failed(context) {
+                for &source in download.timeout_counts.keys() {
+                    *self.failure_counts.entry(source).or_default() += 1;
+                }
+                // The other offers may name snapshots that have been pruned since.
+                (self.download, self.offers, self.offer_retry) = Default::default();
             } else if download.request_parts(context, self.shard) {
                 return self.finish_download(context);
             } else {
                 return;
             }
         }
+        self.snapshot_stopped_shard(context, follower);
         if self.is_busy || !follower.needs_snapshot(context) {
             self.offer_retry = Retry::default();
             return;
@@ -139,7 +171,8 @@ impl Snapshots {
         }
     }
 
-    /// Returns the newest useful offer once it is authenticated, and drops false ones.
+    /// Returns the best useful offer once it is authenticated, and drops false ones. Failures rank
+    /// before heights, because a faulty replica can always offer the newest chunk and not serve it.
     fn choose_offer(
         &mut self,
         context: &mut Context,
@@ -151,17 +184,18 @@ impl Snapshots {
             let is_useful = |height| {
                 Some(height) > follower.get_applied_height() && height <= get_height(&head_summary)
             };
-            let offer = self
-                .offers
-                .values()
-                .copied()
-                .filter(|offer| is_useful(get_height(offer)))
-                .max_by_key(get_height)?;
+            let offers = self.offers.iter().filter(|(_, offer)| is_useful(get_height(offer)));
+            let (_, &offer) = offers.max_by_key(|(source, offer)| {
+                (Reverse(self.failure_counts.get(source)), get_height(offer))
+            })?;
             let height = get_height(&offer);
             let expected = if height == get_height(&head_summary) {
                 Some(head_summary)
             } else if !follower.headers.fetch_above(context, height.saturating_sub(1)) {
-                return None;
+                if follower.headers.retry.attempt_count <= MAX_HEADER_ATTEMPTS {
+                    return None;
+                }
+                None
             } else if height == Height(0) {
                 let shard = context.spec.genesis().shards[self.shard.as_index()];
                 Some(ShardSummary {
@@ -218,7 +252,7 @@ impl Snapshots {
         };
         context.spawn_job(Lane::Maintenance, "load_snapshot", work, move |node, state| {
             let (context, replica) = node.split_replica(shard);
-            replica.snapshots.is_busy = false;
+            replica.snapshots.is_busy = state.is_some();
             if let Some(state) = state {
                 replica.follower.install_state(context, state);
             }
@@ -227,6 +261,11 @@ impl Snapshots {
 }
 
 impl Download {
+    fn has_failed(&self, context: &mut Context) -> bool {
+        self.timeout_counts.values().all(|&count| count >= MAX_PART_TIMEOUTS)
+            || context.has_elapsed(self.progressed_at, DOWNLOAD_TIMEOUT_MS)
+    }
+
     /// Keeps requests in flight to the most responsive sources. Returns whether all parts are stored.
     fn request_parts(&mut self, context: &mut Context, shard: ShardId) -> bool {
         let Some(missing_indexes) = &mut self.missing_indexes else { return false };
