@@ -1,0 +1,141 @@
+//! Builds invalid chunks by running the production builder on falsified inputs.
+//!
+//! The result is consistent in itself, so only the check of the falsified input can reject it.
+
+use std::sync::Arc;
+
+use basalt_runtime::{
+    BatchError, BuiltChunk, ChunkContext, LedgerState, ShardState, VerifiedBatch,
+    VerifiedTransaction, build_chunk, derive_deliveries,
+};
+use basalt_types::encoding::{count_encoded_bytes, decode, encode};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Operation, Reference, SecretKey, ShardSummary,
+    SignedTransaction, Transaction,
+};
+
+use super::Behavior;
+use crate::checker::Checker;
+use crate::genesis::get_account_key;
+
+/// Exceeds the supply of every simulated currency.
+const FORGED_AMOUNT: Amount = Amount(1 << 40);
+
+/// The inputs of one chunk.
+pub(super) struct Forger<'a> {
+    pub chain: &'a Checker,
+    pub context: ChunkContext,
+    pub state: ShardState,
+    pub transactions: Vec<SignedTransaction>,
+}
+
+impl Forger<'_> {
+    /// Returns `None` if the behavior needs a receipt and the inbox has none.
+    pub fn forge_chunk(mut self, behavior: Behavior) -> Option<BuiltChunk> {
+        let (spec, ledger) = (self.context.spec.clone(), self.context.ledger.clone());
+        let previous = self.state.summary().last_chunk;
+        let mut batches = self.list_batches(&ledger);
+        match behavior {
+            Behavior::Mint => *batches.first_mut()? = self.inflate_batch(batches.first()?)?,
+            Behavior::Overdraw => self.inflate_balance()?,
+            Behavior::ForgeSignature => {
+                self.set_transfer(&SecretKey::from_seed(&[0; 32]), Amount(1))
+            }
+            Behavior::ReplayReceipt => {
+                let earlier = self.chain.find_head(previous.height.saturating_sub(1))?.ledger();
+                batches = Some(self.list_batches(earlier)).filter(|batches| !batches.is_empty())?;
+                self.replace_ledger(ledger.shards(), earlier)?;
+            }
+            Behavior::SkipReceipt => {
+                self.replace_ledger(ledger.shards(), &LedgerState::from_genesis(&spec))?;
+                self.transactions.clear();
+            }
+            _ => drop(self.transactions.pop()?),
+        }
+        let candidates = self.list_candidates(&spec);
+        let mut built =
+            build_chunk(&self.context, &self.state, &batches, &candidates, 1 << 20).ok()?;
+        let built_hash = built.chunk.header.compute_hash();
+        built.chunk.header.previous = previous;
+        replace_bytes(&mut built.witness, &built_hash.0, &built.chunk.header.compute_hash().0)?;
+        Some(built)
+    }
+
+    fn list_batches(&self, ledger: &LedgerState) -> Vec<Arc<VerifiedBatch>> {
+        let spec = &self.context.spec;
+        let inbox = ledger.get_inbox(self.state.shard());
+        let batches = inbox.iter().filter_map(|entry| {
+            let source = self.chain.find_chunk(entry.id.source, entry.id.height)?;
+            let mut deliveries = derive_deliveries(spec, source).into_iter();
+            let delivery = deliveries.find(|delivery| delivery.id == entry.id)?;
+            VerifiedBatch::new(spec, delivery, &entry.receipts_root).ok().map(Arc::new)
+        });
+        batches.collect()
+    }
+
+    /// Marks every transaction as verified under its sender's key.
+    fn list_candidates(&self, spec: &ChainSpec) -> Vec<Arc<VerifiedTransaction>> {
+        let mark_verified = |signed: &SignedTransaction| {
+            let public_key = self.state.get_account(spec, signed.transaction.from)?.public_key();
+            let hash = signed.transaction.compute_hash(spec.chain_id());
+            Some(Arc::new(VerifiedTransaction { signed: signed.clone(), hash, public_key }))
+        };
+        self.transactions.iter().filter_map(mark_verified).collect()
+    }
+
+    /// Replaces the transactions by a transfer from the shard's first account to its second.
+    fn set_transfer(&mut self, key: &SecretKey, amount: Amount) {
+        let spec = &self.context.spec;
+        let [from, to] = [0, 1]
+            .map(|index| AccountId::from_leaf_index(self.state.shard(), index, spec.shard_count()));
+        let sender = self.state.get_account(spec, from).expect("a shard has an account");
+        let (currency, reference) = (CurrencyId(0), Reference::default());
+        let transaction = Transaction {
+            from,
+            nonce: sender.authority.nonces.get_next_nonce(),
+            expiry_height: self.context.ledger.height().next(),
+            operation: Operation::Transfer { to, currency, amount, reference },
+        };
+        self.transactions = vec![transaction.sign(spec.chain_id(), key)];
+    }
+
+    fn inflate_balance(&mut self) -> Option<()> {
+        let mut accounts: Vec<_> = self.state.iter_accounts().cloned().collect();
+        accounts[0].balances.set(CurrencyId(0), FORGED_AMOUNT);
+        self.set_transfer(get_account_key(accounts[0].public_key()), FORGED_AMOUNT);
+        self.state = ShardState::from_accounts(self.state.shard(), accounts);
+        let ledger = self.context.ledger.clone();
+        let mut shards = ledger.shards().to_vec();
+        shards[self.state.shard().as_index()] = self.state.summary();
+        self.replace_ledger(&shards, &ledger)
+    }
+
+    fn inflate_batch(&mut self, batch: &VerifiedBatch) -> Option<Arc<VerifiedBatch>> {
+        let (spec, mut delivery) = (&self.context.spec, batch.delivery().clone());
+        if let Operation::Transfer { amount, .. } = &mut delivery.transfers.first_mut()?.operation {
+            *amount = FORGED_AMOUNT;
+        }
+        let error = VerifiedBatch::new(spec, delivery.clone(), batch.receipts_root()).err()?;
+        let BatchError::ReceiptsRoot { actual, expected, .. } = error else { return None };
+        let mut ledger_bytes = encode(&self.context.ledger);
+        replace_bytes(&mut ledger_bytes, &expected.0, &actual.0)?;
+        self.context.ledger = decode(&ledger_bytes).ok()?;
+        VerifiedBatch::new(spec, delivery, &actual).ok().map(Arc::new)
+    }
+
+    /// Gives the context a ledger with `shards` and with the inboxes of `source`. The fields of a
+    /// ledger are private, but its encoding starts with the height and the shards.
+    fn replace_ledger(&mut self, shards: &[ShardSummary], source: &LedgerState) -> Option<()> {
+        let mut bytes = encode(source);
+        let prefix_bytes = count_encoded_bytes(&(source.height(), source.shards()));
+        bytes.splice(..prefix_bytes, encode(&(self.context.ledger.height(), shards)));
+        self.context.ledger = decode(&bytes).ok()?;
+        Some(())
+    }
+}
+
+fn replace_bytes(bytes: &mut [u8], pattern: &[u8; 32], replacement: &[u8; 32]) -> Option<()> {
+    let offset = bytes.windows(pattern.len()).position(|window| window == pattern)?;
+    bytes[offset..offset + pattern.len()].copy_from_slice(replacement);
+    Some(())
+}

@@ -1,0 +1,277 @@
+//! A sequential model of the ledger. It shares no execution code with the runtime.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basalt_runtime::Account;
+use basalt_types::{
+    AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Hash, Height,
+    Nonce, Operation, Outcome, PublicKey, ShardId, SignedTransaction, Transaction,
+};
+
+use crate::genesis::{CURRENCY_CODES, TestChain};
+use crate::{Counters, Violation};
+
+const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
+const STALL_BLOCKS: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct AccountValue {
+    public_key: PublicKey,
+    balances: [u64; CURRENCY_CODES.len()],
+}
+
+impl From<&Account> for AccountValue {
+    fn from(account: &Account) -> Self {
+        let balances = std::array::from_fn(|index| account.get_balance(CurrencyId(index as u8)).0);
+        Self { public_key: account.public_key(), balances }
+    }
+}
+
+type CreditSums = BTreeMap<(AccountId, CurrencyId), u64>;
+
+fn sum_transfers(transfers: &[Transaction]) -> CreditSums {
+    let mut sums = CreditSums::new();
+    for transfer in transfers {
+        if let Operation::Transfer { to, currency, amount, .. } = transfer.operation {
+            *sums.entry((to, currency)).or_default() += amount.0;
+        }
+    }
+    sums
+}
+
+pub(crate) struct Model {
+    spec: Arc<ChainSpec>,
+    /// Every account, indexed by height, shard and leaf.
+    history: Vec<Vec<Vec<AccountValue>>>,
+    /// The height at which each nonce was used.
+    used_nonces: BTreeMap<(AccountId, Nonce), Height>,
+    rotation_heights: BTreeMap<AccountId, Height>,
+    outcomes: BTreeMap<Hash, (Height, Outcome)>,
+    /// Transfers that are debited and not yet credited.
+    pending_batches: BTreeMap<BatchId, Vec<Transaction>>,
+    credit_details: BTreeMap<(ShardId, Height), CreditDetails>,
+    last_chunk_heights: Vec<Height>,
+    last_stall_heights: Vec<Height>,
+}
+
+impl Model {
+    pub(super) fn new(chain: &TestChain) -> Self {
+        let shards = chain.opening_states.iter();
+        let accounts = shards.map(|state| state.iter_accounts().map(Into::into).collect());
+        Self {
+            spec: chain.spec.clone(),
+            history: vec![accounts.collect()],
+            used_nonces: BTreeMap::new(),
+            rotation_heights: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            pending_batches: BTreeMap::new(),
+            credit_details: BTreeMap::new(),
+            last_chunk_heights: vec![Height(0); chain.opening_states.len()],
+            last_stall_heights: vec![Height(0); chain.opening_states.len()],
+        }
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.history.len() as u64 - 1)
+    }
+
+    pub(super) fn get_accounts(&self, shard: ShardId, height: Height) -> &[AccountValue] {
+        &self.history[height.0 as usize][shard.as_index()]
+    }
+
+    pub fn count_accounts(&self, shard: ShardId) -> u32 {
+        self.get_accounts(shard, self.height()).len() as u32
+    }
+
+    pub fn get_balance(&self, id: AccountId, currency: CurrencyId) -> u64 {
+        self.find_account(id, self.height()).map_or(0, |value| value.balances[currency.as_index()])
+    }
+
+    pub fn get_public_key(&self, id: AccountId) -> PublicKey {
+        self.find_account(id, self.height()).expect("a sender exists").public_key
+    }
+
+    pub fn find_outcome(&self, transaction_hash: &Hash) -> Option<(Height, Outcome)> {
+        self.outcomes.get(transaction_hash).copied()
+    }
+
+    pub fn find_credit_details(&self, shard: ShardId, height: Height) -> Option<&CreditDetails> {
+        self.credit_details.get(&(shard, height))
+    }
+
+    pub fn find_pending_batch(&self) -> Option<BatchId> {
+        self.pending_batches.keys().next().copied()
+    }
+
+    /// Returns whether the nonce of `transaction` is used or lies in a closed gap, or its sender's
+    /// key changed above `key_height`.
+    pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
+        let Transaction { from, nonce, .. } = *transaction;
+        let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
+        let closed_height = self.height().saturating_sub(max_expiry_blocks);
+        let mut higher_nonces = self.used_nonces.range((from, nonce)..=(from, Nonce(u64::MAX)));
+        higher_nonces.any(|(&(_, used), &height)| used == nonce || height < closed_height)
+            || self.rotation_heights.get(&from).is_some_and(|&height| height > key_height)
+    }
+
+    pub fn count_outcomes(&self, counters: &mut Counters) {
+        for (_, outcome) in self.outcomes.values() {
+            let name = match outcome {
+                Outcome::Applied => "outcome.applied",
+                Outcome::Opened(_) => "outcome.opened",
+                Outcome::Declined(_) => "outcome.declined",
+            };
+            counters.add(name, 1);
+        }
+    }
+
+    /// Applies the `chunks` of the next block.
+    pub(super) fn apply_block(&mut self, chunks: &[Arc<Chunk>]) -> Result<(), Violation> {
+        self.history.extend_from_within(self.history.len() - 1..);
+        // Credits apply as the chunks state them, so that a minting chunk changes the supply.
+        let mut credit_result = Ok(());
+        for chunk in chunks {
+            self.last_chunk_heights[chunk.header.shard.as_index()] = self.height();
+            credit_result = credit_result.and(self.apply_credits(chunk));
+            for (index, signed) in chunk.body.transactions.iter().enumerate() {
+                let hash = self.authorize_transaction(signed)?;
+                let expected = self.execute_transaction(&signed.transaction);
+                let actual = chunk.body.outcomes.get(index).copied();
+                if actual != Some(expected) {
+                    return Err(Violation::WrongOutcome { hash, actual, expected });
+                }
+                self.outcomes.insert(hash, (self.height(), expected));
+            }
+        }
+        self.check_supply().and(credit_result).and(self.check_credit_delays())
+    }
+
+    fn find_account(&self, id: AccountId, height: Height) -> Option<&AccountValue> {
+        let leaf_index = id.get_leaf_index(self.spec.shard_count());
+        self.get_accounts(self.spec.get_shard(id), height).get(leaf_index as usize)
+    }
+
+    fn get_shard_mut(&mut self, shard: ShardId) -> &mut Vec<AccountValue> {
+        &mut self.history.last_mut().expect("the history starts at the genesis")[shard.as_index()]
+    }
+
+    fn get_account_mut(&mut self, id: AccountId) -> &mut AccountValue {
+        let leaf_index = id.get_leaf_index(self.spec.shard_count());
+        &mut self.get_shard_mut(self.spec.get_shard(id))[leaf_index as usize]
+    }
+
+    fn apply_credits(&mut self, chunk: &Chunk) -> Result<(), Violation> {
+        let (shard, height) = (chunk.header.shard, self.height());
+        for batch in &chunk.body.incoming {
+            let mut sums = CreditSums::new();
+            for credit in &batch.credits {
+                let balances = &mut self.get_account_mut(credit.account).balances;
+                balances[credit.currency.as_index()] += credit.amount.0;
+                *sums.entry((credit.account, credit.currency)).or_default() += credit.amount.0;
+            }
+            let transfers = self.pending_batches.remove(&batch.id).unwrap_or_default();
+            if batch.id.destination != shard || sum_transfers(&transfers) != sums {
+                return Err(Violation::UnmatchedCredit { batch: batch.id, height });
+            }
+            self.credit_details.entry((shard, height)).or_default().batches.push(transfers);
+        }
+        Ok(())
+    }
+
+    /// Checks the signature and the expiry, uses the nonce, and returns the transaction's hash.
+    fn authorize_transaction(&mut self, signed: &SignedTransaction) -> Result<Hash, Violation> {
+        let Transaction { from, nonce, expiry_height, .. } = signed.transaction;
+        let (hash, height) = (signed.transaction.compute_hash(self.spec.chain_id()), self.height());
+        let max_expiry_height =
+            height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
+        let sender = self.find_account(from, height);
+        if !sender.is_some_and(|sender| sender.public_key.verify(&hash, &signed.signature))
+            || !(height..=max_expiry_height).contains(&expiry_height)
+        {
+            return Err(Violation::InvalidTransaction { hash, height });
+        }
+        if self.used_nonces.insert((from, nonce), height).is_some() {
+            return Err(Violation::ReusedNonce { account: from, nonce, height });
+        }
+        Ok(hash)
+    }
+
+    fn execute_transaction(&mut self, transaction: &Transaction) -> Outcome {
+        let (from, height) = (transaction.from, self.height());
+        let source = self.spec.get_shard(from);
+        match transaction.operation {
+            Operation::Transfer { to, currency, amount, .. } => {
+                if self.find_account(to, height.saturating_sub(1)).is_none() {
+                    return Outcome::Declined(DeclineReason::UnknownRecipient);
+                }
+                if self.get_balance(from, currency) < amount.0 {
+                    return Outcome::Declined(DeclineReason::InsufficientFunds);
+                }
+                self.get_account_mut(from).balances[currency.as_index()] -= amount.0;
+                let destination = self.spec.get_shard(to);
+                if destination == source {
+                    self.get_account_mut(to).balances[currency.as_index()] += amount.0;
+                } else {
+                    let batch = BatchId { height, source, destination };
+                    self.pending_batches.entry(batch).or_default().push(transaction.clone());
+                }
+            }
+            Operation::OpenAccount { public_key } => {
+                let (leaf_index, shard_count) =
+                    (self.count_accounts(source), self.spec.shard_count());
+                let account = AccountValue { public_key, balances: Default::default() };
+                self.get_shard_mut(source).push(account);
+                return Outcome::Opened(AccountId::from_leaf_index(
+                    source,
+                    leaf_index,
+                    shard_count,
+                ));
+            }
+            Operation::RotateKey { public_key } => {
+                self.get_account_mut(from).public_key = public_key;
+                self.rotation_heights.insert(from, height);
+            }
+        }
+        Outcome::Applied
+    }
+
+    fn check_supply(&self) -> Result<(), Violation> {
+        let (height, mut totals) = (self.height(), [0_u128; CURRENCY_CODES.len()]);
+        for account in self.history[height.0 as usize].iter().flatten() {
+            for (total, balance) in totals.iter_mut().zip(account.balances) {
+                *total += u128::from(balance);
+            }
+        }
+        for transfers in self.pending_batches.values() {
+            for ((_, currency), amount) in sum_transfers(transfers) {
+                totals[currency.as_index()] += u128::from(amount);
+            }
+        }
+        for (index, (actual, entry)) in
+            (0..).zip(totals.into_iter().zip(&self.spec.genesis().currencies))
+        {
+            let (currency, expected) = (CurrencyId(index), entry.supply.0.into());
+            if actual != expected {
+                return Err(Violation::Supply { currency, height, actual, expected });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_credit_delays(&mut self) -> Result<(), Violation> {
+        let height = self.height();
+        for (stall_height, &last) in
+            self.last_stall_heights.iter_mut().zip(&self.last_chunk_heights)
+        {
+            if height.count_blocks_since(last) >= STALL_BLOCKS {
+                *stall_height = height;
+            }
+        }
+        let late_batch = self.pending_batches.keys().find(|batch| {
+            height.count_blocks_since(batch.height) >= MAX_CREDIT_DELAY_BLOCKS
+                && self.last_stall_heights[batch.destination.as_index()] < batch.height
+        });
+        late_batch.map_or(Ok(()), |&batch| Err(Violation::LateCredit { batch, height }))
+    }
+}

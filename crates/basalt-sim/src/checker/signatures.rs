@@ -1,0 +1,52 @@
+//! Checks that an honest validator signs at most one value for each round and step.
+
+use std::collections::BTreeMap;
+
+use basalt_protocol::{HeightMessage, Message};
+use basalt_types::{Hash, Height, PeerId, PublicKey, Round, VoteKind};
+
+use crate::Violation;
+
+pub(crate) struct SignatureLog {
+    chain_id: Hash,
+    network_keys: Vec<PublicKey>,
+    /// Outlives restarts of the signers.
+    signed_hashes: BTreeMap<(PeerId, Height, Round, &'static str), Hash>,
+}
+
+impl SignatureLog {
+    pub fn new(spec: &basalt_types::ChainSpec) -> Self {
+        let network_keys =
+            spec.genesis().validators.iter().map(|entry| entry.network_key).collect();
+        Self { chain_id: *spec.chain_id(), network_keys, signed_hashes: BTreeMap::new() }
+    }
+
+    /// Exempts the earlier signatures of `node`, whose rollback counts as faulty stake.
+    pub fn forget_signer(&mut self, node: PeerId) {
+        self.signed_hashes.retain(|(signer, ..), _| *signer != node);
+    }
+
+    pub fn check_message(&mut self, node: PeerId, message: &Message) -> Result<(), Violation> {
+        let &Message::AtHeight(height, ref message) = message else { return Ok(()) };
+        let (round, step, hash) = match message {
+            HeightMessage::Vote(signed) => match signed.vote.kind {
+                VoteKind::Prevote(hash) => (signed.vote.round, "prevote", hash),
+                VoteKind::Precommit(hash) => (signed.vote.round, "precommit", hash),
+                VoteKind::Timeout => return Ok(()),
+            },
+            HeightMessage::Proposal { proposal, signature, .. } => {
+                let digest = proposal.compute_digest(&self.chain_id);
+                let is_relayed = !self.network_keys[node.as_index()].verify(&digest, signature);
+                if is_relayed {
+                    return Ok(());
+                }
+                (proposal.round, "proposal", digest)
+            }
+            _ => return Ok(()),
+        };
+        if *self.signed_hashes.entry((node, height, round, step)).or_insert(hash) != hash {
+            return Err(Violation::Equivocation { node, height, round, step });
+        }
+        Ok(())
+    }
+}

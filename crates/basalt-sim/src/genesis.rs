@@ -1,0 +1,136 @@
+//! The genesis, keys and initial disks of a scenario.
+
+use std::sync::{Arc, LazyLock};
+
+use basalt_genesis::{
+    CommitteePolicy, CurrencyPlan, GenesisPlan, Host, OpeningState, UserAccounts, ValidatorPlan,
+};
+use basalt_protocol::Role;
+use basalt_runtime::{Account, ShardState};
+use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
+use basalt_types::{
+    AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId, Hash,
+    HashDomain, PeerId, PublicKey, SecretKey, ValidatorId,
+};
+
+use crate::Scenario;
+use crate::signatures::{LinearKey, LinearScheme};
+
+/// The balance of each funded account in each currency.
+pub const OPENING_BALANCE: Amount = Amount(1000);
+pub(crate) const CURRENCY_CODES: [&str; 3] = ["USD", "EUR", "MXN"];
+/// Small segments let pruning take effect within a short run.
+pub(crate) const MAX_SEGMENT_RECORDS: usize = 4;
+
+/// All accounts share these keys, so a client can sign whichever rotation was finalized.
+pub(crate) static ACCOUNT_KEYS: LazyLock<[(PublicKey, SecretKey); 3]> = LazyLock::new(|| {
+    let keys = [1, 2, 3].map(|byte| SecretKey::from_seed(&[byte; 32]));
+    keys.map(|key| (key.get_public_key(), key))
+});
+
+pub(crate) fn get_account_key(public_key: PublicKey) -> &'static SecretKey {
+    &ACCOUNT_KEYS.iter().find(|(key, _)| *key == public_key).expect("accounts use ACCOUNT_KEYS").1
+}
+
+/// Returns the key with which `validator` signs proposals and witness manifests.
+pub fn derive_network_key(validator: ValidatorId) -> SecretKey {
+    SecretKey::from_seed(&Hash::from_value(HashDomain::DerivedKey, &("network", validator)).0)
+}
+
+struct FundedAccounts {
+    account_count: u64,
+}
+
+impl UserAccounts for FundedAccounts {
+    fn count_accounts(&self) -> u64 {
+        self.account_count
+    }
+
+    fn sum_balances(&self, _: CurrencyId) -> u128 {
+        (self.account_count * OPENING_BALANCE.0).into()
+    }
+
+    fn create_accounts(&self, ids: &[AccountId]) -> Vec<Account> {
+        let balances = (0..CURRENCY_CODES.len() as u8).map(|id| (CurrencyId(id), OPENING_BALANCE));
+        vec![Account::new(ACCOUNT_KEYS[0].0, balances); ids.len()]
+    }
+}
+
+fn build_plan(scenario: &Scenario) -> GenesisPlan {
+    let plan_validator = |(index, &stake): (u16, &u64)| {
+        let network_key = derive_network_key(ValidatorId(index)).get_public_key();
+        let region = scenario.get_region_index(PeerId(index)).to_string();
+        ValidatorPlan {
+            // The stand-in scheme never reads these two fields, but keys must be distinct.
+            consensus_key: BlsPublicKey(std::array::from_fn(|offset| network_key.0[offset % 32])),
+            possession_proof: BlsSignature([0; 48]),
+            network_key,
+            stake,
+            host: Host { region, name: index.to_string() },
+        }
+    };
+    let (account_count, key) = (scenario.account_count, ACCOUNT_KEYS[0].0);
+    let currencies = CURRENCY_CODES.map(|code| {
+        let supply = Amount((account_count + 1) * OPENING_BALANCE.0);
+        let currency = Currency { code: code.into(), decimals: 2, supply, treasury: AccountId(0) };
+        CurrencyPlan { currency, treasury_key: key }
+    });
+    let users = Box::new(FundedAccounts { account_count });
+    let opening_state = OpeningState::new(users, currencies.into(), key, scenario.shard_count);
+    let mut committee = CommitteePolicy { allows_unsafe_sizes: true, ..Default::default() };
+    if let Some(seat_count) = scenario.seat_count {
+        committee.set_seat_count(seat_count);
+    }
+    GenesisPlan {
+        name: format!("simulation-{}", scenario.seed),
+        parameters: scenario.parameters.clone(),
+        committee,
+        validators: (0..).zip(&scenario.stakes).map(plan_validator).collect(),
+        opening_state: opening_state.expect("the scenario's accounts are valid"),
+    }
+}
+
+pub(crate) struct TestChain {
+    pub spec: Arc<ChainSpec>,
+    pub opening_states: Vec<ShardState>,
+}
+
+impl TestChain {
+    pub fn new(scenario: &Scenario) -> Self {
+        let (genesis, opening_states) = build_plan(scenario).build().expect("the plan is valid");
+        let scheme = Arc::new(LinearScheme::new(scenario.stakes.len()));
+        let spec = ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid");
+        Self { spec: Arc::new(spec), opening_states }
+    }
+
+    pub fn build_role(&self, scenario: &Scenario, node: PeerId) -> Role {
+        let Some(id) = self.spec.find_validator(node) else {
+            let shards = scenario.observers[node.as_index() - scenario.stakes.len()].clone();
+            return Role::Observer { shards };
+        };
+        let consensus_key = Arc::new(LinearKey::new(id));
+        Role::Validator { id, consensus_key, network_key: derive_network_key(id) }
+    }
+
+    pub fn open_store(&self, disk: &MemoryFileSystem, role: &Role) -> Result<Store, StoreError> {
+        let options =
+            StoreOptions { max_segment_records: MAX_SEGMENT_RECORDS, ..Default::default() };
+        let shards = role.get_shards(&self.spec);
+        Store::open(Arc::new(disk.clone()), self.spec.chain_id(), shards, options)
+    }
+
+    /// Returns the disk of a node that has never run: an empty vote record and the opening states.
+    pub fn create_disk(&self, role: &Role) -> MemoryFileSystem {
+        let disk = MemoryFileSystem::new();
+        let initialize_store = |store: Store| {
+            for stored in store.iter_shards() {
+                stored
+                    .snapshots()
+                    .write(&self.opening_states[stored.shard().as_index()].freeze())?;
+            }
+            store.votes().write_synced(&[])
+        };
+        self.open_store(&disk, role).and_then(initialize_store).expect("a new disk has no faults");
+        disk
+    }
+}

@@ -1,0 +1,36 @@
+//! A deterministic simulator of the production [`basalt_protocol::Node`] and its store.
+//!
+//! One thread runs a whole network in virtual time. Every choice follows from a seed, so a seed and
+//! a commit reproduce a run. `docs/simulation.md` describes the faults and the checks.
+//!
+//! ```
+//! use basalt_sim::{Scenario, Simulation};
+//!
+//! Simulation::new(Scenario::from_seed(7)).run_until_recovered()?;
+//! # Ok::<(), basalt_sim::Violation>(())
+//! ```
+
+mod adversary;
+mod checker;
+mod counters;
+mod fault;
+mod generator;
+mod genesis;
+mod lanes;
+mod mutation;
+mod scenario;
+mod signatures;
+mod simulation;
+mod violation;
+mod workload;
+
+pub use adversary::{AdversaryPlan, Behavior};
+pub use checker::BlockRecord;
+pub use counters::Counters;
+pub use fault::{Fault, FaultKind, Outage};
+pub use genesis::{OPENING_BALANCE, derive_network_key};
+pub use mutation::mutate_message;
+pub use scenario::{MAX_REGION_COUNT, Scenario};
+pub use simulation::{Interceptor, Simulation};
+pub use violation::Violation;
+pub use workload::{Recipients, Workload};

@@ -1,0 +1,85 @@
+//! The complete description of one simulation.
+
+use std::num::NonZeroU64;
+
+use basalt_protocol::ProtocolConfig;
+use basalt_types::{Parameters, PeerId, ShardId};
+
+use crate::{AdversaryPlan, Fault, Recipients, Workload};
+
+/// Number of regions with known round-trip times.
+pub const MAX_REGION_COUNT: usize = 4;
+
+/// A network, its workload and its faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Determines the chain id and every random choice.
+    pub seed: u64,
+    /// The stake of each validator.
+    pub stakes: Vec<u64>,
+    /// The shards of each observer. Observers are numbered after the validators.
+    pub observers: Vec<Vec<ShardId>>,
+    /// Nodes are assigned to this many regions in rotation, at most [`MAX_REGION_COUNT`].
+    pub region_count: usize,
+    /// Number of shards.
+    pub shard_count: u16,
+    /// Number of funded accounts.
+    pub account_count: u64,
+    /// Forces a committee size, even an unsafe one. `None` derives the default size.
+    pub seat_count: Option<u16>,
+    /// The genesis parameters.
+    pub parameters: Parameters,
+    /// The settings of every node.
+    pub config: ProtocolConfig,
+    /// The generated client requests.
+    pub workload: Workload,
+    /// Faults of machines and links.
+    pub faults: Vec<Fault>,
+    /// A fault of less than a third of stake that outlasts the others. Finality must return while
+    /// it is still active.
+    pub lasting_fault: Option<Fault>,
+    /// The Byzantine validators.
+    pub adversary: AdversaryPlan,
+    /// Whether a validator with an old disk may contradict a signature that the disk lacks.
+    pub permits_undetected_rollback: bool,
+}
+
+impl Scenario {
+    /// Returns a fault-free network with equal stakes, four regions and a light workload.
+    pub fn new(seed: u64, validator_count: usize, shard_count: u16) -> Self {
+        Self {
+            seed,
+            stakes: vec![1000; validator_count],
+            observers: Vec::new(),
+            region_count: MAX_REGION_COUNT,
+            shard_count,
+            account_count: 8 * u64::from(shard_count),
+            seat_count: None,
+            parameters: Parameters::default(),
+            config: ProtocolConfig {
+                retention_blocks: 32,
+                snapshot_interval_blocks: NonZeroU64::new(8).expect("8 is not zero"),
+                ..ProtocolConfig::default()
+            },
+            workload: Workload {
+                requests_per_second: 3,
+                max_batch_length: 3,
+                recipients: Recipients::Uniform,
+            },
+            faults: Vec::new(),
+            lasting_fault: None,
+            adversary: AdversaryPlan::default(),
+            permits_undetected_rollback: false,
+        }
+    }
+
+    /// Iterates over the validators, then the observers.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = PeerId> + use<> {
+        (0..(self.stakes.len() + self.observers.len()) as u16).map(PeerId)
+    }
+
+    /// Returns the region of `node`.
+    pub fn get_region_index(&self, node: PeerId) -> usize {
+        node.as_index() % self.region_count
+    }
+}

@@ -1,0 +1,257 @@
+//! One machine: its disk, its clocks, and the driver of its node.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use basalt_protocol::{
+    Action, Completion, Event, Input, Lane, Message, Node, NodeSetup, NodeStatus, Now, Role,
+    SharedShardView,
+};
+use basalt_store::{MemoryFileSystem, Store, StoreError};
+use basalt_types::{Height, PeerId, ShardId};
+use rand::RngExt;
+
+use super::network::Uplink;
+use super::{Simulation, Task};
+use crate::adversary::Envelope;
+use crate::fault::Conditions;
+use crate::genesis::TestChain;
+use crate::lanes::Lanes;
+use crate::{Scenario, Violation};
+
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+/// Other inputs and jobs can overtake a completion within this time.
+const MAX_COMPLETION_DELAY: Duration = Duration::from_micros(500);
+
+pub(super) enum ProcessEvent {
+    Message { from: PeerId, message: Rc<Message> },
+    ClientRequest(Box<Input>),
+    Timer { deadline: Duration },
+    ExecuteJob { job_id: u64, started_at: Duration },
+    FinishJob { lane: Lane, completion: Completion },
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    pub store: Store,
+    pub lanes: Lanes,
+    pub status: Option<NodeStatus>,
+    views: BTreeMap<ShardId, SharedShardView>,
+    timer_deadline: Duration,
+}
+
+pub(super) struct Machine {
+    pub role: Role,
+    pub disk: MemoryFileSystem,
+    pub backup: Option<MemoryFileSystem>,
+    pub conditions: Conditions,
+    pub uplink: Uplink,
+    pub process: Option<Process>,
+    pub start_count: u32,
+    /// The chain's height when the disk last lost synced data.
+    pub data_loss_height: Option<Height>,
+}
+
+impl Machine {
+    pub fn new(scenario: &Scenario, chain: &TestChain, node: PeerId) -> Self {
+        let role = chain.build_role(scenario, node);
+        Self {
+            disk: chain.create_disk(&role),
+            role,
+            backup: None,
+            conditions: Conditions::from_faults([]),
+            uplink: Uplink::new(scenario.get_region_index(node)),
+            process: None,
+            start_count: 0,
+            data_loss_height: None,
+        }
+    }
+
+    fn read_clocks(&self, now: Duration) -> Now {
+        let unix_ms = START_UNIX_MS + now.as_millis() as u64;
+        let unix_ms = unix_ms.saturating_add_signed(self.conditions.clock_offset_ms);
+        Now { monotonic: now, unix_ms }
+    }
+}
+
+impl Simulation {
+    pub(super) fn schedule_event(&mut self, time: Duration, node: PeerId, event: ProcessEvent) {
+        let start_count = self.machines[node.as_index()].start_count;
+        self.schedule_task(time, Task::Process { node, start_count, event });
+    }
+
+    pub(super) fn start_process(&mut self, id: PeerId) -> Result<(), StoreError> {
+        let machine = &mut self.machines[id.as_index()];
+        let setup = NodeSetup {
+            spec: self.chain.spec.clone(),
+            config: self.scenario.config.clone(),
+            role: machine.role.clone(),
+            random_seed: self.rng.random(),
+        };
+        let store = self.chain.open_store(&machine.disk, &machine.role)?;
+        let node = Node::open(setup, &store, machine.read_clocks(self.now))?;
+        let (views, lanes, deadline) = (node.get_shard_views(), Lanes::default(), self.now);
+        machine.process =
+            Some(Process { node, store, lanes, status: None, views, timer_deadline: deadline });
+        machine.start_count += 1;
+        self.checker.record_restart(id);
+        self.schedule_event(deadline, id, ProcessEvent::Timer { deadline });
+        Ok(())
+    }
+
+    pub(super) fn handle_process_event(
+        &mut self,
+        node: PeerId,
+        event: ProcessEvent,
+    ) -> Result<(), Violation> {
+        let machine = &mut self.machines[node.as_index()];
+        let (clocks, paused_until) =
+            (machine.read_clocks(self.now), machine.conditions.paused_until);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        if paused_until > self.now {
+            self.schedule_event(paused_until, node, event);
+            return Ok(());
+        }
+        let input = match event {
+            ProcessEvent::Message { from, message } => {
+                Some(Input::Message { from, message: Rc::unwrap_or_clone(message) })
+            }
+            ProcessEvent::ClientRequest(input) => Some(*input),
+            ProcessEvent::Timer { deadline } if deadline != process.timer_deadline => return Ok(()),
+            ProcessEvent::Timer { .. } => {
+                process.timer_deadline = Duration::MAX;
+                (process.node.get_next_deadline() <= self.now).then_some(Input::Timeout)
+            }
+            ProcessEvent::ExecuteJob { job_id, started_at } => {
+                let job = process.lanes.started_jobs.remove(&job_id).expect("a job runs once");
+                let (lane, result) = (job.lane, job.run(&process.store, started_at));
+                return self.handle_job_result(node, lane, result);
+            }
+            ProcessEvent::FinishJob { lane, completion } => {
+                process.lanes.release_thread(lane);
+                Some(Input::JobFinished(completion))
+            }
+        };
+        if let Some(input) = input {
+            process.node.handle(clocks, input);
+        }
+        let actions = process.node.take_actions();
+        // All actions are performed, so that a test can continue after an expected violation.
+        let results = actions.into_iter().map(|action| self.perform_action(node, action));
+        let result = results.fold(Ok(()), Result::and);
+        self.schedule_jobs_and_timer(node);
+        result
+    }
+
+    fn get_process(&mut self, node: PeerId) -> &mut Process {
+        self.machines[node.as_index()].process.as_mut().expect("the node handled an input")
+    }
+
+    fn handle_job_result(
+        &mut self,
+        node: PeerId,
+        lane: Lane,
+        result: Result<Completion, StoreError>,
+    ) -> Result<(), Violation> {
+        let machine = &mut self.machines[node.as_index()];
+        match result {
+            Ok(completion) => {
+                let time = self.now + MAX_COMPLETION_DELAY.mul_f64(self.rng.random());
+                self.schedule_event(time, node, ProcessEvent::FinishJob { lane, completion });
+            }
+            Err(_) if machine.conditions.is_disk_full => {
+                self.counters.add("node.stopped_on_full_disk", 1);
+                machine.process = None;
+            }
+            Err(error) => return Err(Violation::Store { node, reason: error.to_string() }),
+        }
+        Ok(())
+    }
+
+    fn schedule_jobs_and_timer(&mut self, node: PeerId) {
+        let (now, conditions) = (self.now, self.machines[node.as_index()].conditions);
+        while let Some((job_id, cost)) = self.get_process(node).lanes.start_job(now, &conditions) {
+            let time = now + cost.mul_f64(self.rng.random_range(0.5..1.5));
+            self.schedule_event(time, node, ProcessEvent::ExecuteJob { job_id, started_at: now });
+        }
+        let process = self.get_process(node);
+        let deadline = process.node.get_next_deadline();
+        if deadline < process.timer_deadline {
+            process.timer_deadline = deadline;
+            self.schedule_event(deadline, node, ProcessEvent::Timer { deadline });
+        }
+    }
+
+    fn perform_action(&mut self, node: PeerId, action: Action) -> Result<(), Violation> {
+        match action {
+            Action::Send { recipients, message, expires_at } => {
+                self.checker.record_chunks(&message);
+                let envelope = Envelope { from: node, recipients, message };
+                if self.is_honest(node) {
+                    self.checker.signatures.check_message(node, &envelope.message)?;
+                    self.send_message(envelope, expires_at);
+                } else {
+                    let process = self.machines[node.as_index()].process.as_ref();
+                    let views = &process.expect("the node handled an input").views;
+                    self.adversary.rewrite_message(&self.checker, views, envelope);
+                }
+                for forged in self.adversary.take_messages(&mut self.counters) {
+                    self.checker.record_chunks(&forged.message);
+                    self.send_message(forged, Duration::MAX);
+                }
+            }
+            Action::Run(job) => {
+                let now = self.now;
+                self.get_process(node).lanes.push_job(job, now);
+            }
+            Action::Submitted { request, results } => {
+                self.finish_submission(node, request, results)
+            }
+            Action::ReadBarrier { request, height } => self.finish_read(node, request, height)?,
+            Action::Report(event) => self.handle_report(node, event)?,
+        }
+        Ok(())
+    }
+
+    fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
+        if let Event::BlockFinalized { block, head } = event {
+            return self.checker.check_block(node, self.now, block, head);
+        }
+        if !matches!(event, Event::StepReached { .. }) {
+            tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
+        }
+        match event {
+            Event::Status(status) => {
+                let is_honest = self.is_honest(node);
+                let process = self.machines[node.as_index()].process.as_mut();
+                let process = process.expect("the node handled an input");
+                process.status = Some(status);
+                for (&shard, view) in process.views.iter().filter(|_| is_honest) {
+                    self.checker.check_view(node, shard, view)?;
+                }
+            }
+            _ if !self.is_honest(node) => {}
+            Event::CreditDetailsStored { shard, height, details } => {
+                self.checker.check_credit_details(node, shard, height, &details)?;
+            }
+            Event::PeerBanned { peer, reason } if self.is_honest(peer) => {
+                return Err(Violation::HonestPeerBanned { node, peer, reason });
+            }
+            Event::RollbackDetected
+                if self.machines[node.as_index()].data_loss_height.is_none() =>
+            {
+                return Err(Violation::FalseRollback { node });
+            }
+            Event::InvalidChunkFinalized { shard, height, reason } => {
+                return Err(Violation::InvalidChunkReported { node, shard, height, reason });
+            }
+            Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
+            Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
+            Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),
+            Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
+            _ => {}
+        }
+        Ok(())
+    }
+}

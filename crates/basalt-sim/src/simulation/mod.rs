@@ -1,0 +1,198 @@
+//! The event loop that drives every node in virtual time.
+
+mod clients;
+mod faults;
+mod machine;
+mod network;
+mod progress;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use basalt_chain::ChainHead;
+use basalt_protocol::{Message, NodeStatus};
+use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::clients::Clients;
+use self::machine::{Machine, ProcessEvent};
+use crate::adversary::Adversary;
+use crate::checker::{BlockRecord, Checker};
+use crate::genesis::TestChain;
+use crate::{Counters, Fault, Scenario, Violation};
+
+/// Replaces a message from the first peer to the second by any messages, each with an extra delay.
+pub type Interceptor = Box<dyn FnMut(PeerId, PeerId, &Message) -> Vec<(Duration, Message)>>;
+
+enum Task {
+    /// Ignored if the node has restarted since its `start_count` had this value.
+    Process {
+        node: PeerId,
+        start_count: u32,
+        event: ProcessEvent,
+    },
+    StartFault(Fault),
+    EndFault {
+        fault_id: u64,
+    },
+    SendClientRequest,
+}
+
+/// A network of production nodes with its clients, faults, adversary and checks.
+pub struct Simulation {
+    scenario: Scenario,
+    chain: TestChain,
+    now: Duration,
+    /// Ordered by time, then by the order of scheduling.
+    tasks: BTreeMap<(Duration, u64), Task>,
+    task_count: u64,
+    rng: ChaCha8Rng,
+    machines: Vec<Machine>,
+    active_faults: BTreeMap<u64, Fault>,
+    faults_end: Duration,
+    adversary: Adversary,
+    interceptor: Option<Interceptor>,
+    clients: Clients,
+    checker: Checker,
+    trace_hasher: DefaultHasher,
+    counters: Counters,
+}
+
+impl Simulation {
+    /// Starts every node of `scenario` from the genesis.
+    pub fn new(scenario: Scenario) -> Self {
+        let chain = TestChain::new(&scenario);
+        let mut simulation = Self {
+            now: Duration::ZERO,
+            tasks: BTreeMap::new(),
+            task_count: 0,
+            rng: ChaCha8Rng::seed_from_u64(!scenario.seed),
+            machines: scenario.iter_nodes().map(|id| Machine::new(&scenario, &chain, id)).collect(),
+            active_faults: BTreeMap::new(),
+            faults_end: Duration::ZERO,
+            adversary: Adversary::new(&scenario, &chain),
+            interceptor: None,
+            clients: Clients::new(&scenario, &chain),
+            checker: Checker::new(&chain),
+            trace_hasher: DefaultHasher::new(),
+            counters: Counters::default(),
+            scenario: scenario.clone(),
+            chain,
+        };
+        for node in scenario.iter_nodes() {
+            simulation.start_process(node).expect("a new disk opens");
+        }
+        scenario.faults.into_iter().for_each(|fault| simulation.schedule_fault(fault));
+        if let Some(fault) = scenario.lasting_fault {
+            simulation.schedule_task(fault.start, Task::StartFault(fault));
+        }
+        simulation.schedule_task(Duration::ZERO, Task::SendClientRequest);
+        simulation
+    }
+
+    /// Advances virtual time by `duration`, and stops at the first violation.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.now + duration;
+        while self.run_next_task(end)? {}
+        self.now = end;
+        Ok(())
+    }
+
+    /// Advances virtual time until `is_met` holds. Reaching `timeout` first is a violation.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut is_met: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let end = self.now + timeout;
+        while !is_met(self) {
+            if !self.run_next_task(end)? {
+                let reason = format!("the condition is unmet at height {}", self.head().height());
+                return Err(Violation::NoProgress { timeout, reason });
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes every later message through `interceptor`.
+    pub fn set_interceptor(&mut self, interceptor: Option<Interceptor>) {
+        self.interceptor = interceptor;
+    }
+
+    /// The virtual time.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// The highest block that any node has finalized.
+    pub fn head(&self) -> &Arc<ChainHead> {
+        self.checker.head()
+    }
+
+    /// Every finalized block, from height 1.
+    pub fn blocks(&self) -> &[BlockRecord] {
+        self.checker.blocks()
+    }
+
+    /// How often each kind of fault, forgery and event has occurred.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// Returns a hash of the time, sender, recipients and bytes of every message so far.
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+
+    /// Returns the latest status of `node`, or `None` while it is stopped.
+    pub fn get_status(&self, node: PeerId) -> Option<&NodeStatus> {
+        self.machines[node.as_index()].process.as_ref()?.status.as_ref()
+    }
+
+    /// Returns the total size of the files of `node`.
+    pub fn count_disk_bytes(&self, node: PeerId) -> u64 {
+        self.machines[node.as_index()].disk.count_used_bytes()
+    }
+
+    /// Returns the model's balance at the head. Every honest replica is checked against the model.
+    pub fn get_balance(&self, account: AccountId, currency: CurrencyId) -> Amount {
+        Amount(self.checker.model.get_balance(account, currency))
+    }
+
+    /// Returns the height and outcome of a finalized transaction.
+    pub fn find_outcome(&self, transaction_hash: &Hash) -> Option<(Height, Outcome)> {
+        self.checker.model.find_outcome(transaction_hash)
+    }
+
+    fn is_honest(&self, node: PeerId) -> bool {
+        !self.adversary.controls_node(node)
+    }
+
+    fn schedule_task(&mut self, time: Duration, task: Task) {
+        self.task_count += 1;
+        self.tasks.insert((time.max(self.now), self.task_count), task);
+    }
+
+    /// Returns whether a task was due at or before `end`.
+    fn run_next_task(&mut self, end: Duration) -> Result<bool, Violation> {
+        let Some(entry) = self.tasks.first_entry().filter(|entry| entry.key().0 <= end) else {
+            return Ok(false);
+        };
+        let ((time, task_id), task) = entry.remove_entry();
+        self.now = time;
+        match task {
+            Task::Process { node, start_count, event } => {
+                if self.machines[node.as_index()].start_count == start_count {
+                    self.handle_process_event(node, event)?;
+                }
+            }
+            Task::StartFault(fault) => self.start_fault(task_id, fault)?,
+            Task::EndFault { fault_id } => self.end_fault(fault_id)?,
+            Task::SendClientRequest => self.send_client_request(),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,180 @@
+//! The checks of progress after the last fault has ended.
+
+use std::time::Duration;
+
+use basalt_protocol::Standing;
+use basalt_store::{ShardStore, Store};
+use basalt_types::{Height, PeerId, Round, ValidatorId};
+
+use super::Simulation;
+use crate::Violation;
+use crate::genesis::MAX_SEGMENT_RECORDS;
+
+/// Time from the end of the last fault until blocks must be on schedule again.
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Block counts and the times within which they must then be reached. A block on schedule is up to
+/// 600 ms later than its parent if it waits for the endorsement timeout.
+const BLOCK_DEADLINES: [(usize, Duration); 2] =
+    [(5, Duration::from_millis(5600)), (10, Duration::from_secs(11))];
+/// Time for the chain to record stopped validators as absent, while they are drawn as proposers.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Further time until every honest node must have recovered completely.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same with Byzantine validators, which never stop and may waste each of their turns.
+const BYZANTINE_RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+/// A transaction that expires within this many blocks of the last fault need not execute.
+const INCLUSION_BLOCKS: u64 = 40;
+/// Records beyond the retention window: the pruning interval and partly expired segments.
+const PRUNING_SLACK_BLOCKS: u64 = 16 + 3 * MAX_SEGMENT_RECORDS as u64;
+/// An endorser keeps a chunk for 64 blocks after it is durable.
+const ENDORSED_RETENTION_BLOCKS: u64 = 64;
+
+/// Returns `Err` with the formatted reason unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($reason:tt)+) => {
+        let is_met: bool = $condition;
+        if !is_met {
+            return Err(format!($($reason)+));
+        }
+    };
+}
+
+impl Simulation {
+    /// Runs through the last fault, then checks that finality returns in time and that every
+    /// honest node, every shard and every accepted transaction recovers.
+    pub fn run_until_recovered(&mut self) -> Result<(), Violation> {
+        self.run_for(self.faults_end.saturating_sub(self.now))?;
+        let fault_height = self.head().height();
+        self.run_for(FINALITY_TIMEOUT)?;
+        self.scenario.workload.requests_per_second = 0;
+        let mut timeout = BYZANTINE_RECOVERY_TIMEOUT;
+        if self.scenario.adversary.validators.is_empty() {
+            timeout = RECOVERY_TIMEOUT;
+            self.check_finality(fault_height)?;
+        }
+        while let Some(&fault_id) = self.active_faults.keys().next() {
+            self.end_fault(fault_id)?;
+            self.counters.add("fault.lasting", 1);
+        }
+        let deadline = self.now + timeout;
+        while let Err(reason) = self.check_recovery(fault_height) {
+            if self.now >= deadline {
+                return Err(Violation::NoProgress { timeout, reason });
+            }
+            self.run_for(Duration::from_millis(330))?;
+        }
+        self.counters.add("chain.blocks", self.head().height().0);
+        self.checker.model.count_outcomes(&mut self.counters);
+        Ok(())
+    }
+
+    /// Until stopped validators are recorded as absent, each round may draw one as its proposer, so
+    /// no fixed timeout holds. Such a run is counted, and checked again once they are absent.
+    fn check_finality(&mut self, fault_height: Height) -> Result<(), Violation> {
+        let Err(violation) = self.check_block_rate() else { return Ok(()) };
+        let nodes = self.scenario.lasting_fault.iter().flat_map(|fault| &fault.nodes);
+        let stopped: Vec<_> = nodes.map(|node| ValidatorId(node.0)).collect();
+        let drew_stopped_proposer = |parent_height: u64| {
+            let parent = self.checker.find_head(Height(parent_height)).expect("it is finalized");
+            stopped.contains(&parent.duties().get_proposer(Round(0)))
+                || stopped.contains(&parent.duties().get_proposer(Round(1)))
+        };
+        if !matches!(violation, Violation::NoProgress { .. })
+            || !(fault_height.0..=self.head().height().0).any(drew_stopped_proposer)
+        {
+            return Err(violation);
+        }
+        self.counters.add("chain.delayed_by_stopped_proposers", 1);
+        self.run_until(ABSENCE_TIMEOUT, |state| {
+            !stopped.iter().any(|&id| state.head().duties().is_present(id))
+        })?;
+        self.check_block_rate()
+    }
+
+    fn check_block_rate(&mut self) -> Result<(), Violation> {
+        let (start, first_count) = (self.now, self.blocks().len());
+        for (expected_count, window) in BLOCK_DEADLINES {
+            self.run_for(start + window - self.now)?;
+            let block_count = self.blocks().len() - first_count;
+            if block_count < expected_count {
+                let reason =
+                    format!("{block_count} blocks were finalized in the following {window:?}");
+                return Err(Violation::NoProgress { timeout: FINALITY_TIMEOUT, reason });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_recovery(&self, fault_height: Height) -> Result<(), String> {
+        let min_height = fault_height.saturating_add(4).max(self.head().height().saturating_sub(3));
+        for (shard, summary) in self.head().ledger().shards().iter().enumerate() {
+            let height = summary.last_chunk.height;
+            require!(height >= min_height, "shard {shard} has no chunk above height {height}");
+        }
+        for node in self.scenario.iter_nodes().filter(|&node| self.is_honest(node)) {
+            self.check_node(node, min_height).map_err(|reason| format!("node {node} {reason}"))?;
+        }
+        let batch = self.checker.model.find_pending_batch();
+        require!(batch.is_none(), "batch {batch:?} is not applied");
+        let hash = self.find_unresolved_transaction(fault_height.saturating_add(INCLUSION_BLOCKS));
+        require!(hash.is_none(), "accepted transaction {hash:?} is not executed");
+        let request = self.find_unanswered_request();
+        require!(request.is_none(), "request {request:?} has no answer");
+        Ok(())
+    }
+
+    fn check_node(&self, node: PeerId, min_height: Height) -> Result<(), String> {
+        let process = self.machines[node.as_index()].process.as_ref().ok_or("is stopped")?;
+        let status = process.status.as_ref().ok_or("has reported no status")?;
+        let is_current = status.is_caught_up
+            && matches!(status.standing, Standing::Voting | Standing::Observing)
+            && status.height >= min_height
+            && status.shards.iter().all(|shard| shard.height >= Some(min_height));
+        require!(is_current, "has {status:?}, expected height {min_height}");
+        let validator = self.chain.spec.find_validator(node);
+        require!(validator.is_none_or(|id| self.head().duties().is_present(id)), "has no duties");
+        self.check_pruning(&process.store)?;
+        process.store.iter_shards().try_for_each(|stored| self.check_credit_details(stored))
+    }
+
+    fn check_credit_details(&self, stored: &ShardStore) -> Result<(), String> {
+        let first_height =
+            self.head().height().saturating_sub(self.scenario.config.retention_blocks);
+        let shard = stored.shard();
+        for height in stored.chunks().list_keys(first_height..) {
+            let is_complete = self.checker.model.find_credit_details(shard, height).is_none()
+                || stored.credit_details().contains(&height)
+                || matches!(stored.chunks().get(&height), Ok(None));
+            require!(is_complete, "lacks the credit details of shard {shard} at height {height}");
+        }
+        Ok(())
+    }
+
+    fn check_pruning(&self, store: &Store) -> Result<(), String> {
+        let config = &self.scenario.config;
+        // History starts at the last sparse snapshot before the retention window.
+        let retention_blocks =
+            if config.archive { self.head().height().0 } else { config.retention_blocks };
+        let history_limit = retention_blocks * 3 / 2
+            + 3 * config.snapshot_interval_blocks.get()
+            + PRUNING_SLACK_BLOCKS;
+        let endorsed_limit = u64::from(self.scenario.shard_count)
+            * (ENDORSED_RETENTION_BLOCKS + PRUNING_SLACK_BLOCKS);
+        let mut logs = vec![
+            ("blocks", store.blocks().list_keys(..).len(), history_limit),
+            ("endorsed chunks", store.endorsed_chunks().list_keys(..).len(), endorsed_limit),
+        ];
+        for stored in store.iter_shards() {
+            logs.push(("chunks", stored.chunks().list_keys(..).len(), history_limit));
+            logs.push((
+                "credit details",
+                stored.credit_details().list_keys(..).len(),
+                history_limit,
+            ));
+        }
+        for (name, record_count, limit) in logs {
+            require!(record_count as u64 <= limit, "stores {record_count} {name}, limit {limit}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! The ways in which a simulation can fail.
+
+use std::time::Duration;
+
+use basalt_types::{
+    AccountId, BatchId, CurrencyId, Hash, Height, Nonce, Outcome, PeerId, Round, ShardId,
+};
+
+/// A broken guarantee.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Violation {
+    #[error("P1: node {node} finalized block {hash} at height {height}, which is off the chain")]
+    ConflictingBlock { node: PeerId, height: Height, hash: Hash },
+    #[error("P1: no node has sent the body of the chunk of shard {shard} at height {height}")]
+    UnavailableChunk { shard: ShardId, height: Height },
+    #[error("P2: shard {shard} at height {height} has {endorsed_seats} of {seat_count} seats")]
+    MissingEndorsements { shard: ShardId, height: Height, endorsed_seats: u16, seat_count: u16 },
+    #[error("P3: currency {currency} totals {actual} at height {height}, expected {expected}")]
+    Supply { currency: CurrencyId, height: Height, actual: u128, expected: u128 },
+    #[error("P3: transaction {hash} has outcome {actual:?}, expected {expected:?}")]
+    WrongOutcome { hash: Hash, actual: Option<Outcome>, expected: Outcome },
+    #[error("P3: transaction {hash} at height {height} is unauthorized or outside its validity")]
+    InvalidTransaction { hash: Hash, height: Height },
+    #[error("P4: account {account} used nonce {nonce} again at height {height}")]
+    ReusedNonce { account: AccountId, nonce: Nonce, height: Height },
+    #[error("P4: {batch:?} at height {height} is not pending or differs from its debits")]
+    UnmatchedCredit { batch: BatchId, height: Height },
+    #[error("P4: {batch:?} is pending at height {height}, and its destination has not stalled")]
+    LateCredit { batch: BatchId, height: Height },
+    #[error("P4: node {node} stored wrong credit details for shard {shard} at height {height}")]
+    WrongCreditDetails { node: PeerId, shard: ShardId, height: Height },
+    #[error("P5: node {node} served height {height} after height {min_height} was visible")]
+    StaleRead { node: PeerId, height: Height, min_height: Height },
+    #[error("P5: the state of shard {shard} on node {node} does not match block {height}")]
+    WrongStateRoot { node: PeerId, shard: ShardId, height: Height },
+    #[error("P6: account {account} on node {node} differs from the model at height {height}")]
+    WrongAccount { node: PeerId, account: AccountId, height: Height },
+    #[error("node {node} signed two different values of {step} at height {height}, round {round}")]
+    Equivocation { node: PeerId, height: Height, round: Round, step: &'static str },
+    #[error("node {node} banned the honest peer {peer}: {reason}")]
+    HonestPeerBanned { node: PeerId, peer: PeerId, reason: String },
+    #[error("node {node} reported a rollback of a disk that lost no synced data")]
+    FalseRollback { node: PeerId },
+    #[error("node {node} reported an invalid chunk of shard {shard} at height {height}: {reason}")]
+    InvalidChunkReported { node: PeerId, shard: ShardId, height: Height, reason: String },
+    #[error("the store of node {node} failed on a working disk: {reason}")]
+    Store { node: PeerId, reason: String },
+    #[error("no progress within {timeout:?}: {reason}")]
+    NoProgress { timeout: Duration, reason: String },
+}

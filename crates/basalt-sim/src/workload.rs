@@ -1,0 +1,131 @@
+//! Generates the transactions of simulated clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Nonce, Operation, Reference, ShardId,
+    SignedTransaction, Transaction,
+};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::Model;
+use crate::genesis::{ACCOUNT_KEYS, CURRENCY_CODES, TestChain, get_account_key};
+use crate::{OPENING_BALANCE, Scenario};
+
+/// The shard of each transfer's recipient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipients {
+    /// Any shard, including the sender's.
+    Uniform,
+    /// The shard after the sender's, so that the shards form a ring.
+    NextShard,
+    /// One shard for all senders.
+    Shard(ShardId),
+}
+
+/// The rate and shape of client requests. A quarter of them are read barriers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Workload {
+    pub requests_per_second: u32,
+    pub max_batch_length: usize,
+    pub recipients: Recipients,
+}
+
+pub(crate) struct Wallets {
+    spec: Arc<ChainSpec>,
+    rng: ChaCha8Rng,
+    next_nonces: BTreeMap<AccountId, u64>,
+    submitted: Vec<SignedTransaction>,
+}
+
+impl Wallets {
+    pub fn new(scenario: &Scenario, chain: &TestChain) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        rng.set_stream(1);
+        Self { spec: chain.spec.clone(), rng, next_nonces: BTreeMap::new(), submitted: Vec::new() }
+    }
+
+    pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
+        let key = get_account_key(model.get_public_key(transaction.from));
+        transaction.sign(self.spec.chain_id(), key)
+    }
+
+    /// Returns new transactions of one shard, or a recent transaction for resubmission.
+    pub fn generate_batch(&mut self, model: &Model, workload: Workload) -> Vec<SignedTransaction> {
+        let recent = &self.submitted[self.submitted.len().saturating_sub(16)..];
+        if let Some(signed) = recent.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.1)) {
+            return vec![signed.clone()];
+        }
+        let shard = ShardId(self.rng.random_range(0..self.spec.shard_count()));
+        let first_index = self.submitted.len();
+        for _ in 0..self.rng.random_range(1..=workload.max_batch_length) {
+            let transaction = self.generate_transaction(model, shard, workload.recipients);
+            self.submitted.push(self.sign_transaction(model, transaction));
+        }
+        self.submitted[first_index..].to_vec()
+    }
+
+    fn generate_transaction(
+        &mut self,
+        model: &Model,
+        shard: ShardId,
+        recipients: Recipients,
+    ) -> Transaction {
+        let public_key = ACCOUNT_KEYS[self.rng.random_range(0..ACCOUNT_KEYS.len())].0;
+        let sender = self.draw_account(shard, model.count_accounts(shard));
+        let (from, operation) = match self.rng.random_range(0..100) {
+            0..5 => (self.spec.get_registrar_account(shard), Operation::OpenAccount { public_key }),
+            5..8 => (sender, Operation::RotateKey { public_key }),
+            _ => (sender, self.draw_transfer(model, shard, recipients)),
+        };
+        let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
+        let expiry_blocks = match self.rng.random_bool(0.2) {
+            true => self.rng.random_range(1..8),
+            false => max_expiry_blocks,
+        };
+        let expiry_height = model.height().saturating_add(expiry_blocks);
+        Transaction { from, nonce: self.draw_nonce(from), expiry_height, operation }
+    }
+
+    /// Some transfers exceed every balance, and some name the next account to be opened.
+    fn draw_transfer(
+        &mut self,
+        model: &Model,
+        source: ShardId,
+        recipients: Recipients,
+    ) -> Operation {
+        let destination = match recipients {
+            Recipients::Uniform => ShardId(self.rng.random_range(0..self.spec.shard_count())),
+            Recipients::NextShard => ShardId((source.0 + 1) % self.spec.shard_count()),
+            Recipients::Shard(shard) => shard,
+        };
+        let max_amount = if self.rng.random_bool(0.2) { 3 * OPENING_BALANCE.0 } else { 100 };
+        Operation::Transfer {
+            to: self.draw_account(destination, model.count_accounts(destination) + 1),
+            currency: CurrencyId(self.rng.random_range(0..CURRENCY_CODES.len() as u8)),
+            amount: Amount(self.rng.random_range(1..=max_amount)),
+            reference: Reference::default(),
+        }
+    }
+
+    fn draw_account(&mut self, shard: ShardId, account_count: u32) -> AccountId {
+        let leaf_index = self.rng.random_range(0..account_count);
+        AccountId::from_leaf_index(shard, leaf_index, self.spec.shard_count())
+    }
+
+    /// Some nonces leave a gap. Others go back, to fill a gap or to conflict with a used nonce.
+    fn draw_nonce(&mut self, account: AccountId) -> Nonce {
+        let next_nonce = self.next_nonces.entry(account).or_default();
+        let nonce = match self.rng.random_range(0..10) {
+            0 => *next_nonce + self.rng.random_range(1..4),
+            1 => next_nonce.saturating_sub(self.rng.random_range(1..4)),
+            _ => *next_nonce,
+        };
+        *next_nonce = (*next_nonce).max(nonce + 1);
+        Nonce(nonce)
+    }
+}

@@ -1,0 +1,9 @@
+//! Seeded and scripted simulations. Every run also applies all safety checks at every height.
+
+mod byzantine;
+mod congestion;
+mod delivery;
+mod mutation;
+mod recovery;
+mod seeds;
+mod support;

@@ -1,0 +1,27 @@
+use basalt_sim::{Scenario, Simulation};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+fn run_seed(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(Scenario::from_seed(seed));
+    assert_eq!(simulation.run_until_recovered(), Ok(()), "seed {seed}");
+    simulation
+}
+
+#[test]
+fn generated_scenarios_keep_every_guarantee() {
+    (0..64_u64).into_par_iter().for_each(|seed| {
+        assert!(!run_seed(seed).blocks().is_empty(), "seed {seed}");
+    });
+}
+
+#[test]
+fn seed_reproduces_the_same_trace() {
+    let compute_traces = || -> Vec<_> {
+        (100..108_u64).into_par_iter().map(|seed| run_seed(seed).get_trace_hash()).collect()
+    };
+    let mut traces = compute_traces();
+    assert_eq!(traces, compute_traces());
+    traces.sort_unstable();
+    traces.dedup();
+    assert_eq!(traces.len(), 8, "different seeds must give different traces");
+}
