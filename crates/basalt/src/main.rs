@@ -1,5 +1,12 @@
 //! The `basalt` command line.
 
+mod home_setup;
+mod node;
+mod options;
+mod output;
+mod production;
+mod test_network;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -19,15 +26,34 @@ enum Command {
     /// Process the reports of `basalt load`
     #[command(subcommand)]
     Report(basalt_load::ReportCommand),
-    /// Print the version
-    Version,
+    /// Create or resume a test network on this machine, and run it in the foreground
+    Localnet(test_network::LocalnetArguments),
+    /// Create and run a test network on several machines
+    #[command(subcommand)]
+    Testnet(test_network::TestnetCommand),
+    /// Run one node
+    Node(node::NodeArguments),
+    /// Assemble a production genesis
+    #[command(subcommand)]
+    Genesis(production::GenesisCommand),
+    /// Set up a production validator
+    #[command(subcommand)]
+    Validator(production::ValidatorCommand),
+    /// Set up a gateway or an archive
+    #[command(subcommand)]
+    Observer(production::ObserverCommand),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,
         Command::Report(command) => basalt_load::run_report(command)?,
-        Command::Version => block_on(async { println!(env!("CARGO_PKG_VERSION")) })?,
+        Command::Localnet(command) => command.run()?,
+        Command::Testnet(command) => command.run()?,
+        Command::Node(command) => command.run()?,
+        Command::Genesis(command) => command.run()?,
+        Command::Validator(command) => command.run()?,
+        Command::Observer(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

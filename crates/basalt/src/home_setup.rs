@@ -1,0 +1,84 @@
+//! Steps of creating a home that test networks and production networks share.
+
+use std::{net::Ipv6Addr, path::Path, sync::Arc};
+
+use anyhow::{Result, ensure};
+use basalt_config::Home;
+use basalt_files::{KeySeed, create_directory, read_genesis, write_json};
+use basalt_runtime::FrozenState;
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::{ChainSpec, ShardId};
+
+/// Name of the file that describes a network to its clients.
+pub const NETWORK_FILE_NAME: &str = "network.json";
+
+/// Creates the key files. Only a validator has a `consensus_key`.
+pub fn create_key_files(
+    home: &Home,
+    network_key: &KeySeed,
+    consensus_key: Option<&KeySeed>,
+) -> Result<()> {
+    create_directory(&home.keys_directory())?;
+    network_key.create_file(&home.network_key_path())?;
+    if let Some(consensus_key) = consensus_key {
+        consensus_key.create_file(&home.consensus_key_path())?;
+    }
+    Ok(())
+}
+
+/// Writes a genesis file. Fails if `path` already holds the genesis of another chain.
+pub fn install_genesis(path: &Path, spec: &ChainSpec) -> Result<()> {
+    if !path.exists() {
+        return Ok(write_json(path, spec.genesis())?);
+    }
+    let (chain_id, expected) = (read_genesis(path)?.compute_chain_id(), *spec.chain_id());
+    ensure!(
+        chain_id == expected,
+        "{} has chain id {chain_id}, expected {expected}",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Opens or creates the store in the home's data directory.
+pub fn open_store(home: &Home, spec: &ChainSpec, shards: &[ShardId]) -> Result<Store> {
+    create_directory(&home.data_directory())?;
+    let file_system = Arc::new(DiskFileSystem::new(home.data_directory()));
+    Ok(Store::open(file_system, spec.chain_id(), shards, StoreOptions::default())?)
+}
+
+/// Writes `state` as a snapshot of `shard`, which must be one of the store's shards.
+pub fn install_snapshot(store: &Store, shard: ShardId, state: &FrozenState) -> Result<()> {
+    let shard_store = store.get_shard(shard).expect("the store was opened with this shard");
+    shard_store.snapshots().write(state)?;
+    Ok(())
+}
+
+/// Records that the validator has never voted, which lets it vote without first learning the head
+/// from a quorum. Returns `false` and changes nothing if an intact vote record exists.
+pub fn write_empty_vote_record(store: &Store) -> Result<bool> {
+    let is_missing = store.votes().load()?.is_none();
+    if is_missing {
+        store.votes().write_synced(&[])?;
+    }
+    Ok(is_missing)
+}
+
+/// Checks a DNS name or IP address, and returns it as it appears in `host:port`.
+pub fn parse_host(text: &str) -> Result<String> {
+    if let Ok(address) = text.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+        return Ok(format!("[{address}]"));
+    }
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+    ensure!(
+        !text.is_empty() && text.bytes().all(is_allowed),
+        "expected a host name or an IP address, without a port"
+    );
+    Ok(text.to_ascii_lowercase())
+}
+
+/// Checks a region name.
+pub fn parse_region(text: &str) -> Result<String> {
+    ensure!(!text.is_empty(), "expected a region name");
+    Ok(text.to_owned())
+}

@@ -1,0 +1,45 @@
+//! `basalt node`.
+
+use std::{io::IsTerminal, path::PathBuf};
+
+use anyhow::{Context, Result};
+use basalt_config::{Home, LogConfig, LogFormat, ProcessLock};
+use clap::Args;
+
+use tracing_subscriber::EnvFilter;
+
+use crate::options::OverrideOptions;
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// Directory with the node's config.toml, genesis.json, keys/ and data/
+    #[arg(long)]
+    home: PathBuf,
+    #[command(flatten)]
+    config: OverrideOptions,
+}
+
+impl NodeArguments {
+    /// Runs the node until SIGINT or SIGTERM.
+    pub fn run(self) -> Result<()> {
+        let home = Home::new(self.home);
+        let loaded_home = home.load(&self.config.overrides)?;
+        let _lock = ProcessLock::acquire(&home.lock_path())?;
+        install_logger(&loaded_home.config.log)?;
+
+        Ok(basalt_node::run_node(loaded_home)?)
+    }
+}
+
+fn install_logger(config: &LogConfig) -> Result<()> {
+    let filter = EnvFilter::try_new(&config.filter)
+        .with_context(|| format!("log.filter {:?} is invalid", config.filter))?;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // On a full disk, reporting a failed log write to stderr would panic.
+    let builder = builder.log_internal_errors(false);
+    match config.format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    Ok(())
+}

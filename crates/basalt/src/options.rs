@@ -1,0 +1,99 @@
+//! Options that several commands share.
+
+use std::str::FromStr;
+
+use anyhow::{Result, anyhow};
+use basalt_config::{ConfigOverride, ObserverConfig};
+use basalt_genesis::{CommitteePolicy, DEFAULT_FAULT_THRESHOLD, GenesisPlan, PlanError};
+use basalt_types::{Genesis, Parameters, ParseError, ShardId};
+use clap::Args;
+
+#[derive(Args)]
+pub struct OverrideOptions {
+    /// Override a config.toml value for this run; repeatable
+    #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
+    pub overrides: Vec<ConfigOverride>,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Chain parameters")]
+pub struct ChainOptions {
+    /// Time between blocks; the endorsement timeout scales with it [default: 1000]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(10..=60_000))]
+    block_interval_ms: Option<u32>,
+    /// Seats per committee [default: the smallest safe number]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    seats: Option<u16>,
+    /// Share of faulty stake that committees must tolerate, such as 0.1 or 10% [default: 1/3]
+    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    fault_threshold: Option<f64>,
+    /// Accept --seats even if it is not safe against the fault threshold
+    #[arg(long, requires = "seats")]
+    unsafe_committees: bool,
+}
+
+impl ChainOptions {
+    /// Applies the given options to `plan` and returns its genesis, with zero state roots.
+    pub fn build_genesis(&self, plan: &mut GenesisPlan) -> Result<Genesis> {
+        if let Some(interval_ms) = self.block_interval_ms {
+            let defaults = Parameters::default();
+            plan.parameters.block_interval_ms = interval_ms;
+            plan.parameters.endorsement_timeout_ms =
+                interval_ms * defaults.endorsement_timeout_ms / defaults.block_interval_ms;
+        }
+        if self.seats.is_some() || self.fault_threshold.is_some() {
+            plan.committee = CommitteePolicy {
+                sizes: Vec::new(),
+                fault_threshold: self.fault_threshold.unwrap_or(DEFAULT_FAULT_THRESHOLD),
+                allows_unsafe_sizes: self.unsafe_committees,
+            };
+        }
+        if let Some(seat_count) = self.seats {
+            plan.committee.set_seat_count(seat_count);
+        }
+        plan.build_without_roots().map_err(|error| match error {
+            PlanError::UnsafeCommittee { .. } => {
+                anyhow!(
+                    "{error}; raise --seats, lower --fault-threshold or pass --unsafe-committees"
+                )
+            }
+            _ => error.into(),
+        })
+    }
+}
+
+fn parse_share(text: &str) -> Result<f64, std::num::ParseFloatError> {
+    match text.strip_suffix('%') {
+        Some(percentage) => Ok(percentage.parse::<f64>()? / 100.0),
+        None => text.parse(),
+    }
+}
+
+/// The shards that an observer stores: `none`, `all` or a comma-separated list.
+#[derive(Clone)]
+pub enum ShardSelection {
+    All,
+    List(Vec<ShardId>),
+}
+
+impl FromStr for ShardSelection {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        match text {
+            "all" => Ok(Self::All),
+            "none" => Ok(Self::List(Vec::new())),
+            _ => text.split(',').map(str::parse).collect::<Result<_, _>>().map(Self::List),
+        }
+    }
+}
+
+impl ShardSelection {
+    pub fn to_observer_config(&self, genesis: &Genesis) -> Result<ObserverConfig> {
+        let shards = match self {
+            Self::All => (0..genesis.shards.len() as u16).map(ShardId).collect(),
+            Self::List(shards) => shards.clone(),
+        };
+        Ok(ObserverConfig { shards: ObserverConfig { shards }.resolve_shards(genesis)? })
+    }
+}

@@ -1,0 +1,27 @@
+//! Progress output of the operator commands.
+
+use basalt_genesis::CommitteeReport;
+use basalt_types::ChainSpec;
+
+/// Like `println!`, but ignores a closed stdout, which must not abort a process that has children.
+macro_rules! print_line {
+    ($($argument:tt)*) => {{
+        use std::io::Write;
+        let _ = writeln!(std::io::stdout(), $($argument)*);
+    }};
+}
+pub(crate) use print_line;
+
+/// Prints the chain id, the size of the network, and the committee size with its risk.
+pub fn print_chain_summary(spec: &ChainSpec) {
+    let replica_counts = spec.iter_shards().map(|shard| spec.get_replicas(shard).len());
+    print_line!("Chain id:   {}", spec.chain_id());
+    print_line!(
+        "Size:       {} validators, {} shards with at least {} replicas, {} user accounts",
+        spec.validator_count(),
+        spec.shard_count(),
+        replica_counts.min().unwrap_or(0),
+        spec.genesis().currencies[0].treasury.0,
+    );
+    print_line!("Committees: {}", CommitteeReport::new(spec.genesis()));
+}

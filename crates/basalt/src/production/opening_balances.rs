@@ -1,0 +1,176 @@
+//! The currencies file and the opening-balances file of `genesis create`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use basalt_files::{CsvReader, CsvRow, parse_amount};
+use basalt_genesis::{CurrencyPlan, UserAccounts};
+use basalt_runtime::Account;
+use basalt_types::{
+    AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, ParseError, PublicKey,
+};
+use rayon::prelude::*;
+
+/// Reads a CSV file with the columns `code`, `decimals`, `supply` and `treasury_key`.
+pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
+    let mut reader = CsvReader::open(path, &["code", "decimals", "supply", "treasury_key"], &[])?;
+    let mut plans = Vec::new();
+    while let Some(row) = reader.read_row()? {
+        let mut currency = Currency {
+            code: row.get("code").to_ascii_uppercase(),
+            decimals: row.parse("decimals")?,
+            supply: Amount::default(),
+            treasury: AccountId::default(),
+        };
+        currency.supply = row.parse_with("supply", |text| parse_amount(text, &currency))?;
+        plans.push(CurrencyPlan { currency, treasury_key: row.parse("treasury_key")? });
+    }
+    ensure!(
+        (1..=MAX_CURRENCY_COUNT).contains(&plans.len()),
+        "{} lists {} currencies, expected 1 to {MAX_CURRENCY_COUNT}",
+        path.display(),
+        plans.len()
+    );
+    Ok(plans)
+}
+
+struct BalanceRow {
+    account: AccountId,
+    currency: CurrencyId,
+    amount: Amount,
+    public_key: PublicKey,
+    line: u64,
+}
+
+/// The user accounts of a production genesis.
+#[derive(Default)]
+pub struct OpeningBalances {
+    /// Sorted by account and currency. Account numbers start at 0 and have no gap.
+    rows: Vec<BalanceRow>,
+}
+
+impl OpeningBalances {
+    /// Reads a CSV file with one row per account and currency, in any order.
+    pub fn read(path: &Path, currencies: &[CurrencyPlan]) -> Result<Self> {
+        let mut reader =
+            CsvReader::open(path, &["account", "public_key", "currency", "amount"], &[])?;
+        let mut rows = Vec::new();
+        while let Some(row) = reader.read_row()? {
+            rows.push(parse_row(row, currencies)?);
+        }
+        rows.par_sort_unstable_by_key(|row| (row.account, row.currency, row.line));
+        check_rows(&rows).with_context(|| path.display().to_string())?;
+        Ok(Self { rows })
+    }
+
+    fn create_account(&self, id: AccountId) -> Account {
+        // Every account has a row, so only rows of additional currencies can displace this one's.
+        let additional_count = self.rows.len() - self.count_accounts() as usize;
+        let candidates = &self.rows[id.0 as usize..];
+        let rows =
+            &candidates[candidates[..additional_count].partition_point(|row| row.account < id)..];
+        let own_rows = rows.iter().take_while(|row| row.account == id);
+        Account::new(rows[0].public_key, own_rows.map(|row| (row.currency, row.amount)))
+    }
+}
+
+fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<BalanceRow> {
+    let code = row.get("currency");
+    let index = currencies
+        .iter()
+        .position(|plan| plan.currency.code.eq_ignore_ascii_case(code))
+        .ok_or_else(|| row.build_error("currency", "the currencies file has no such code"))?;
+    Ok(BalanceRow {
+        account: row.parse_with("account", parse_account)?,
+        currency: CurrencyId(index as u8),
+        amount: row.parse_with("amount", |text| parse_amount(text, &currencies[index].currency))?,
+        public_key: row.parse("public_key")?,
+        line: row.line(),
+    })
+}
+
+/// Parses an account number, or an account id with check digits.
+fn parse_account(text: &str) -> Result<AccountId, ParseError> {
+    text.parse().map(AccountId).or_else(|_| text.parse())
+}
+
+fn check_rows(sorted_rows: &[BalanceRow]) -> Result<()> {
+    let accounts = sorted_rows.chunk_by(|left, right| left.account == right.account);
+    for (number, rows) in (0..).zip(accounts) {
+        ensure!(
+            rows[0].account.0 == number,
+            "account {number} has no row, but line {} has account {}; numbers must start at 0 and have no gap",
+            rows[0].line,
+            rows[0].account.0
+        );
+        for [left, right] in rows.array_windows() {
+            let conflict = if left.public_key != right.public_key {
+                "different values of public_key"
+            } else if left.currency == right.currency {
+                "two balances in one currency"
+            } else {
+                continue;
+            };
+            bail!("lines {} and {} give account {number} {conflict}", left.line, right.line);
+        }
+    }
+    match sorted_rows.par_iter().find_first(|row| !row.public_key.is_usable()) {
+        Some(BalanceRow { line, public_key, .. }) => {
+            bail!("line {line}: public_key {public_key} is not a usable Ed25519 public key")
+        }
+        None => Ok(()),
+    }
+}
+
+impl UserAccounts for OpeningBalances {
+    fn count_accounts(&self) -> u64 {
+        self.rows.last().map_or(0, |row| row.account.0 + 1)
+    }
+
+    fn sum_balances(&self, currency: CurrencyId) -> u128 {
+        let rows = self.rows.iter().filter(|row| row.currency == currency);
+        rows.map(|row| u128::from(row.amount.0)).sum()
+    }
+
+    fn create_accounts(&self, ids: &[AccountId]) -> Vec<Account> {
+        ids.par_iter().map(|&id| self.create_account(id)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_types::SecretKey;
+
+    use super::*;
+
+    /// Checks rows given as account number, key seed (0 for a key of small order) and currency.
+    fn check_fields(fields: &[(u64, u8, u8)]) -> Result<(), String> {
+        let create_row = |(&(account, seed, currency), line)| BalanceRow {
+            account: AccountId(account),
+            currency: CurrencyId(currency),
+            amount: Amount(1),
+            public_key: match seed {
+                0 => PublicKey([0; 32]),
+                _ => SecretKey::from_seed(&[seed; 32]).get_public_key(),
+            },
+            line,
+        };
+        let rows: Vec<_> = fields.iter().zip(2..).map(create_row).collect();
+        check_rows(&rows).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn rejects_gaps_conflicts_and_unusable_keys() {
+        assert_eq!(check_fields(&[(0, 1, 0), (0, 1, 1), (1, 2, 0)]), Ok(()));
+        let cases = [
+            ((2, 2, 0), "account 1 has no row, but line 3 has account 2"),
+            ((0, 2, 1), "lines 2 and 3 give account 0 different values of public_key"),
+            ((0, 1, 0), "lines 2 and 3 give account 0 two balances in one currency"),
+            ((1, 0, 0), "line 3: public_key 0000"),
+        ];
+        for (second_row, expected) in cases {
+            let message = check_fields(&[(0, 1, 0), second_row]).unwrap_err();
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+}
