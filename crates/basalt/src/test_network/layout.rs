@@ -132,7 +132,8 @@ fn share_cores(node_count: usize) -> ThreadConfig {
     let share = core_count / node_count.max(1);
     ThreadConfig {
         worker_count: NonZeroUsize::new((2 * share).max(4).min(core_count)),
-        io_count: NonZeroUsize::new(share.max(2).min(core_count)),
+        // Without a core of its own, a second network thread only adds wake-ups.
+        io_count: NonZeroUsize::new(share.clamp(1, 2)),
         api_count: None,
     }
 }
