@@ -14,6 +14,8 @@ pub enum Violation {
     ConflictingBlock { node: PeerId, height: Height, hash: Hash },
     #[error("P1: no node has sent the body of the chunk of shard {shard} at height {height}")]
     UnavailableChunk { shard: ShardId, height: Height },
+    #[error("P1: node {node} lost the chunk of shard {shard} that it endorsed at height {height}")]
+    LostEndorsedChunk { node: PeerId, shard: ShardId, height: Height },
     #[error("P2: shard {shard} at height {height} has {endorsed_seats} of {seat_count} seats")]
     MissingEndorsements { shard: ShardId, height: Height, endorsed_seats: u16, seat_count: u16 },
     #[error("P3: currency {currency} totals {actual} at height {height}, expected {expected}")]

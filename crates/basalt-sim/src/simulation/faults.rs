@@ -68,7 +68,20 @@ impl Simulation {
             return Ok(());
         }
         self.start_process(node)
-            .map_err(|error| Violation::Store { node, reason: error.to_string() })
+            .map_err(|error| Violation::Store { node, reason: error.to_string() })?;
+        self.check_endorsed_chunk(node)
+    }
+
+    /// Checks that a restarted node holds the chunk that it endorsed last.
+    fn check_endorsed_chunk(&self, node: PeerId) -> Result<(), Violation> {
+        let machine = &self.machines[node.as_index()];
+        if let (Some(process), Some(key @ (shard, pointer))) =
+            (&machine.process, machine.last_endorsement)
+            && !process.store.endorsed_chunks().contains(&key)
+        {
+            return Err(Violation::LostEndorsedChunk { node, shard, height: pointer.height });
+        }
+        Ok(())
     }
 
     fn start_outage(&mut self, node: PeerId, mut outage: Outage) {
@@ -80,7 +93,7 @@ impl Simulation {
         let height = self.head().height();
         let machine = &mut self.machines[node.as_index()];
         if outage.loses_synced_data() {
-            machine.data_loss_height = Some(height);
+            (machine.data_loss_height, machine.last_endorsement) = (Some(height), None);
         }
         match outage {
             Outage::Kill => {}

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use basalt_protocol::{
-    Action, Completion, Event, Input, Lane, Message, Node, NodeSetup, NodeStatus, Now, Role,
-    SharedShardView,
+    Action, Completion, Event, HeightMessage, Input, Lane, Message, Node, NodeSetup, NodeStatus,
+    Now, Role, SharedShardView,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreError};
-use basalt_types::{Height, PeerId, ShardId};
+use basalt_types::{ChunkPointer, Height, PeerId, ShardId};
 use rand::RngExt;
 
 use super::network::Uplink;
@@ -51,6 +51,8 @@ pub(super) struct Machine {
     pub start_count: u32,
     /// The chain's height when the disk last lost synced data.
     pub data_loss_height: Option<Height>,
+    /// The latest endorsed chunk above the node's head, which the node must not prune yet.
+    pub last_endorsement: Option<(ShardId, ChunkPointer)>,
 }
 
 impl Machine {
@@ -65,6 +67,7 @@ impl Machine {
             process: None,
             start_count: 0,
             data_loss_height: None,
+            last_endorsement: None,
         }
     }
 
@@ -187,6 +190,14 @@ impl Simulation {
         match action {
             Action::Send { recipients, message, expires_at } => {
                 self.checker.record_chunks(&message);
+                if let Message::AtHeight(
+                    height,
+                    HeightMessage::Endorsement { shard, chunk_hash: hash, .. },
+                ) = message
+                {
+                    self.machines[node.as_index()].last_endorsement =
+                        Some((shard, ChunkPointer { height, hash }));
+                }
                 let envelope = Envelope { from: node, recipients, message };
                 if self.is_honest(node) {
                     self.checker.signatures.check_message(node, &envelope.message)?;
@@ -216,6 +227,7 @@ impl Simulation {
 
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
         if let Event::BlockFinalized { block, head } = event {
+            self.machines[node.as_index()].last_endorsement = None;
             return self.checker.check_block(node, self.now, block, head);
         }
         if !matches!(event, Event::StepReached { .. }) {
