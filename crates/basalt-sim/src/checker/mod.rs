@@ -104,6 +104,16 @@ impl Checker {
         if header.parent_hash != self.head().hash() {
             return Err(Violation::ConflictingBlock { node, height, hash });
         }
+        let spec = self.head().spec();
+        let signers = finalized.commit.precommits.signers.iter();
+        let signed_stake = signers.map(|index| spec.genesis().validators[index].stake).sum();
+        if 3 * signed_stake <= 2 * spec.total_stake() {
+            return Err(Violation::MissingPrecommits {
+                height,
+                signed_stake,
+                total_stake: spec.total_stake(),
+            });
+        }
         let shards: Vec<_> = included.iter().map(|chunk| chunk.header.shard.0).collect();
         let (proposer, round) = (header.proposer, finalized.commit.round);
         tracing::info!(

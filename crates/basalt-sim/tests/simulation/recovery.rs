@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use basalt_protocol::{Message, Standing};
+use basalt_protocol::{HeightMessage, Message, Standing};
 use basalt_sim::{FaultKind, Outage, Scenario};
-use basalt_types::{PeerId, ShardId, ValidatorId};
+use basalt_types::{PeerId, Round, ShardId, ValidatorId};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::support::*;
@@ -168,4 +168,26 @@ fn restart_after_head_reports(seed: u64) -> TestResult {
     simulation.set_interceptor(None);
     let height = simulation.head().height();
     simulation.run_until(10 * SECOND, |state| state.head().height() > height)
+}
+
+#[test]
+fn proposer_that_loses_its_disk_does_not_sign_its_round_again() -> TestResult {
+    for outage in [Outage::OldDisk, Outage::EmptyDisk] {
+        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let proposer = PeerId::from(simulation.head().duties().get_proposer(Round(0)));
+        simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
+        // The round never ends, and its collectors hold the proposer's prevote.
+        simulation.set_interceptor(build_filter(move |from, _, message| {
+            let is_vote = matches!(message, Message::AtHeight(_, HeightMessage::Vote(_)));
+            (from == proposer || !is_vote).then_some(Duration::ZERO)
+        }));
+        simulation.run_for(3 * SECOND)?;
+        simulation.inject_fault(FaultKind::Outage(outage), [proposer], SECOND);
+        simulation.run_for(20 * SECOND)?;
+        let standing = simulation.get_status(proposer).map(|status| status.standing);
+        assert_eq!(standing, Some(Standing::Rejoining), "{outage:?}");
+        simulation.set_interceptor(None);
+        simulation.run_until_recovered()?;
+    }
+    Ok(())
 }
