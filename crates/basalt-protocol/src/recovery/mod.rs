@@ -2,7 +2,7 @@
 //!
 //! A node cannot tell an old disk from a current one. It therefore asks a quorum of voting
 //! validators for their heads and stays silent through every height at which it could have voted
-//! before. If the chain cannot advance without it, a node with an intact vote log resumes from
+//! before. If that quorum cannot form without it, a node with an intact vote log resumes from
 //! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
 //! that neither reveals counts as faulty stake.
 
@@ -26,6 +26,9 @@ pub const SILENT_BLOCK_COUNT: u64 = 2;
 const PROVEN_HALT_MS: u32 = 1000;
 /// The same if silent validators leave that open.
 const SUSPECTED_HALT_MS: u32 = 3000;
+/// Number of blocks above the reported heads after which a node resumes although the chain
+/// advances. Faulty validators could otherwise exclude it for ever by reporting a false head.
+const MAX_SILENT_BLOCKS: u64 = 8;
 
 /// A node's ability to vote, in ascending order.
 #[derive(
@@ -154,6 +157,9 @@ impl Recovery {
             return self.report_rollback(context);
         }
         let Some(reported_height) = probe.find_resumable_height(context) else { return };
+        if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
+            return self.finish_recovery();
+        }
         self.halt = self.halt.filter(|&(height, _)| height == head_height);
         let (_, halted_since) = *self.halt.get_or_insert((head_height, context.now));
         if reported_height > head_height {

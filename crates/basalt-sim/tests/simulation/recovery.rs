@@ -191,3 +191,19 @@ fn proposer_that_loses_its_disk_does_not_sign_its_round_again() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn false_head_replies_cannot_exclude_a_restarted_validator() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+    simulation.set_interceptor(Some(Box::new(|from, _, message| {
+        let mut message = message.clone();
+        if let (PeerId(1), Message::HeadReply(reply)) = (from, &mut message) {
+            reply.height.0 = u64::MAX;
+        }
+        vec![(Duration::ZERO, message)]
+    })));
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [NODE], SECOND);
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.get_status(NODE).map(|status| status.standing), Some(Standing::Voting));
+    Ok(())
+}
