@@ -1,1 +1,155 @@
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
+use basalt_types::{AccountId, CurrencyId, Outcome, Parameters};
+use tempfile::TempDir;
 
+use super::*;
+
+/// Two sealed segments and a part of a third.
+const LAST_HEIGHT: Height = Height(600);
+
+/// Account 2 sends `height` minor units at each height, with an expiry 7 blocks later.
+struct Fixture {
+    spec: Arc<ChainSpec>,
+    store: Store,
+    directory: TempDir,
+    ids: Vec<TransactionId>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let parameters = Parameters { max_expiry_blocks: 8, ..Parameters::default() };
+        let mut ledger =
+            TestLedger::new(&TestConfig { shard_count: 2, parameters, ..TestConfig::default() });
+        let (spec, options) = (
+            ledger.spec().clone(),
+            StoreOptions { max_segment_records: 10, ..StoreOptions::default() },
+        );
+        let store =
+            Store::open(Arc::new(MemoryFileSystem::new()), spec.chain_id(), &[ShardId(0)], options)
+                .unwrap();
+        let mut fixture = Self { spec, store, directory: TempDir::new().unwrap(), ids: Vec::new() };
+        for height in 1..=LAST_HEIGHT.0 {
+            let transfer = ledger.sign_transfer(AccountId(2), AccountId(3), height, height);
+            fixture.ids.push(transfer.signed.transaction.compute_id(fixture.spec.chain_id()));
+            fixture.chunks().put(Height(height), &ledger.advance(&[transfer])[0].chunk).unwrap();
+        }
+        fixture
+    }
+
+    fn chunks(&self) -> &RecordLog<Height, Chunk> {
+        self.store.get_shard(ShardId(0)).unwrap().chunks()
+    }
+
+    fn open_index(&self, last_stored_height: Height) -> ShardIndex {
+        ShardIndex::open(
+            self.spec.clone(),
+            ShardId(0),
+            self.directory.path().into(),
+            last_stored_height,
+        )
+        .unwrap()
+    }
+
+    fn build_index(&self, skipped_heights: &[u64]) -> ShardIndex {
+        let index = self.open_index(Height(0));
+        for height in (1..=LAST_HEIGHT.0).filter(|height| !skipped_heights.contains(height)) {
+            let chunk = self.chunks().get(&Height(height)).unwrap().unwrap();
+            index.append_chunk(&chunk, &compute_transaction_hashes(&chunk, self.spec.chain_id()));
+        }
+        index
+    }
+
+    /// Checks that no executed transaction is absent, and returns the heights of the unknown ones.
+    fn list_unknown_heights(&self, index: &ShardIndex) -> Vec<u64> {
+        let lookups = (1..).zip(index.find_transactions(&self.ids, LAST_HEIGHT));
+        let unknown = lookups.filter(|&(height, lookup)| {
+            let expected = Execution {
+                height: Height(height),
+                index: 0,
+                outcome: Outcome::Applied,
+                destination: Some(ShardId(1)),
+            };
+            assert!(
+                [Lookup::Unknown, Lookup::Executed(expected)].contains(&lookup),
+                "height={height} lookup={lookup:?}"
+            );
+            lookup == Lookup::Unknown
+        });
+        unknown.map(|(height, _)| height).collect()
+    }
+
+    fn assert_rebuilds(&self, index: &ShardIndex) {
+        while index.synchronize(self.chunks()).unwrap() {}
+        assert_eq!(index.list_covered_ranges(), [Height(1)..=LAST_HEIGHT]);
+        assert_eq!(self.list_unknown_heights(index), [0; 0]);
+    }
+}
+
+#[test]
+fn reports_absence_only_for_a_fully_covered_window() {
+    let fixture = Fixture::new();
+    let index = fixture.build_index(&[300]);
+    assert_eq!(fixture.list_unknown_heights(&index), [300]);
+    let ids = [299, 300, 308, 309]
+        .map(|expiry| TransactionId { expiry_height: Height(expiry), ..fixture.ids[0] });
+    let expected = [Lookup::Absent, Lookup::Unknown, Lookup::Unknown, Lookup::Absent];
+    assert_eq!(index.find_transactions(&ids, LAST_HEIGHT), expected);
+    assert_eq!(index.find_activity(1, Height(299)..=Height(301)), None);
+    fixture.assert_rebuilds(&index);
+    assert_eq!(index.find_transactions(&ids, LAST_HEIGHT), [Lookup::Absent; 4]);
+}
+
+#[test]
+fn matches_the_whole_id_and_ignores_later_chunks() {
+    let fixture = Fixture::new();
+    let ids = [fixture.ids[599], TransactionId { from: AccountId(4), ..fixture.ids[590] }];
+    assert_eq!(fixture.build_index(&[]).find_transactions(&ids, Height(599)), [Lookup::Absent; 2]);
+}
+
+#[test]
+fn rebuilds_only_the_open_segment_after_a_restart() {
+    let fixture = Fixture::new();
+    drop(fixture.build_index(&[]));
+    let index = fixture.open_index(LAST_HEIGHT);
+    assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(513..=600));
+    fixture.assert_rebuilds(&index);
+    let expected = (2..600).map(|height| Activity {
+        height: Height(height),
+        currency: CurrencyId(0),
+        change: -(height as i64),
+    });
+    assert_eq!(index.find_activity(1, Height(2)..=Height(599)), Some(expected.collect()));
+    assert_eq!(index.find_activity(2, Height(1)..=LAST_HEIGHT), Some(Vec::new()));
+}
+
+#[test]
+fn rebuilds_a_damaged_segment_without_reporting_absence() {
+    let fixture = Fixture::new();
+    drop(fixture.build_index(&[]));
+    let path = fixture.directory.path().join("00000000000000000001.index");
+    let corruptions: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes[60] ^= 1,
+        |bytes| bytes[4000] ^= 1,
+        |bytes| bytes[88..].fill(0),
+        |bytes| bytes.truncate(1000),
+    ];
+    for corrupt in corruptions {
+        let mut bytes = fs::read(&path).unwrap();
+        corrupt(&mut bytes);
+        fs::write(&path, bytes).unwrap();
+        let index = fixture.open_index(LAST_HEIGHT);
+        assert!(fixture.list_unknown_heights(&index).contains(&256));
+        fixture.assert_rebuilds(&index);
+    }
+}
+
+#[test]
+fn deletes_segments_whose_chunks_were_pruned() {
+    let fixture = Fixture::new();
+    let index = fixture.build_index(&[]);
+    fixture.chunks().prune(|height| height.0 > 300).unwrap();
+    assert!(!index.synchronize(fixture.chunks()).unwrap());
+    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
+    assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(1..=256));
+}

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_api::{Cursor, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
+use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::Balances;
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, Outcome};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -68,9 +68,15 @@ impl Query for StatementQuery {
             let balances = state
                 .get_account(&replica.spec, self.account)
                 .map(|account| account.balances.clone());
-            (state.summary().last_chunk.height, balances.unwrap_or_default())
+            (state.summary().last_chunk.height, balances)
         });
         let (chunk_height, balances) = state.await?;
+        let balances = balances.ok_or_else(|| {
+            Problem::new(
+                ErrorCode::AccountNotFound,
+                format!("shard {} has no account {}", replica.shard, self.account),
+            )
+        })?;
         replica.wait_for_index(chunk_height).await?;
         let replica = replica.clone();
         gateway

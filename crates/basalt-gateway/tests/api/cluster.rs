@@ -1,0 +1,297 @@
+//! Real gateways, stores and HTTP servers around a ledger that the test advances block by block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use basalt_gateway::{Backend, Gateway, GatewaySetup, NodeHealth};
+use basalt_mempool::{AdmissionError, check_transactions};
+use basalt_runtime::testing::{TestConfig, TestLedger, derive_consensus_key};
+use basalt_runtime::{LedgerState, ShardState, VerifiedTransaction, build_shards_trie};
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
+use basalt_types::bls::ShareSigner;
+use basalt_types::{
+    AggregateSignature, BLOCK_VERSION, Bitmap, Block, BlockBody, BlockHeader, BlsSignature,
+    ChainSpec, Chunk, Commit, CreditDetails, FinalizedBlock, Hash, Height, IncludedChunk, PeerId,
+    Round, ShardId, SignedTransaction, Statement, ValidatorId, Vote, VoteKind,
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::{Mutex, RwLock};
+use tempfile::TempDir;
+
+/// Rewrites or drops the replies of one peer.
+pub type ReplyFault = Arc<dyn Fn(Vec<u8>) -> Option<Vec<u8>> + Send + Sync>;
+
+#[derive(Default)]
+pub struct Network {
+    gateways: BTreeMap<usize, Weak<Gateway>>,
+    pub mempool: Vec<Arc<VerifiedTransaction>>,
+    /// Replaces the admission checks of every replica.
+    pub admission_result: Option<Result<(), AdmissionError>>,
+    pub barrier_height: Option<Height>,
+    pub barrier_count: usize,
+    pub disconnected_nodes: BTreeSet<usize>,
+    pub reply_faults: BTreeMap<usize, ReplyFault>,
+    pub queried_nodes: Vec<usize>,
+}
+
+struct TestBackend {
+    spec: Arc<ChainSpec>,
+    network: Arc<Mutex<Network>>,
+    state: RwLock<(Height, BTreeMap<ShardId, ShardState>)>,
+}
+
+impl Backend for TestBackend {
+    fn submit_transactions(
+        &self,
+        shard: ShardId,
+        transactions: Vec<SignedTransaction>,
+    ) -> BoxFuture<'_, Option<Vec<Result<(), AdmissionError>>>> {
+        if let Some(result) = self.network.lock().admission_result.clone() {
+            return std::future::ready(Some(vec![result; transactions.len()])).boxed();
+        }
+        let (height, states) = &*self.state.read();
+        let results = check_transactions(&self.spec, &states[&shard], *height, transactions)
+            .verify_signatures();
+        let results = results
+            .into_iter()
+            .map(|result| result.map(|verified| self.network.lock().mempool.push(verified)));
+        std::future::ready(Some(results.collect())).boxed()
+    }
+
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>> {
+        let mut network = self.network.lock();
+        network.barrier_count += 1;
+        std::future::ready(network.barrier_height).boxed()
+    }
+
+    fn query_peer(&self, peer: PeerId, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
+        let mut network = self.network.lock();
+        network.queried_nodes.push(peer.as_index());
+        let (gateway, fault) = (
+            network.gateways[&peer.as_index()].upgrade(),
+            network.reply_faults.get(&peer.as_index()).cloned(),
+        );
+        Box::pin(async move {
+            let reply = gateway?.answer_peer_query(request).await;
+            fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
+        })
+    }
+
+    fn is_peer_connected(&self, peer: PeerId) -> bool {
+        !self.network.lock().disconnected_nodes.contains(&peer.as_index())
+    }
+
+    fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {
+        let (height, states) = &*self.state.read();
+        reader(*height, &states[&shard]);
+    }
+
+    fn get_health(&self) -> NodeHealth {
+        NodeHealth { is_ready: self.state.read().0 > Height(0), ..NodeHealth::default() }
+    }
+
+    fn encode_metrics(&self) -> String {
+        "# EOF\n".into()
+    }
+}
+
+pub struct TestNode {
+    pub url: String,
+    pub store: Arc<Store>,
+    pub gateway: Arc<Gateway>,
+    /// A paused node applies no new blocks.
+    pub is_paused: bool,
+    pub stores_credit_details: bool,
+    backend: Arc<TestBackend>,
+    _index_directory: TempDir,
+}
+
+pub struct FinalizedHeight {
+    pub block: FinalizedBlock,
+    pub chunks: Vec<(Arc<Chunk>, CreditDetails)>,
+    ledger: Arc<LedgerState>,
+}
+
+/// Node `v` is validator `v`, which stores shard `v % shard_count`. Observers follow. The first
+/// replica of each shard is in the observers' region, so they ask it first.
+pub struct Cluster {
+    pub ledger: TestLedger,
+    pub network: Arc<Mutex<Network>>,
+    pub nodes: Vec<TestNode>,
+    pub history: Vec<FinalizedHeight>,
+    pub client: reqwest::Client,
+}
+
+impl Cluster {
+    pub fn start(config: &TestConfig) -> Self {
+        let states: Vec<_> =
+            (0..config.shard_count).map(|shard| config.build_state(ShardId(shard))).collect();
+        let mut genesis = config.build_genesis(&states);
+        genesis.validators[states.len()..]
+            .iter_mut()
+            .for_each(|validator| validator.region = "remote".into());
+        let ledger = TestLedger::from_genesis(genesis, states);
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let mut cluster = Self {
+            ledger,
+            network: Arc::default(),
+            nodes: Vec::new(),
+            history: Vec::new(),
+            client,
+        };
+        for validator in cluster.spec().iter_validators() {
+            cluster
+                .add_node(Some(validator), &cluster.spec().get_validator(validator).shards.clone());
+        }
+        cluster
+    }
+
+    pub fn spec(&self) -> &Arc<ChainSpec> {
+        self.ledger.spec()
+    }
+
+    /// Starts a node with the current state and no history, as after a snapshot sync.
+    pub fn add_node(&mut self, validator: Option<ValidatorId>, shards: &[ShardId]) -> usize {
+        let (spec, index_directory) = (self.spec().clone(), TempDir::new().unwrap());
+        let options = StoreOptions { max_segment_records: 2, ..StoreOptions::default() };
+        let store = Arc::new(
+            Store::open(Arc::new(MemoryFileSystem::new()), spec.chain_id(), shards, options)
+                .unwrap(),
+        );
+        let states: BTreeMap<_, _> = shards
+            .iter()
+            .map(|&shard| (shard, self.ledger.states[shard.as_index()].clone()))
+            .collect();
+        for (&shard, state) in &states {
+            store.get_shard(shard).unwrap().snapshots().write(&state.freeze()).unwrap();
+        }
+        let state = RwLock::new((self.ledger.ledger().height(), states));
+        let backend =
+            Arc::new(TestBackend { spec: spec.clone(), network: self.network.clone(), state });
+        let setup = GatewaySetup {
+            spec,
+            backend: backend.clone(),
+            store: store.clone(),
+            index_directory: index_directory.path().into(),
+            validator,
+            region: "local".into(),
+        };
+        let gateway = Gateway::start(setup).unwrap();
+        if let Some(latest) = self.history.last() {
+            gateway.report_block(latest.block.clone(), latest.ledger.clone());
+        }
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(gateway.clone().serve(listener.try_into().unwrap()));
+        self.network.lock().gateways.insert(self.nodes.len(), Arc::downgrade(&gateway));
+        self.nodes.push(TestNode {
+            url,
+            store,
+            gateway,
+            is_paused: false,
+            stores_credit_details: true,
+            backend,
+            _index_directory: index_directory,
+        });
+        self.nodes.len() - 1
+    }
+
+    /// Finalizes a block with `transactions` and the mempool, without chunks of `omitted_shards`.
+    pub fn finalize_block(
+        &mut self,
+        transactions: &[Arc<VerifiedTransaction>],
+        omitted_shards: &[ShardId],
+    ) {
+        let candidates = [transactions, &std::mem::take(&mut self.network.lock().mempool)].concat();
+        let (parent_hash, pending_batches) =
+            (self.ledger.context.parent_hash, self.ledger.batches.clone());
+        let chunks =
+            self.ledger.advance_without(omitted_shards, &candidates).into_iter().map(|built| {
+                let batches = built
+                    .chunk
+                    .body
+                    .incoming
+                    .iter()
+                    .map(|batch| pending_batches[&batch.id].delivery().transfers.clone());
+                let details = CreditDetails { batches: batches.collect() };
+                (Arc::new(built.chunk), details)
+            });
+        let chunks: Vec<_> = chunks.collect();
+        let block = self.build_block(parent_hash, &chunks);
+        self.ledger.context.parent_hash = block.block.header.compute_hash();
+        self.network.lock().barrier_height = Some(block.block.header.height);
+        self.history.push(FinalizedHeight { block, chunks, ledger: self.ledger.ledger().clone() });
+        for node in self.nodes.iter().filter(|node| !node.is_paused) {
+            let applied_count = node.backend.state.read().0.0 as usize;
+            self.history[applied_count..].iter().for_each(|finalized| node.apply_height(finalized));
+        }
+    }
+
+    fn build_block(
+        &self,
+        parent_hash: Hash,
+        chunks: &[(Arc<Chunk>, CreditDetails)],
+    ) -> FinalizedBlock {
+        let (spec, height) = (self.spec(), self.ledger.ledger().height());
+        let chunks = chunks.iter().map(|(chunk, _)| IncludedChunk {
+            header: chunk.header.clone(),
+            seat_count: 4,
+            endorsements: AggregateSignature {
+                signers: Bitmap::from_indexes(4, 0..3),
+                signature: BlsSignature([0; 48]),
+            },
+            witness_bytes: 700,
+            certified_after_ms: 250,
+        });
+        let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            epoch: 0,
+            height,
+            parent_hash,
+            timestamp_ms: height.0 * 1000,
+            proposer: ValidatorId(0),
+            body_hash: body.compute_hash(),
+            shards_root: build_shards_trie(self.ledger.ledger().shards()).root(),
+            chain_state_hash: Hash::default(),
+        };
+        let vote =
+            Vote { height, round: Round(0), kind: VoteKind::Precommit(header.compute_hash()) };
+        let digest = Statement::Vote(vote).compute_digest(spec.chain_id());
+        let shares: Vec<_> = spec
+            .iter_validators()
+            .map(|validator| derive_consensus_key(validator).sign_share(&digest))
+            .collect();
+        let precommits = AggregateSignature {
+            signers: Bitmap::from_indexes(shares.len(), 0..shares.len()),
+            signature: spec.scheme().aggregate_shares(&shares).unwrap(),
+        };
+        FinalizedBlock {
+            block: Arc::new(Block { header, body }),
+            commit: Commit { round: Round(0), precommits },
+        }
+    }
+}
+
+impl TestNode {
+    fn apply_height(&self, finalized: &FinalizedHeight) {
+        let (height, states) = &mut *self.backend.state.write();
+        *height = finalized.block.block.header.height;
+        self.store.blocks().put(*height, &finalized.block).unwrap();
+        self.gateway.report_block(finalized.block.clone(), finalized.ledger.clone());
+        for (chunk, details) in &finalized.chunks {
+            let Some(state) = states.get_mut(&chunk.header.shard) else { continue };
+            let shard_store = self.store.get_shard(chunk.header.shard).unwrap();
+            shard_store.chunks().put(*height, chunk).unwrap();
+            if self.stores_credit_details {
+                shard_store.credit_details().put(*height, details).unwrap();
+            }
+            let update = state.execute_certified(&self.backend.spec, chunk).unwrap();
+            let transaction_hashes = update.transaction_hashes().into();
+            state.commit(update);
+            self.gateway.report_chunk(chunk.clone(), transaction_hashes);
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Statements and event streams.
+
+use basalt_api::Direction::{Credit, Debit};
+use basalt_api::{
+    ErrorCode, EventKind, HeightEvent, LedgerEvent, Problem, StatementEntry, StatementResponse,
+    routes,
+};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
+
+use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+
+const ACCOUNT: AccountId = AccountId(2);
+
+/// Finalizes heights 2 to 5 with each kind of activity of [`ACCOUNT`].
+fn finalize_activity(cluster: &mut Cluster) {
+    let ledger = cluster.ledger.clone();
+    let euros = Operation::Transfer {
+        to: ACCOUNT,
+        currency: CurrencyId(1),
+        amount: Amount(9),
+        reference: "rent".parse().unwrap(),
+    };
+    let transactions = [
+        ledger.sign_transfer(ACCOUNT, AccountId(3), 100, 0),
+        ledger.sign_transfer(AccountId(3), ACCOUNT, 20, 0),
+        ledger.sign_transfer(AccountId(5), ACCOUNT, 30, 0),
+        ledger.sign_operation(AccountId(5), 1, euros),
+    ];
+    cluster.finalize_block(&transactions, &[]);
+    cluster.finalize_block(&[], &[ShardId(0)]);
+    cluster.finalize_block(
+        &[
+            ledger.sign_transfer(ACCOUNT, AccountId(99), 1, 1),
+            ledger.sign_transfer(ACCOUNT, ACCOUNT, 5, 2),
+        ],
+        &[],
+    );
+    cluster.finalize_block(&[ledger.sign_transfer(AccountId(4), ACCOUNT, 1, 0)], &[]);
+}
+
+async fn get_statement(
+    cluster: &Cluster,
+    node: usize,
+    query: &str,
+) -> Result<StatementResponse, Problem> {
+    cluster
+        .get_json(node, &format!("{}?min_height=1&{query}", routes::format_statement_path(ACCOUNT)))
+        .await
+}
+
+async fn list_entries(cluster: &Cluster, node: usize, query: &str) -> Vec<StatementEntry> {
+    let mut page = get_statement(cluster, node, query).await.unwrap();
+    let mut entries = page.entries;
+    while let Some(cursor) = page.next_cursor {
+        page = get_statement(cluster, node, &format!("{query}&cursor={cursor}")).await.unwrap();
+        entries.extend(page.entries);
+    }
+    entries
+}
+
+/// Reads a stream through `last_height`, or until its `problem` event.
+async fn read_events(
+    request: reqwest::RequestBuilder,
+    last_height: u64,
+) -> Result<Vec<LedgerEvent>, Problem> {
+    let mut response = request.send().await.unwrap().error_for_status().unwrap();
+    let (mut text, mut events) = (String::new(), Vec::new());
+    loop {
+        text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+        let Some((complete, remainder)) = text.rsplit_once("\n\n") else { continue };
+        for message in complete.split("\n\n") {
+            let get_field =
+                |name| message.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
+            let data = get_field("data: ");
+            match get_field("event: ") {
+                "transaction" => {
+                    let event: LedgerEvent = serde_json::from_str(data).unwrap();
+                    assert_eq!(event.cursor.to_string(), get_field("id: "));
+                    events.push(event);
+                }
+                "height"
+                    if serde_json::from_str::<HeightEvent>(data).unwrap().height.0
+                        >= last_height =>
+                {
+                    return Ok(events);
+                }
+                "problem" => return Err(serde_json::from_str(data).unwrap()),
+                _ => {}
+            }
+        }
+        text = remainder.to_owned();
+    }
+}
+
+fn request_events(cluster: &Cluster, node: usize, query: &str) -> reqwest::RequestBuilder {
+    cluster.client.get(cluster.format_url(node, &format!("{}?{query}", routes::EVENTS)))
+}
+
+#[tokio::test]
+async fn lists_each_debit_and_credit_with_its_resulting_balance() {
+    let mut cluster = start_cluster();
+    finalize_activity(&mut cluster);
+    let statement = get_statement(&cluster, 0, "").await.unwrap();
+    assert_eq!(
+        (statement.from_height, statement.height, statement.next_cursor),
+        (Height(1), Height(5), None)
+    );
+    let rows = statement.entries.iter().map(|entry| {
+        (
+            entry.height.0,
+            entry.direction,
+            entry.counterparty.0,
+            &*entry.currency,
+            entry.balance.0,
+            &*entry.reference,
+        )
+    });
+    let expected_rows = [
+        (2, Debit, 3, "USD", 999_900, ""),
+        (4, Credit, 3, "USD", 999_920, ""),
+        (4, Credit, 5, "USD", 999_950, ""),
+        (4, Credit, 5, "EUR", 1_000_009, "rent"),
+        (4, Debit, 2, "USD", 999_945, ""),
+        (4, Credit, 2, "USD", 999_950, ""),
+        (5, Credit, 4, "USD", 999_951, ""),
+    ];
+    assert_eq!(Vec::from_iter(rows), expected_rows);
+
+    let reversed = Vec::from_iter(statement.entries.iter().rev().cloned());
+    for limit in 1..=8 {
+        assert_eq!(
+            list_entries(&cluster, OBSERVER, &format!("limit={limit}")).await,
+            statement.entries
+        );
+        assert_eq!(
+            list_entries(&cluster, 2, &format!("limit={limit}&order=descending")).await,
+            reversed
+        );
+        assert_eq!(
+            list_entries(&cluster, 1, &format!("limit={limit}&from_height=3")).await,
+            statement.entries[1..]
+        );
+    }
+}
+
+#[tokio::test]
+async fn stops_before_credits_whose_details_have_not_arrived() {
+    let mut cluster = start_cluster();
+    cluster.nodes.iter_mut().for_each(|node| node.stores_credit_details = false);
+    finalize_activity(&mut cluster);
+    let stream = tokio::spawn(read_events(
+        request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=1")),
+        5,
+    ));
+    let page = get_statement(&cluster, 0, "").await.unwrap();
+    assert_eq!(page.entries.len(), 1);
+    let query = format!("cursor={}", page.next_cursor.unwrap());
+    assert_eq!(
+        get_error_code(get_statement(&cluster, 0, &query).await),
+        ErrorCode::HistoryUnavailable
+    );
+    assert!(!stream.is_finished());
+
+    let details = &cluster.history[3].chunks[0].1;
+    cluster.nodes[4]
+        .store
+        .get_shard(ShardId(0))
+        .unwrap()
+        .credit_details()
+        .put(Height(4), details)
+        .unwrap();
+    assert_eq!(get_statement(&cluster, 0, &query).await.unwrap().entries.len(), 6);
+    assert_eq!(stream.await.unwrap().unwrap().len(), 8);
+}
+
+#[tokio::test]
+async fn reports_pruned_history_instead_of_skipping_it() {
+    let mut cluster = start_cluster();
+    finalize_activity(&mut cluster);
+    cluster.finalize_blocks(10);
+    for node in [0, 2, 4] {
+        cluster.nodes[node]
+            .store
+            .get_shard(ShardId(0))
+            .unwrap()
+            .chunks()
+            .prune(|height| height.0 > 2)
+            .unwrap();
+    }
+    let statement = get_statement(&cluster, OBSERVER, "").await.unwrap();
+    assert_eq!((statement.from_height, statement.entries[0].balance), (Height(3), Amount(999_920)));
+    for query in ["from_height=2", "cursor=2-0"] {
+        assert_eq!(
+            get_error_code(get_statement(&cluster, OBSERVER, query).await),
+            ErrorCode::NotRetained
+        );
+        for filter in ["shard=0", &format!("account={ACCOUNT}")] {
+            let request = request_events(&cluster, OBSERVER, &format!("{filter}&{query}"));
+            assert_eq!(get_error_code(read_events(request, 15).await), ErrorCode::NotRetained);
+        }
+    }
+}
+
+#[tokio::test]
+async fn resumes_a_stream_after_any_event_on_any_node() {
+    let mut cluster = start_cluster();
+    finalize_activity(&mut cluster);
+    let events =
+        read_events(request_events(&cluster, 0, "shard=0&from_height=0"), 5).await.unwrap();
+    let (debit, credit) = (EventKind::Debit, EventKind::Credit);
+    let expected_kinds =
+        [debit, credit, credit, credit, EventKind::Declined, debit, credit, debit, credit];
+    assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), expected_kinds);
+
+    for (index, event) in events.iter().enumerate() {
+        let mut expected = events[index + 1..].to_vec();
+        let request = request_events(&cluster, index % 7, "shard=0&cursor=1-0")
+            .header("last-event-id", event.cursor.to_string());
+        assert_eq!(read_events(request, 5).await.unwrap(), expected);
+        expected.retain(|event| event.account == ACCOUNT);
+        let request = request_events(
+            &cluster,
+            index % 7,
+            &format!("account={ACCOUNT}&cursor={}", event.cursor),
+        );
+        assert_eq!(read_events(request, 5).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn streams_a_chunk_that_exceeds_one_page_without_gaps() {
+    let mut cluster = start_cluster();
+    let stream =
+        tokio::spawn(read_events(request_events(&cluster, OBSERVER, "shard=0&from_height=2"), 3));
+    let transfers = Vec::from_iter(
+        (0..2500).map(|nonce| cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 1, nonce)),
+    );
+    cluster.finalize_block(&transfers, &[]);
+    cluster.finalize_block(&[], &[ShardId(0)]);
+    let expected_ids =
+        Vec::from_iter(transfers.iter().flat_map(|transfer| [cluster.compute_id(transfer); 2]));
+    assert_eq!(
+        Vec::from_iter(stream.await.unwrap().unwrap().iter().map(|event| event.id)),
+        expected_ids
+    );
+    assert_eq!(
+        list_entries(&cluster, OBSERVER, "limit=1000").await.last().unwrap().balance,
+        Amount(997_500)
+    );
+}

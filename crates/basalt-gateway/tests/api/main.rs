@@ -1,0 +1,94 @@
+//! Tests of the HTTP API over sockets, with routing between nodes.
+
+mod cluster;
+mod history;
+mod reads;
+mod requests;
+mod routing;
+mod transactions;
+
+use basalt_api::{ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse, routes};
+use basalt_runtime::{VerifiedTransaction, testing::TestConfig};
+use basalt_types::{Parameters, TransactionId};
+use serde::de::DeserializeOwned;
+
+use cluster::Cluster;
+
+const MAX_EXPIRY_BLOCKS: u32 = 8;
+/// The node that stores no shard. Nodes 0, 2 and 4 store shard 0, which has the even accounts.
+const OBSERVER: usize = 6;
+
+/// Starts 6 validators and an observer at height 1.
+fn start_cluster() -> Cluster {
+    let parameters = Parameters { max_expiry_blocks: MAX_EXPIRY_BLOCKS, ..Parameters::default() };
+    let mut cluster = Cluster::start(&TestConfig {
+        shard_count: 2,
+        replicas_per_shard: 3,
+        parameters,
+        ..TestConfig::default()
+    });
+    cluster.add_node(None, &[]);
+    cluster.finalize_blocks(1);
+    cluster
+}
+
+/// Sends `request` and checks the headers of an error response.
+async fn send_request<T: DeserializeOwned>(request: reqwest::RequestBuilder) -> Result<T, Problem> {
+    let response = request.send().await.unwrap();
+    if response.status().is_success() {
+        return Ok(response.json().await.unwrap());
+    }
+    let (status, headers) = (response.status(), response.headers().clone());
+    let problem: Problem = response.json().await.unwrap();
+    assert_eq!(headers["content-type"], routes::PROBLEM_MEDIA_TYPE);
+    assert_eq!(headers.contains_key("retry-after"), problem.retryable);
+    assert_eq!(status, problem.status);
+    Err(problem)
+}
+
+fn get_error_code<T: std::fmt::Debug>(result: Result<T, Problem>) -> ErrorCode {
+    result.unwrap_err().code
+}
+
+impl Cluster {
+    fn finalize_blocks(&mut self, block_count: usize) {
+        (0..block_count).for_each(|_| self.finalize_block(&[], &[]));
+    }
+
+    fn format_url(&self, node: usize, path: &str) -> String {
+        format!("{}{path}", self.nodes[node].url)
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T, Problem> {
+        send_request(self.client.get(self.format_url(node, path))).await
+    }
+
+    fn compute_id(&self, transaction: &VerifiedTransaction) -> TransactionId {
+        transaction.signed.transaction.compute_id(self.spec().chain_id())
+    }
+
+    async fn get_transaction(
+        &self,
+        node: usize,
+        transaction: &VerifiedTransaction,
+        query: &str,
+    ) -> Result<TransactionResponse, Problem> {
+        let path = routes::format_transaction_path(&self.compute_id(transaction));
+        self.get_json(node, &format!("{path}?{query}")).await
+    }
+
+    fn submit_transaction(
+        &self,
+        node: usize,
+        transaction: &VerifiedTransaction,
+        query: &str,
+    ) -> impl Future<Output = Result<TransactionResponse, Problem>> + use<> {
+        let transaction = TransactionJson::from_signed(self.spec(), &transaction.signed);
+        let url = self.format_url(node, &format!("{}?{query}", routes::TRANSACTIONS));
+        send_request(
+            self.client
+                .post(url)
+                .json(&SubmitRequest { chain_id: *self.spec().chain_id(), transaction }),
+        )
+    }
+}

@@ -1,0 +1,167 @@
+//! Failover between replicas, and replicas that give false replies.
+
+use std::sync::Arc;
+
+use basalt_api::{
+    AccountResponse, ChunkResponse, Disposition, ErrorCode, Problem, TransactionState, routes,
+};
+use basalt_mempool::AdmissionError;
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{AccountId, Amount, Height};
+
+use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+
+fn replace_replies(cluster: &Cluster, node: usize, reply: Option<Vec<u8>>) {
+    cluster.network.lock().reply_faults.insert(node, Arc::new(move |_| reply.clone()));
+}
+
+#[tokio::test]
+async fn prefers_its_region_until_that_replica_fails() {
+    let cluster = start_cluster();
+    let list_queried_nodes = async || {
+        cluster
+            .get_json::<AccountResponse>(OBSERVER, &routes::format_account_path(AccountId(2)))
+            .await
+            .unwrap();
+        std::mem::take(&mut cluster.network.lock().queried_nodes)
+    };
+    assert_eq!(list_queried_nodes().await, [0]);
+    replace_replies(&cluster, 0, None);
+    assert!(matches!(list_queried_nodes().await[..], [0, 2 | 4]));
+    assert!(matches!(list_queried_nodes().await[..], [2 | 4]));
+}
+
+#[tokio::test]
+async fn returns_the_true_answer_whichever_byte_of_a_reply_is_altered() {
+    let mut cluster = start_cluster();
+    let transfers =
+        [0, 1].map(|nonce| cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, nonce));
+    cluster.finalize_block(&transfers, &[]);
+    cluster.finalize_blocks(1);
+    cluster.network.lock().disconnected_nodes.extend([2, 4]);
+    let transaction_path = routes::format_transaction_path(&cluster.compute_id(&transfers[0]));
+    for path in [
+        routes::format_account_path(AccountId(2)),
+        transaction_path,
+        "/v1/shards/0/chunks/2".into(),
+    ] {
+        let path = format!("{path}?min_height=3");
+        let expected: serde_json::Value = cluster.get_json(0, &path).await.unwrap();
+        let mut refusal_count = 0;
+        for index in 0..400 {
+            let flip_bit = move |mut reply: Vec<u8>| {
+                let byte_count = reply.len();
+                reply[index % byte_count] ^= 1;
+                Some(reply)
+            };
+            cluster.network.lock().reply_faults.insert(0, Arc::new(flip_bit));
+            match cluster.get_json::<serde_json::Value>(OBSERVER, &path).await {
+                Ok(actual) => assert_eq!(actual, expected, "path={path} index={index}"),
+                Err(problem) => {
+                    assert!(problem.retryable, "path={path} index={index} problem={problem}");
+                    refusal_count += 1;
+                }
+            }
+        }
+        assert!(refusal_count > 300, "path={path} refusal_count={refusal_count}");
+    }
+    cluster.network.lock().disconnected_nodes.clear();
+    let account: AccountResponse =
+        cluster.get_json(OBSERVER, &routes::format_account_path(AccountId(2))).await.unwrap();
+    assert_eq!(account.balances["USD"], Amount(999_900));
+    let chunk: ChunkResponse = cluster.get_json(OBSERVER, "/v1/shards/0/chunks/2").await.unwrap();
+    assert_eq!(chunk.transactions.len(), 2);
+}
+
+#[tokio::test]
+async fn one_replica_cannot_make_an_executed_transaction_expire() {
+    let mut cluster = start_cluster();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
+    cluster.finalize_blocks(10);
+    let absent_without_chunks = Ok::<_, Problem>((vec![true], Vec::<u8>::new()));
+    replace_replies(&cluster, 0, Some(encode(&absent_without_chunks)));
+    assert_eq!(
+        cluster.get_transaction(OBSERVER, &transfer, "").await.unwrap().status.state,
+        TransactionState::Credited
+    );
+    cluster.network.lock().disconnected_nodes.extend([2, 4]);
+    assert_eq!(
+        get_error_code(cluster.get_transaction(OBSERVER, &transfer, "").await),
+        ErrorCode::HistoryUnavailable
+    );
+}
+
+#[tokio::test]
+async fn does_not_pass_on_a_rejection_from_a_replica() {
+    let cluster = start_cluster();
+    for node in [0, 2, 4] {
+        replace_replies(
+            &cluster,
+            node,
+            Some(encode(&Err::<(), _>(Problem::new(ErrorCode::NonceUsed, "")))),
+        );
+    }
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
+    assert_eq!(
+        (problem.code, problem.disposition),
+        (ErrorCode::ShardUnavailable, Disposition::Unknown)
+    );
+}
+
+#[tokio::test]
+async fn reports_an_unknown_outcome_if_a_refusal_follows_a_lost_reply() {
+    let cluster = start_cluster();
+    replace_replies(&cluster, 0, None);
+    for node in [2, 4] {
+        replace_replies(
+            &cluster,
+            node,
+            Some(encode(&Err::<(), _>(Problem::new(ErrorCode::Overloaded, "")))),
+        );
+    }
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
+    assert_eq!((problem.code, problem.disposition), (ErrorCode::Overloaded, Disposition::Unknown));
+    assert!(cluster.network.lock().mempool.contains(&transfer));
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_arbitrary_peer_queries_without_panicking() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    let mut cluster = start_cluster();
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(2), AccountId(0), 50, 0)], &[]);
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..50_000 {
+        let mut request = vec![1, random.random_range(0..10), 0];
+        request.extend(
+            (0..random.random_range(0..16))
+                .map(|_| [0, 0, 0, 1, 1, 2, 3, 99][random.random_range(0..8)]),
+        );
+        let reply = cluster.nodes[0].gateway.answer_peer_query(request.clone().into()).await;
+        let is_success = reply.starts_with(&encode(&Ok::<(), Problem>(())));
+        assert!(
+            is_success || decode::<Result<Height, Problem>>(&reply).is_ok(),
+            "request={request:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn fails_over_from_an_unavailable_replica_but_not_from_a_congested_one() {
+    let cluster = start_cluster();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    let cases = [
+        (AdmissionError::Overloaded, ErrorCode::Congested, 1),
+        (AdmissionError::Unavailable, ErrorCode::ShardUnavailable, 3),
+    ];
+    for (error, expected_code, expected_query_count) in cases {
+        cluster.network.lock().admission_result = Some(Err(error));
+        assert_eq!(
+            get_error_code(cluster.submit_transaction(OBSERVER, &transfer, "").await),
+            expected_code
+        );
+        assert_eq!(cluster.network.lock().queried_nodes.drain(..).count(), expected_query_count);
+    }
+}
