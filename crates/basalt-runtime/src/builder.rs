@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 use std::sync::Arc;
 
+use basalt_trie::compute_root;
 use basalt_types::{
     AccountId, BatchId, Chunk, ChunkBody, CurrencyId, Hash, Operation, ReceiptBatch,
     ReceiptDelivery, SignedTransaction, Transaction,
@@ -73,6 +74,10 @@ pub fn build_chunk(
     let reserved_bytes = (byte_budget / TRANSACTION_RESERVE_DIVISOR)
         .min(candidates.len() * RESERVED_BYTES_PER_CANDIDATE);
 
+    let credits = batches.iter().flat_map(|batch| &batch.batch().credits);
+    state.prefetch_accounts(spec, credits.map(|credit| credit.account));
+    state.prefetch_accounts(spec, candidates.iter().map(|entry| entry.signed.transaction.from));
+
     let inbox = context.ledger.get_inbox(shard);
     let mut selector = Selector::new(context, state, candidates.len());
     let batches = selector.select_batches(&inbox, batches, byte_budget - reserved_bytes)?;
@@ -86,7 +91,7 @@ pub fn build_chunk(
     let partial_state = state.extract_partial_state(&input);
     let mut witness = Vec::with_capacity(selector.size.byte_count());
     write_witness(&mut witness, &input, &inbox, &proofs, &partial_state)?;
-    let execution = apply_chunk(&input, partial_state)?;
+    let execution = apply_chunk(&input, partial_state, compute_root)?;
     witness.extend(execution.header.compute_hash().0);
     assert!(witness.len() <= selector.size.byte_count(), "the witness exceeds its size bound");
     validate_witness_bytes(spec, witness.len())?;

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use basalt_trie::{Trie, TrieUpdate, compute_update};
+use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::{SignatureClaim, verify_batch};
 use basalt_types::{
     AccountId, Amount, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash,
@@ -129,17 +129,15 @@ pub(crate) struct Execution {
     pub signature_claims: Vec<SignatureClaim>,
     pub outgoing: OutgoingReceipts,
     pub leaves: Vec<Leaf>,
-    /// `None` if the chunk touches no leaf.
-    pub trie_update: Option<TrieUpdate>,
+}
+
+/// Checks all `claims` as one batch.
+pub(crate) fn verify_signatures(claims: &[SignatureClaim]) -> Result<(), ExecutionError> {
+    let is_valid = claims.is_empty() || verify_batch(claims);
+    if is_valid { Ok(()) } else { Err(ExecutionError::InvalidSignature) }
 }
 
 impl Execution {
-    /// Checks all signatures as one batch.
-    pub fn verify_signatures(&self) -> Result<(), ExecutionError> {
-        let is_valid = self.signature_claims.is_empty() || verify_batch(&self.signature_claims);
-        if is_valid { Ok(()) } else { Err(ExecutionError::InvalidSignature) }
-    }
-
     /// Checks that `actual` is the hash of the executed chunk.
     pub fn validate_chunk_hash(&self, actual: Hash) -> Result<(), ExecutionError> {
         let expected = self.header.compute_hash();
@@ -166,10 +164,12 @@ impl Execution {
 /// Executes `input` and derives the chunk header.
 ///
 /// `state` must hold the leaves of `list_leaf_accesses(input)`, proved against `input.before`.
+/// `compute_state_root` is [`basalt_trie::compute_root`], or an equivalent that keeps the nodes.
 /// Signatures and header-level rules are left to the caller, since not every role checks them.
 pub(crate) fn apply_chunk(
     input: &ChunkInput,
     mut state: PartialState,
+    compute_state_root: impl FnOnce(u32, &[(u32, Hash)], &[Hash]) -> Result<Hash, ProofError>,
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {
         input,
@@ -184,10 +184,12 @@ pub(crate) fn apply_chunk(
         .collect::<Result<Vec<_>, _>>()?;
     let Executor { account_count, signature_claims, .. } = executor;
 
-    let trie_update = (!state.leaves.is_empty()).then(|| {
-        compute_update(account_count, &state.compute_leaf_hashes(), &state.proof)
+    let state_root = if state.leaves.is_empty() {
+        input.before.state_root
+    } else {
+        compute_state_root(account_count, &state.compute_leaf_hashes(), &state.proof)
             .expect("a proof keeps its shape when leaves change or are appended")
-    });
+    };
     let transaction_hashes: Vec<Hash> = signature_claims.iter().map(|claim| claim.digest).collect();
     let outcome_leaves = outcomes.iter().zip(&transaction_hashes);
     let outcome_leaves = outcome_leaves.map(|(outcome, hash)| outcome.compute_leaf_hash(hash));
@@ -206,7 +208,7 @@ pub(crate) fn apply_chunk(
         shard: input.shard,
         parent_hash: input.parent_hash,
         previous: input.before.last_chunk,
-        state_root: trie_update.as_ref().map_or(input.before.state_root, TrieUpdate::root),
+        state_root,
         account_count,
         body_hash: Hash::from_value(HashDomain::ChunkBody, &body),
         transaction_count: outcomes.len() as u32,
@@ -217,15 +219,7 @@ pub(crate) fn apply_chunk(
         applied_ages,
     };
     let leaves = state.leaves;
-    Ok(Execution {
-        header,
-        outcomes,
-        transaction_hashes,
-        signature_claims,
-        outgoing,
-        leaves,
-        trie_update,
-    })
+    Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, leaves })
 }
 
 struct Executor<'a> {

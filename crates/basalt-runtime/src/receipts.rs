@@ -120,20 +120,21 @@ impl OutgoingReceipts {
         outcomes: &[Outcome],
         get_transaction_hash: impl Fn(usize) -> Hash,
     ) -> Self {
-        let mut groups = vec![Vec::new(); spec.shard_count().into()];
+        let mut transfers = Vec::with_capacity(transactions.len());
         for (index, (signed, outcome)) in transactions.iter().zip(outcomes).enumerate() {
             if let Operation::Transfer { to, .. } = signed.transaction.operation
                 && *outcome == Outcome::Applied
+                && spec.get_shard(to) != source
             {
-                groups[spec.get_shard(to).as_index()].push(index);
+                transfers.push((spec.get_shard(to), index));
             }
         }
-        let mut leaves = vec![Hash::default(); groups.len()];
-        let mut batches = Vec::new();
-        for (destination, indexes) in spec.iter_shards().zip(groups) {
-            if indexes.is_empty() || destination == source {
-                continue;
-            }
+        transfers.sort_by_key(|&(destination, _)| destination);
+        let mut leaves = vec![Hash::default(); spec.shard_count().into()];
+        let mut batches = Vec::with_capacity(leaves.len().min(transfers.len()));
+        for group in transfers.chunk_by(|left, right| left.0 == right.0) {
+            let destination = group[0].0;
+            let indexes: Vec<usize> = group.iter().map(|&(_, index)| index).collect();
             let batch = ReceiptBatch {
                 id: BatchId { height, source, destination },
                 credits: sum_credits(indexes.iter().map(|&index| &transactions[index].transaction)),

@@ -1,12 +1,15 @@
 //! The full state of one shard, and chunk execution on it.
 
-use std::sync::Arc;
+use std::{hint::black_box, sync::Arc};
 
-use basalt_trie::{Trie, TrieUpdate};
-use basalt_types::{AccountId, ChainSpec, Chunk, ChunkPointer, Hash, ShardId, ShardSummary};
+use basalt_trie::{Trie, TrieUpdate, compute_update};
+use basalt_types::ed25519::SignatureClaim;
+use basalt_types::{
+    AccountId, ChainSpec, Chunk, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
+};
 
 use crate::account::{hash_accounts, hash_authorities};
-use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
+use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk, verify_signatures};
 use crate::header_rules::validate_previous;
 use crate::partial_state::{
     Leaf, LeafAuthority, PartialState, find_leaf_index, list_leaf_accesses,
@@ -55,16 +58,12 @@ pub struct StateUpdate {
     before: ShardSummary,
     after: ShardSummary,
     leaves: Vec<Leaf>,
+    /// `None` if the chunk touches no leaf.
     trie_update: Option<TrieUpdate>,
     transaction_hashes: Vec<Hash>,
 }
 
 impl StateUpdate {
-    fn new(before: ShardSummary, execution: Execution) -> Self {
-        let Execution { header, leaves, trie_update, transaction_hashes, .. } = execution;
-        Self { before, after: header.compute_summary(), leaves, trie_update, transaction_hashes }
-    }
-
     /// The hash of each transaction of the chunk.
     pub fn transaction_hashes(&self) -> &[Hash] {
         &self.transaction_hashes
@@ -120,6 +119,19 @@ impl ShardState {
         &self.pages[index as usize / PAGE_ACCOUNTS][index as usize % PAGE_ACCOUNTS]
     }
 
+    /// Loads the existing ones of `ids` into the CPU cache. These short loops overlap many cache
+    /// misses, which selection would otherwise incur one at a time.
+    pub(crate) fn prefetch_accounts(&self, spec: &ChainSpec, ids: impl Iterator<Item = AccountId>) {
+        let accounts: Vec<&Account> = ids.filter_map(|id| self.get_account(spec, id)).collect();
+        for Account { authority, balances } in accounts {
+            black_box((
+                authority.public_key,
+                authority.nonces.floor(),
+                balances.get(CurrencyId(0)),
+            ));
+        }
+    }
+
     /// Copies the leaves that `input` touches and proves them.
     pub(crate) fn extract_partial_state(&self, input: &ChunkInput) -> PartialState {
         let accesses = list_leaf_accesses(input);
@@ -149,9 +161,7 @@ impl ShardState {
         chunk: &Chunk,
     ) -> Result<StateUpdate, ExecutionError> {
         let input = self.build_certified_input(spec, chunk)?;
-        let execution = apply_chunk(&input, self.extract_partial_state(&input))?;
-        execution.validate_results(chunk)?;
-        Ok(StateUpdate::new(input.before, execution))
+        Ok(self.execute_chunk(&input, self.extract_partial_state(&input), chunk)?.0)
     }
 
     /// Re-executes `chunk` on top of `context` and checks every rule, signatures included.
@@ -163,6 +173,18 @@ impl ShardState {
         context: &ChunkContext,
         chunk: &Chunk,
     ) -> Result<StateUpdate, ExecutionError> {
+        let (update, signature_claims) = self.audit_execution(context, chunk)?;
+        verify_signatures(&signature_claims)?;
+        Ok(update)
+    }
+
+    /// Like [`Self::audit_chunk`], but the caller must verify the returned signatures, which it can
+    /// do on other threads.
+    pub fn audit_execution(
+        &self,
+        context: &ChunkContext,
+        chunk: &Chunk,
+    ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
         context.ledger.validate_header(&context.spec, &chunk.header)?;
         let input = ChunkInput {
             parent_hash: context.parent_hash,
@@ -172,10 +194,24 @@ impl ShardState {
         let partial_state = self.extract_partial_state(&input);
         let inbox = context.ledger.get_inbox(self.shard);
         validate_witness_bytes(input.spec, count_witness_bytes(&input, &inbox, &partial_state)?)?;
-        let execution = apply_chunk(&input, partial_state)?;
-        execution.verify_signatures()?;
+        self.execute_chunk(&input, partial_state, chunk)
+    }
+
+    fn execute_chunk(
+        &self,
+        input: &ChunkInput,
+        partial_state: PartialState,
+        chunk: &Chunk,
+    ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
+        let mut trie_update = None;
+        let execution = apply_chunk(input, partial_state, |leaf_count, leaves, proof| {
+            Ok(trie_update.insert(compute_update(leaf_count, leaves, proof)?).root())
+        })?;
         execution.validate_results(chunk)?;
-        Ok(StateUpdate::new(input.before, execution))
+        let Execution { header, leaves, transaction_hashes, signature_claims, .. } = execution;
+        let (before, after) = (input.before, header.compute_summary());
+        let update = StateUpdate { before, after, leaves, trie_update, transaction_hashes };
+        Ok((update, signature_claims))
     }
 
     fn build_certified_input<'a>(

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use basalt_trie::{ProofError, count_path_hashes};
+use basalt_trie::{ProofError, compute_root, count_path_hashes};
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
@@ -15,7 +15,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::verify_leaves;
-use crate::execution::{ChunkInput, apply_chunk};
+use crate::execution::{ChunkInput, apply_chunk, verify_signatures};
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
 use crate::receipts::verify_batch_proof;
 use crate::witness_size::HASH_BYTES;
@@ -182,9 +182,9 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
     let state = reader.read_partial_state(&input)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let execution = apply_chunk(&input, state)?;
+    let execution = apply_chunk(&input, state, compute_root)?;
     ledger.validate_header(spec, &execution.header)?;
-    execution.verify_signatures()?;
+    verify_signatures(&execution.signature_claims)?;
     execution.validate_chunk_hash(chunk_hash)?;
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
     Ok(Chunk { header: execution.header, body })

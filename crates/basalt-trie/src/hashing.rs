@@ -44,6 +44,12 @@ fn hash_inputs<const N: usize>(
 
 /// Replaces the contents of `parents` with the inner node of each concatenated pair of `children`.
 pub fn hash_nodes(children: &[[u8; 64]], parents: &mut Vec<[u8; 32]>) {
+    if let [pair] = children {
+        // A single path has nothing to put in the other SIMD lanes.
+        parents.clear();
+        parents.push(blake3::keyed_hash(&NODE_KEY, pair).into());
+        return;
+    }
     let key = std::array::from_fn(|index| u32::from_le_bytes(NODE_KEY.as_chunks().0[index]));
     hash_inputs(children, &key, KEYED_HASH, parents);
 }

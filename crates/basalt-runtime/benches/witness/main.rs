@@ -98,6 +98,7 @@ fn measure_signatures(measurements: &mut Measurements, sample: &Sample) {
 }
 
 fn measure_chunks(measurements: &mut Measurements, workload: &mut Workload) {
+    let warmup_sample = workload.generate_sample();
     let mut eviction_buffer = vec![0_u8; EVICTION_BYTES];
     for _ in 0..CHUNK_SAMPLE_COUNT {
         let (sample, state) = (workload.generate_sample(), workload.state());
@@ -111,6 +112,8 @@ fn measure_chunks(measurements: &mut Measurements, workload: &mut Workload) {
         assert_eq!(built.chunk.body.transactions.len(), TRANSFER_COUNT);
         measurements.record_value("witness, bytes", built.witness.len() as f64);
 
+        // Without this run, only the first step would pay for reloading the evicted curve code.
+        measure_signatures(&mut Measurements::default(), &warmup_sample);
         let chunk = measurements
             .record_time("validate_witness, us", || validate_witness(context, &built.witness));
         measure_signatures(measurements, &sample);

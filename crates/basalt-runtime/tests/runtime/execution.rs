@@ -87,6 +87,7 @@ fn a_rotation_applies_to_later_transactions_of_its_chunk() {
 
     let mut chunk = built.chunk.clone();
     chunk.body.transactions[1] = stale.signed.clone();
+    chunk.header.body_hash = chunk.body.compute_hash();
     assert_eq!(audit_chunk(&fixture, &chunk), Err(ExecutionError::InvalidSignature));
 
     fixture.include_chunks(&[built]);
