@@ -37,10 +37,7 @@ impl Attendance {
         acknowledgements: &Acknowledgements,
     ) {
         let signers = &acknowledgements.aggregate.signers;
-        let is_timely =
-            |index: usize| signers.contains(index) && !acknowledgements.late.contains(index);
-        let timely_stake =
-            spec.sum_stake(spec.iter_validators().filter(|id| is_timely(id.as_index())));
+        let timely_stake = acknowledgements.sum_timely_stake(spec);
         let counts_misses =
             timely_stake >= spec.quorum_stake() && self.last_scoring_proposer != Some(proposer);
         if counts_misses {
@@ -50,7 +47,7 @@ impl Attendance {
             if signers.contains(index) {
                 self.acknowledged_heights[index] = height;
             }
-            if is_timely(index) {
+            if acknowledgements.is_timely(index) {
                 *score = score.saturating_sub(TIMELY_DISCOUNT);
             } else if counts_misses {
                 *score = MAX_SCORE.min(*score + 1);

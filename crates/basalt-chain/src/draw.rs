@@ -43,6 +43,11 @@ pub(crate) fn generate_spaced_fractions(
     std::iter::successors(start, |fraction| Some(fraction.wrapping_add(GOLDEN_RATIO_FRACTION)))
 }
 
+/// Returns `fraction / 2^64` of `total`, rounded down.
+pub(crate) fn scale_fraction(fraction: u64, total: u64) -> u64 {
+    ((u128::from(fraction) * u128::from(total)) >> 64) as u64
+}
+
 /// Maps fractions to a set of validators in proportion to stake.
 #[derive(Debug)]
 pub(crate) struct StakeTable {
@@ -70,7 +75,7 @@ impl StakeTable {
 
     /// Returns the validator at `fraction / 2^64` of the total stake. The table must not be empty.
     pub fn select_validator(&self, fraction: u64) -> ValidatorId {
-        let position = ((u128::from(fraction) * u128::from(self.total_stake())) >> 64) as u64;
+        let position = scale_fraction(fraction, self.total_stake());
         self.validators[self.cumulative_stakes.partition_point(|&stake| stake <= position)]
     }
 }

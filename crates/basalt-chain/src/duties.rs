@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::draw::{
     Purpose, StakeTable, draw_fraction, generate_fractions, generate_spaced_fractions,
+    scale_fraction,
 };
 use crate::{Committee, Topology};
 
@@ -172,13 +173,13 @@ impl Duties {
             producers.iter().filter(shares_table).count()
         };
         // The table is cut into one slice per shard. For each part index the shards take different
-        // slices, and successive indexes are evenly spaced within a slice.
+        // slices. Successive indexes are evenly spaced over the slices and within a slice.
         let slice_count = count_sharing(&self.chunk_producers) as u64;
         let first_slice = count_sharing(&self.chunk_producers[..shard.as_index()]) as u64;
         generate_spaced_fractions(&self.input.seed, Purpose::Relays)
-            .zip(first_slice..)
-            .map(|(fraction, slice)| {
-                u64::MAX / slice_count * (slice % slice_count) + fraction / slice_count
+            .map(|fraction| {
+                let slice = (first_slice + scale_fraction(fraction, slice_count)) % slice_count;
+                u64::MAX / slice_count * slice + fraction / slice_count
             })
             .map(|fraction| table.select_validator(fraction))
             .take(part_count)

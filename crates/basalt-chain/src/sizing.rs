@@ -8,6 +8,8 @@ use crate::committee::excludes_replicas;
 pub const MAX_YEARLY_RISK: f64 = 1e-6;
 /// Upper bound on how much faulty proposers raise that probability by withholding seed reveals.
 pub const SEED_BIAS_FACTOR: f64 = 4.0;
+/// Seats of the smaller committees, relative to the largest.
+const SMALLER_SIZE_PERCENTS: [u32; 3] = [68, 47, 36];
 const MAX_SEAT_COUNT: u16 = 4096;
 const MILLISECONDS_PER_YEAR: f64 = 31_536_000_000.0;
 
@@ -21,17 +23,29 @@ pub struct SizingError {
     pub faulty_stake: f64,
 }
 
-/// Returns the smallest committee sizes whose yearly risk is at most [`MAX_YEARLY_RISK`].
-/// `genesis.committee_sizes` is ignored.
+/// Returns the smallest committee with a two-thirds quorum, preceded by smaller ones with higher
+/// quorums. Together their yearly risk is at most [`MAX_YEARLY_RISK`], of which the largest takes
+/// at most half. `genesis.committee_sizes` is ignored.
 pub fn derive_committee_sizes(
     genesis: &Genesis,
     faulty_stake: f64,
 ) -> Result<Vec<CommitteeSize>, SizingError> {
     let model = RiskModel::new(genesis, faulty_stake);
-    let size = (1..=MAX_SEAT_COUNT)
+    let largest = (1..=MAX_SEAT_COUNT)
         .map(|seat_count| CommitteeSize { seat_count, quorum: 2 * seat_count / 3 + 1 })
-        .find(|&size| model.compute_risk(&[size]) <= MAX_YEARLY_RISK);
-    Ok(vec![size.ok_or(SizingError { faulty_stake })?])
+        .find(|&size| model.compute_risk(&[size]) <= MAX_YEARLY_RISK / 2.0)
+        .ok_or(SizingError { faulty_stake })?;
+    let mut sizes = vec![largest];
+    for (index, percent) in SMALLER_SIZE_PERCENTS.into_iter().enumerate() {
+        let remaining_size_count = (SMALLER_SIZE_PERCENTS.len() - index) as f64;
+        let max_risk = (MAX_YEARLY_RISK - model.compute_risk(&sizes)) / remaining_size_count;
+        let seat_count = (u32::from(largest.seat_count) * percent / 100) as u16;
+        let mut candidates =
+            (2 * seat_count / 3 + 1..seat_count).map(|quorum| CommitteeSize { seat_count, quorum });
+        sizes.extend(candidates.find(|&size| model.compute_risk(&[size]) <= max_risk));
+    }
+    sizes.reverse();
+    Ok(sizes)
 }
 
 /// Returns an upper bound on the probability that `faulty_stake` captures a committee in a year.

@@ -18,10 +18,17 @@ pub struct ProtocolConfig {
     pub max_chunk_bytes: usize,
     /// Target size of a witness part.
     pub part_bytes: usize,
-    /// Parts sent at once beyond those needed to decode, as a percentage of the latter.
+    /// Minimum of the parts sent at once beyond those needed to decode, as a percentage of the
+    /// latter. It is 0 by default, because spares cost bytes and decoding, and producers add them
+    /// after omissions. Raise it on links with steady loss. See `journal/distribution.md`.
     pub spare_part_percent: usize,
     /// A witness goes to its committee without relays if all copies total at most this size.
     pub max_direct_bytes: usize,
+    /// Always uses the smallest committee with at least this many seats, or the largest one.
+    /// Off by default, because adapting to participation halves the work in a healthy network. A
+    /// high value avoids the few omitted heights when much stake fails at once, for networks with
+    /// capacity to spare. See `journal/committees.md`.
+    pub fixed_seat_count: Option<u16>,
 }
 
 impl Default for ProtocolConfig {
@@ -31,9 +38,10 @@ impl Default for ProtocolConfig {
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
             max_chunk_bytes: 4 << 20,
-            part_bytes: 32_000,
-            spare_part_percent: 60,
+            part_bytes: 58_000,
+            spare_part_percent: 0,
             max_direct_bytes: 256 << 10,
+            fixed_seat_count: None,
         }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, Hash, HashDomain, Height, Round,
-    ShardId, ValidatorId,
+    AggregateSignature, Bitmap, BlsSignature, ChainSpec, ChunkHeader, Hash, HashDomain, Height,
+    Round, ShardId, ValidatorId,
 };
 
 /// Version of the block format and of everything that a block commits to.
@@ -64,6 +64,18 @@ pub struct Acknowledgements {
     pub aggregate: AggregateSignature,
     /// Signers that reached the proposer much later than a quorum did.
     pub late: Bitmap,
+}
+
+impl Acknowledgements {
+    /// Returns whether the validator at `index` signed and was not late.
+    pub fn is_timely(&self, index: usize) -> bool {
+        self.aggregate.signers.contains(index) && !self.late.contains(index)
+    }
+
+    /// Returns the stake of the timely signers.
+    pub fn sum_timely_stake(&self, spec: &ChainSpec) -> u64 {
+        spec.sum_stake(spec.iter_validators().filter(|id| self.is_timely(id.as_index())))
+    }
 }
 
 /// The contents of a block.

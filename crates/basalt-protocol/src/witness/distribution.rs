@@ -11,7 +11,7 @@ use basalt_types::{Bitmap, ValidatorId};
 
 use crate::{Event, HeightMessage, WitnessPart, context::Context};
 
-const LOCAL_CONFIRMATION_TIMEOUT_MS: u32 = 100;
+const LOCAL_CONFIRMATION_TIMEOUT_MS: u32 = 110;
 const REMOTE_CONFIRMATION_TIMEOUT_MS: u32 = 220;
 /// Limit of the parts served to pulling members, as a multiple of the witness.
 const MAX_PULLED_WITNESS_COUNT: usize = 8;

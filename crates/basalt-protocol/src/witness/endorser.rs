@@ -14,7 +14,9 @@ use crate::context::{Context, HeightJob};
 use crate::{HeightMessage, HeightStep, Lane, Manifest, WitnessPart, decode_witness};
 
 /// Time from a witness's first part until a member pulls the missing ones.
-const PULL_DELAY_MS: u32 = 200;
+const PULL_DELAY_MS: u32 = 170;
+/// While other parts keep arriving, the missing ones are probably queued and a pull adds load.
+const PULL_IDLE_MS: u32 = 50;
 
 /// The first witness that a shard's producer signed for this height. Rival ones are ignored.
 struct Slot {
@@ -72,6 +74,7 @@ pub(crate) struct Endorser {
     slots: BTreeMap<ShardId, Slot>,
     /// When the first part arrived, for each incomplete witness that has not been pulled.
     first_arrivals: BTreeMap<ShardId, Duration>,
+    last_arrival: Duration,
 }
 
 impl Endorser {
@@ -111,6 +114,7 @@ impl Endorser {
         if !part.verify_bytes() || (should_relay && !part.verify_manifest(&context.spec, from)) {
             return context.ban_peer(from, "invalid witness part");
         }
+        self.last_arrival = context.now;
         if should_relay {
             context.send_at_height([from], HeightMessage::PartRelayed { shard, index: part.index });
             let message = HeightMessage::WitnessPart { part: part.clone(), should_relay: false };
@@ -129,6 +133,12 @@ impl Endorser {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        if self.first_arrivals.is_empty()
+            || !context.has_elapsed(self.last_arrival, PULL_IDLE_MS)
+            || context.now >= context.get_witness_expiry()
+        {
+            return;
+        }
         self.first_arrivals.retain(|&shard, first_arrival| {
             let is_due = context.has_elapsed(*first_arrival, PULL_DELAY_MS);
             if is_due && let Slot { manifest, parts: Some(parts), .. } = &self.slots[&shard] {

@@ -6,6 +6,7 @@ mod distribution;
 mod endorser;
 mod planner;
 mod producer;
+mod redundancy;
 
 pub(crate) use aggregator::Aggregator;
 pub use coding::{

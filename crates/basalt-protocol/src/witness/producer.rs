@@ -58,8 +58,7 @@ impl Producer {
     }
 
     fn start_build(&self, context: &mut Context, replica: &mut Replica) {
-        let (shard, height, plan) =
-            (self.shard, context.height(), replica.planner.get_plan(context));
+        let (shard, height, plan) = (self.shard, context.height(), replica.planner.plan());
         let batches = replica.receipts.list_inbox_batches();
         let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
         let (view, chunk_context) =
@@ -75,7 +74,8 @@ impl Producer {
             let mut built = is_current.then(build)??;
             drop(guard);
             let layout = PartLayout::new(built.witness.len(), part_bytes);
-            let manifest = Manifest { height, shard, seat_count: plan.seat_count, layout };
+            let manifest =
+                Manifest { height, shard, seat_count: plan.redundancy.seat_count, layout };
             let witness = std::mem::take(&mut built.witness);
             Some((
                 built,
@@ -117,7 +117,8 @@ impl Producer {
         let Manifest { height, shard, seat_count, layout: PartLayout { witness_bytes, .. } } =
             parts[0].manifest;
         self.obstacle = None;
-        self.distribution = Some(Distribution::start(context, parts, plan.spare_part_percent));
+        self.distribution =
+            Some(Distribution::start(context, parts, plan.redundancy.spare_part_percent));
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.head.duties().get_aggregators(shard);
         context.send_at_height(

@@ -1,0 +1,89 @@
+//! Chooses a chunk's committee size and spare parts from the network's recent participation.
+//!
+//! Every committee size of the genesis is safe, whoever picks it, so a wrong or manipulated
+//! estimate costs only time. A small committee needs nearly all of its seats and suits a healthy
+//! network. The largest tolerates almost a third of them missing, at several times the work.
+
+use basalt_chain::sizing::compute_binomial_tail;
+use basalt_types::{Block, CommitteeSize, ShardId};
+
+use crate::context::Context;
+
+/// The share of seats assumed to be late although their validators acknowledge on time.
+const BASE_LATE_SHARE: f64 = 0.04;
+/// Highest accepted probability that a chunk misses its quorum.
+const MAX_OMISSION_RISK: f64 = 2e-4;
+/// Omissions up to this share of the shards do not raise the estimate.
+const TOLERATED_OMITTED_SHARE: f64 = 0.035;
+const MAX_UNEXPLAINED_SHARE: f64 = 0.2;
+/// Per-block factors by which the two estimates fall.
+const SILENT_DECAY: f64 = 0.7;
+const UNEXPLAINED_DECAY: f64 = 0.9;
+/// Spare parts per unit of missing stake, in percent.
+const SPARE_PERCENT_PER_SHARE: f64 = 200.0;
+
+/// How many validators get a witness, and how many extra parts each of them gets.
+#[derive(Clone, Copy)]
+pub(crate) struct Redundancy {
+    pub seat_count: u16,
+    pub spare_part_percent: usize,
+}
+
+impl Redundancy {
+    pub fn count_copies(self) -> f64 {
+        f64::from(self.seat_count) * (1.0 + self.spare_part_percent as f64 / 100.0)
+    }
+}
+
+pub(super) struct RedundancyEstimator {
+    shard: ShardId,
+    /// Share of stake that does not acknowledge blocks on time.
+    silent_share: f64,
+    /// Further share inferred from omissions, as from validators that acknowledge but do not endorse.
+    unexplained_share: f64,
+}
+
+impl RedundancyEstimator {
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, silent_share: 0.0, unexplained_share: 0.0 }
+    }
+
+    /// `omitted_share` is `None` if overload may explain the omissions of `block`.
+    pub fn observe_block(&mut self, context: &Context, block: &Block, omitted_share: Option<f64>) {
+        if let Some(acknowledgements) = &block.body.acknowledgements {
+            let timely_share = acknowledgements.sum_timely_stake(&context.spec) as f64
+                / context.spec.total_stake() as f64;
+            self.silent_share = (1.0 - timely_share).max(SILENT_DECAY * self.silent_share);
+        }
+        self.unexplained_share *= UNEXPLAINED_DECAY;
+        if let Some(omitted_share) = omitted_share {
+            let last_chunk = context.head.ledger().shards()[self.shard.as_index()].last_chunk;
+            let is_failing = context.head.height().count_blocks_since(last_chunk.height) >= 2;
+            let excess_share =
+                if is_failing { 1.0 } else { (omitted_share - TOLERATED_OMITTED_SHARE).max(0.0) };
+            self.unexplained_share =
+                (self.unexplained_share + excess_share / 2.0).min(MAX_UNEXPLAINED_SHARE);
+        }
+    }
+
+    pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
+        let missing_share = self.silent_share.max(self.unexplained_share);
+        let is_sufficient = |size: &&CommitteeSize| {
+            let blocking_seats = size.seat_count - size.quorum + 1;
+            compute_binomial_tail(size.seat_count, blocking_seats, missing_share + BASE_LATE_SHARE)
+                <= MAX_OMISSION_RISK
+        };
+        let sizes = &context.spec.genesis().committee_sizes;
+        let size = match context.config.fixed_seat_count {
+            Some(seat_count) => sizes.iter().find(|size| size.seat_count >= seat_count),
+            None => sizes.iter().find(is_sufficient),
+        };
+        Redundancy {
+            seat_count: size.unwrap_or(&sizes[sizes.len() - 1]).seat_count,
+            spare_part_percent: context
+                .config
+                .spare_part_percent
+                .max((SPARE_PERCENT_PER_SHARE * self.unexplained_share) as usize),
+        }
+    }
+}
