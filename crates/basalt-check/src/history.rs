@@ -1,0 +1,183 @@
+//! Pairs requests with replies and reduces them to what the checks need.
+
+use std::{collections::BTreeMap, path::Path};
+
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+
+use crate::{
+    CheckError, Report,
+    listing::Listings,
+    ordering::{Scope, TimedAnswer},
+    record::{Record, RecordType, RequestKind, Response, read_records},
+    report::require,
+    transfer::Transfer,
+    values::{Account, Currency, Decimal, Hash, Height, Payment, TransactionId},
+};
+
+#[derive(Deserialize)]
+pub struct AccountRead {
+    #[serde(rename = "id")]
+    pub account: Account,
+    pub height: Height,
+    pub balances: BTreeMap<Currency, Decimal>,
+}
+
+#[derive(Default)]
+pub struct ShardHistory {
+    /// The transfers whose sender is in the shard.
+    pub transfers: FxHashMap<TransactionId, Transfer>,
+    pub reads: Vec<AccountRead>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub shards: Vec<ShardHistory>,
+    pub block_hashes: BTreeMap<Height, Hash>,
+    pub answers: Vec<TimedAnswer>,
+    pub listings: Listings,
+    pub request_count: u64,
+    client_count: u32,
+}
+
+impl History {
+    pub fn new(shard_count: usize) -> Self {
+        Self {
+            shards: (0..shard_count).map(|_| ShardHistory::default()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn add_file(&mut self, path: &Path, report: &Report) -> Result<(), CheckError> {
+        let mut open_requests = FxHashMap::default();
+        let mut client_indexes = FxHashMap::default();
+        read_records(path, |mut record| {
+            let request_id = record.request_id;
+            if record.r#type == RecordType::Request {
+                self.add_request(&record);
+                open_requests.insert(request_id, record);
+                return Ok(());
+            }
+            let client_index =
+                *client_indexes.entry(std::mem::take(&mut record.client)).or_insert_with(|| {
+                    self.client_count += 1;
+                    self.client_count
+                });
+            let request = open_requests.remove(&request_id).ok_or("no request precedes the reply");
+            let result =
+                request.and_then(|request| self.add_reply(&request, record, client_index, report));
+            result.map_err(|cause| format!("request_id {request_id}: {cause}"))
+        })
+    }
+
+    pub fn add_block_hash(&mut self, height: Height, hash: Hash, report: &Report) {
+        let first = *self.block_hashes.entry(height).or_insert(hash);
+        require!(
+            report,
+            P1,
+            first == hash,
+            "height {height} has the hashes {first:?} and {hash:?}"
+        );
+    }
+
+    fn get_transfer(&mut self, id: TransactionId) -> &mut Transfer {
+        let shard = id.from.get_shard(self.shards.len());
+        self.shards[shard].transfers.entry(id).or_default()
+    }
+
+    fn add_request(&mut self, request: &Record) {
+        self.request_count += 1;
+        for transfer in &request.transfers {
+            let payment =
+                Payment { to: transfer.to, currency: transfer.currency, amount: transfer.amount.0 };
+            self.get_transfer(transfer.id).add_submission(payment);
+        }
+    }
+
+    fn add_reply(
+        &mut self,
+        request: &Record,
+        reply: Record,
+        client_index: u32,
+        report: &Report,
+    ) -> Result<(), &'static str> {
+        if let Some(problem) = reply.problem {
+            for transfer in &request.transfers {
+                self.get_transfer(transfer.id).add_refusal(problem);
+            }
+        }
+        match reply.response {
+            Some(response) if request.operation != RequestKind::NodeStatus => {
+                if let Some(height) = response.height {
+                    self.answers.push(TimedAnswer {
+                        request_id: request.request_id,
+                        request_time_us: request.time_us,
+                        reply_time_us: reply.time_us,
+                        height,
+                        client_index,
+                        scope: check_height_bounds(request, height, report),
+                    });
+                }
+                self.add_response(request, *response, client_index, report)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add_response(
+        &mut self,
+        request: &Record,
+        response: Response,
+        client_index: u32,
+        report: &Report,
+    ) -> Result<(), &'static str> {
+        let height = response.height.ok_or("the response has no height");
+        match request.operation {
+            RequestKind::Submit | RequestKind::Status => {
+                if response.statuses.len() != request.transfers.len() + request.ids.len() {
+                    return Err("the response does not have one status for each transaction");
+                }
+                let ids = request.transfers.iter().map(|transfer| &transfer.id).chain(&request.ids);
+                for (id, status) in ids.zip(response.statuses) {
+                    self.get_transfer(*id).add_status(id, status, response.height, report);
+                }
+            }
+            RequestKind::Account => {
+                let account = request.account.ok_or("the request has no account")?;
+                let shard = account.get_shard(self.shards.len());
+                let read = AccountRead { account, height: height?, balances: response.balances };
+                self.shards[shard].reads.push(read);
+            }
+            RequestKind::Head | RequestKind::Block => {
+                let hash = response.hash.ok_or("the response has no hash")?;
+                self.add_block_hash(height?, hash, report);
+            }
+            RequestKind::Statement | RequestKind::Events => {
+                self.listings.add_page(client_index, request, response)?;
+            }
+            RequestKind::NodeStatus => {}
+        }
+        Ok(())
+    }
+}
+
+/// Checks the bounds that `request` names, and returns the scope of its real-time bound.
+fn check_height_bounds(request: &Record, height: Height, report: &Report) -> Scope {
+    // The height of a stream is its position, which may be in the past.
+    if request.operation == RequestKind::Events {
+        return Scope::Request;
+    }
+    let Record { request_id, node, min_height, height: exact_height, .. } = *request;
+    let is_within_bounds = exact_height.map_or(Some(height) >= min_height, |exact| exact == height);
+    require!(
+        report,
+        P5,
+        is_within_bounds,
+        "node {node:?} answered request {request_id} at height {height}; it has min_height {min_height:?} and height {exact_height:?}"
+    );
+    match (min_height.or(exact_height), node) {
+        (Some(_), _) => Scope::Request,
+        (None, None) => Scope::Client,
+        (None, Some(_)) => Scope::Network,
+    }
+}

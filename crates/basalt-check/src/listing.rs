@@ -1,0 +1,228 @@
+//! Statements and event streams. A listing is the concatenation of the pages or connections of
+//! one client, from a request without a cursor up to the next such request.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Deserialize;
+
+use crate::{
+    Report,
+    network::Network,
+    record::{Record, RequestKind, Response},
+    replay::{Posting, ShardReplay},
+    report::require,
+    values::{Account, Currency, Decimal, Height, Operation, Payment, TransactionId},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    Debit,
+    Credit,
+    Declined,
+    #[serde(alias = "account_opened", alias = "key_rotated")]
+    Administrative,
+}
+
+#[derive(Deserialize)]
+pub struct StatementEntry {
+    height: Height,
+    id: TransactionId,
+    direction: EntryKind,
+    counterparty: Account,
+    currency: Currency,
+    amount: Decimal,
+    balance: Decimal,
+}
+
+#[derive(Deserialize)]
+pub struct Event {
+    height: Height,
+    kind: EntryKind,
+    id: TransactionId,
+    from: Account,
+    operation: Operation,
+}
+
+/// The common form of statement entries and events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub height: Height,
+    pub kind: EntryKind,
+    pub id: TransactionId,
+    pub from: Account,
+    pub payment: Option<Payment>,
+}
+
+/// An entry with the resulting balance, if that is known.
+type Row = (Entry, Option<i128>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Account(Account),
+    Shard(usize),
+}
+
+struct Listing {
+    first_request_id: u64,
+    kind: RequestKind,
+    subject: Subject,
+    is_descending: bool,
+    from_height: Height,
+    /// The height of the first page if `is_descending`, otherwise of the latest one.
+    through_height: Height,
+    /// Whether `rows` must have every entry through `through_height`, and not only a prefix.
+    is_complete: bool,
+    rows: Vec<Row>,
+}
+
+#[derive(Default)]
+pub struct Listings(FxHashMap<u32, Vec<Listing>>);
+
+impl Listings {
+    pub fn add_page(
+        &mut self,
+        client_index: u32,
+        request: &Record,
+        response: Response,
+    ) -> Result<(), &'static str> {
+        let listings = self.0.entry(client_index).or_default();
+        if request.cursor.is_none() {
+            let subject =
+                request.account.map(Subject::Account).or(request.shard.map(Subject::Shard));
+            listings.push(Listing {
+                first_request_id: request.request_id,
+                kind: request.operation,
+                subject: subject.ok_or("the request has neither account nor shard")?,
+                is_descending: request.order.as_deref() == Some("descending"),
+                from_height: request.from_height.ok_or("the request has no from_height")?,
+                through_height: response.height.unwrap_or(0),
+                is_complete: false,
+                rows: Vec::new(),
+            });
+        }
+        let listing = listings.last_mut().ok_or("the client's first request has a cursor")?;
+        if !listing.is_descending {
+            listing.through_height = response.height.unwrap_or(listing.through_height);
+        }
+        listing.is_complete = response.next_cursor.is_none();
+        for row in response.entries {
+            let StatementEntry { height, id, direction: kind, counterparty, currency, .. } = row;
+            let account = request.account.ok_or("the request has no account")?;
+            let (from, to) = if kind == EntryKind::Debit {
+                (account, counterparty)
+            } else {
+                (counterparty, account)
+            };
+            let payment = Some(Payment { to, currency, amount: row.amount.0 });
+            listing
+                .rows
+                .push((Entry { height, kind, id, from, payment }, Some(row.balance.0.into())));
+        }
+        for Event { height, kind, id, from, operation } in response.events {
+            listing
+                .rows
+                .push((Entry { height, kind, id, from, payment: operation.to_payment() }, None));
+        }
+        Ok(())
+    }
+
+    pub fn list_subjects(&self) -> FxHashSet<Subject> {
+        self.0.values().flatten().map(|listing| listing.subject).collect()
+    }
+
+    /// Requires a replay of every shard from `first_height`, in shard order.
+    pub fn check_entries(
+        &self,
+        network: &Network,
+        replays: &[ShardReplay],
+        first_height: Height,
+        report: &Report,
+    ) {
+        let expected = build_expected_rows(network, replays, first_height, self.list_subjects());
+        let (mut listing_count, mut row_count) = (0, 0);
+        for listing in
+            self.0.values().flatten().filter(|listing| listing.from_height >= first_height)
+        {
+            listing.check_rows(&expected[&listing.subject], report);
+            listing_count += 1;
+            row_count += listing.rows.len();
+        }
+        report.add_coverage(format!(
+            "listings: {listing_count} statements and event streams with {row_count} entries"
+        ));
+    }
+}
+
+fn build_expected_rows(
+    network: &Network,
+    replays: &[ShardReplay],
+    first_height: Height,
+    subjects: FxHashSet<Subject>,
+) -> FxHashMap<Subject, Vec<Row>> {
+    let mut rows: FxHashMap<_, _> =
+        subjects.into_iter().map(|subject| (subject, Vec::new())).collect();
+    let mut changes = FxHashMap::<(Account, Currency), i128>::default();
+    let mut add_entry = |shard, entry: Entry| {
+        let (account, amount) = match (entry.kind, entry.payment) {
+            (EntryKind::Credit, Some(payment)) => (payment.to, i128::from(payment.amount)),
+            (EntryKind::Debit, Some(payment)) => (entry.from, -i128::from(payment.amount)),
+            _ => (entry.from, 0),
+        };
+        let balance = entry.payment.filter(|_| first_height == 1).and_then(|payment| {
+            let change = changes.entry((account, payment.currency)).or_default();
+            *change += amount;
+            Some(network.get_genesis_balance(account, payment.currency)? + *change)
+        });
+        for subject in [Subject::Account(account), Subject::Shard(shard)] {
+            rows.entry(subject).and_modify(|rows| rows.push((entry, balance)));
+        }
+    };
+    for replay in replays {
+        for posting in &replay.postings {
+            match *posting {
+                Posting::Local(entry) => add_entry(replay.shard, entry),
+                Posting::Batch { id, height } => {
+                    let debits =
+                        replays.get(id.source).and_then(|source| source.listed_debits.get(&id));
+                    for &debit in debits.into_iter().flatten() {
+                        add_entry(replay.shard, Entry { height, kind: EntryKind::Credit, ..debit });
+                    }
+                }
+            }
+        }
+    }
+    rows
+}
+
+impl Listing {
+    fn check_rows(&self, all_rows: &[Row], report: &Report) {
+        let Self { first_request_id, kind, subject, through_height, .. } = *self;
+        let is_listed = |(entry, _): &&Row| {
+            entry.height >= self.from_height
+                && (!self.is_descending || entry.height <= through_height)
+                && (kind == RequestKind::Events
+                    || matches!(entry.kind, EntryKind::Debit | EntryKind::Credit))
+        };
+        let mut expected_rows: Vec<_> = all_rows.iter().filter(is_listed).collect();
+        let required_count = expected_rows
+            .partition_point(|(entry, _)| self.is_complete && entry.height <= through_height);
+        if self.is_descending {
+            expected_rows.reverse();
+        }
+        let is_equal = |&index: &usize| {
+            self.rows.get(index).zip(expected_rows.get(index)).is_some_and(|(actual, expected)| {
+                actual.0 == expected.0
+                    && actual.1.zip(expected.1).is_none_or(|(left, right)| left == right)
+            })
+        };
+        let row_count = self.rows.len().max(required_count);
+        let index = (0..row_count).take_while(is_equal).count();
+        let (actual, expected) = (self.rows.get(index), expected_rows.get(index));
+        require!(
+            report,
+            Listings,
+            index == row_count,
+            "entry {index} of {kind:?} of {subject:?} from request {first_request_id} is {actual:?}, expected {expected:?}"
+        );
+    }
+}

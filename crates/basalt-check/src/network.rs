@@ -1,0 +1,157 @@
+//! `network.json`, the genesis, and requests with failover.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, de::DeserializeOwned};
+
+use crate::{
+    CheckError,
+    values::{Account, Currency, Decimal, Hash},
+};
+
+/// The opening USD balance of each user account of a test network.
+const TEST_BALANCE: i128 = 1_000_000_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A fetch starts no further pass over its nodes after this time.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize)]
+struct NetworkFile {
+    chain_id: Hash,
+    genesis: PathBuf,
+    test_accounts: Option<AccountCount>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct AccountCount {
+    pub account_count: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub api_url: String,
+    #[serde(default)]
+    pub shards: Vec<usize>,
+}
+
+#[derive(Deserialize)]
+pub struct Genesis {
+    pub committee_sizes: Vec<CommitteeSize>,
+    pub currencies: Vec<GenesisCurrency>,
+    pub shards: Vec<AccountCount>,
+    pub validators: Vec<Validator>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct CommitteeSize {
+    pub seat_count: u32,
+    pub quorum: u32,
+}
+
+#[derive(Deserialize)]
+pub struct GenesisCurrency {
+    pub code: Currency,
+    supply: Decimal,
+    treasury: Account,
+}
+
+#[derive(Deserialize)]
+pub struct Validator {
+    pub stake: u64,
+}
+
+pub struct Network {
+    pub chain_id: Hash,
+    pub genesis: Genesis,
+    pub nodes: Vec<Node>,
+    test_account_count: Option<u64>,
+    http_client: reqwest::blocking::Client,
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, CheckError> {
+    let bytes = fs::read(path).map_err(|error| CheckError::from_file(path, error))?;
+    serde_json::from_slice(&bytes).map_err(|error| CheckError::from_file(path, error))
+}
+
+impl Network {
+    pub fn read(path: &Path) -> Result<Self, CheckError> {
+        let NetworkFile { chain_id, genesis, test_accounts, nodes } = read_json(path)?;
+        let genesis_path = path.parent().unwrap_or(path).join(genesis);
+        let genesis: Genesis = read_json(&genesis_path)?;
+        if genesis.shards.is_empty() {
+            return Err(CheckError::from_file(&genesis_path, "shards is empty"));
+        }
+        let http_client =
+            reqwest::blocking::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
+        let test_account_count = test_accounts.map(|accounts| accounts.account_count);
+        Ok(Self { chain_id, genesis, nodes, test_account_count, http_client })
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.genesis.shards.len()
+    }
+
+    pub fn is_test_network(&self) -> bool {
+        self.test_account_count.is_some()
+    }
+
+    /// Returns the balance at height 0, which is known only for a test network.
+    pub fn get_genesis_balance(&self, account: Account, currency: Currency) -> Option<i128> {
+        let user_count = self.test_account_count?;
+        let user_balance = if currency == Currency::USD { TEST_BALANCE } else { 0 };
+        if account.0 < user_count {
+            return Some(user_balance);
+        }
+        let mut currencies = self.genesis.currencies.iter();
+        let issued = currencies.find(|entry| entry.code == currency && entry.treasury == account);
+        let user_total = user_balance * i128::from(user_count);
+        Some(issued.map_or(0, |entry| i128::from(entry.supply.0) - user_total))
+    }
+
+    pub fn fetch_from_node<T: DeserializeOwned>(
+        &self,
+        node: &Node,
+        path: &str,
+    ) -> Result<T, CheckError> {
+        let url = format!("{}{path}", node.api_url);
+        let response = self.http_client.get(&url).send()?;
+        let is_success = response.status().is_success();
+        let body = response.bytes()?;
+        if !is_success {
+            return Err(CheckError::Response { url, cause: String::from_utf8_lossy(&body).into() });
+        }
+        serde_json::from_slice(&body)
+            .map_err(|error| CheckError::Response { url, cause: error.to_string() })
+    }
+
+    /// Tries the replicas of `shard`, or all nodes, in turn. `rotation` selects the first one.
+    pub fn fetch_with_failover<T: DeserializeOwned>(
+        &self,
+        shard: Option<usize>,
+        rotation: u64,
+        path: &str,
+    ) -> Result<T, CheckError> {
+        let is_candidate = |node: &&Node| shard.is_none_or(|shard| node.shards.contains(&shard));
+        let nodes: Vec<_> = self.nodes.iter().filter(is_candidate).collect();
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let mut last_error = CheckError::NoReachableNode { path: path.to_owned() };
+        while !nodes.is_empty() && Instant::now() < deadline {
+            for offset in 0..nodes.len() {
+                let node = nodes[(rotation as usize + offset) % nodes.len()];
+                match self.fetch_from_node(node, path) {
+                    Ok(value) => return Ok(value),
+                    Err(error) => last_error = error,
+                }
+            }
+            thread::sleep(RETRY_DELAY);
+        }
+        Err(last_error)
+    }
+}

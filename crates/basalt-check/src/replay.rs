@@ -1,0 +1,349 @@
+//! The ledger model of one shard, replayed from the JSON form of its chunks.
+
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    ops::RangeInclusive,
+};
+
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Deserialize;
+
+use crate::{
+    CheckError, Partition, Report,
+    chain::Chain,
+    history::{AccountRead, ShardHistory},
+    listing::{Entry, EntryKind, Subject},
+    network::Network,
+    report::require,
+    transfer::Execution,
+    values::{
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, TransactionId,
+    },
+};
+
+/// Maximum number of one shard's chunks that are requested or held in memory at a time.
+const FETCH_WINDOW: usize = 64;
+
+#[derive(Deserialize)]
+struct Chunk {
+    hash: Hash,
+    applied_batches: Vec<Batch>,
+    transactions: Vec<ExecutedTransaction>,
+}
+
+#[derive(Deserialize)]
+struct Batch {
+    source_shard: usize,
+    debit_height: Height,
+    credits: Vec<Credit>,
+}
+
+#[derive(Deserialize)]
+struct Credit {
+    account: Account,
+    currency: Currency,
+    amount: Decimal,
+}
+
+#[derive(Deserialize)]
+struct ExecutedTransaction {
+    id: TransactionId,
+    transaction: Transaction,
+    decline_reason: Option<DeclineReason>,
+}
+
+#[derive(Deserialize)]
+struct Transaction {
+    from: Account,
+    nonce: Decimal,
+    operation: Operation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct BatchId {
+    pub debit_height: Height,
+    pub source: usize,
+    pub destination: usize,
+}
+
+/// A checksum of credits that is linear in their amounts, so summing or reordering them keeps it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct CreditChecksum(u128);
+
+impl CreditChecksum {
+    fn add_payment(&mut self, Payment { to, currency, amount }: Payment) {
+        let weight = BuildHasherDefault::<DefaultHasher>::default().hash_one((to, currency));
+        self.0 = self.0.wrapping_add(u128::from(weight) * u128::from(amount));
+    }
+}
+
+/// A step of execution that statements or event streams may list.
+pub enum Posting {
+    Local(Entry),
+    /// The entries are in `listed_debits` of the source shard.
+    Batch {
+        id: BatchId,
+        height: Height,
+    },
+}
+
+/// What the checks across shards need from the replay of one shard.
+#[derive(Default)]
+pub struct ShardReplay {
+    pub shard: usize,
+    pub transaction_count: usize,
+    pub compared_read_count: usize,
+    pub sent_batches: FxHashMap<BatchId, CreditChecksum>,
+    pub applied_batches: FxHashMap<BatchId, (Height, CreditChecksum)>,
+    /// The change of the sum of all balances.
+    pub total_changes: BTreeMap<Currency, i128>,
+    pub postings: Vec<Posting>,
+    /// The cross-shard debits whose recipient has a listing.
+    pub listed_debits: FxHashMap<BatchId, Vec<Entry>>,
+}
+
+pub struct ReplayContext<'a> {
+    pub network: &'a Network,
+    pub chain: &'a Chain,
+    pub report: &'a Report,
+    pub listed_subjects: FxHashSet<Subject>,
+    /// The senders and heights for which the history has every submission.
+    pub complete_range: Option<(Partition, RangeInclusive<Height>)>,
+}
+
+struct Balance {
+    /// The balance before the first replayed height. If unknown, the first read determines it.
+    opening: Option<i128>,
+    change: i128,
+}
+
+struct ShardModel<'a> {
+    context: &'a ReplayContext<'a>,
+    report: &'a Report,
+    shard_count: usize,
+    history: &'a mut ShardHistory,
+    balances: FxHashMap<(Account, Currency), Balance>,
+    used_nonces: FxHashSet<(Account, Decimal)>,
+    replay: ShardReplay,
+}
+
+pub fn replay_shard(
+    context: &ReplayContext,
+    shard: usize,
+    history: &mut ShardHistory,
+) -> Result<ShardReplay, CheckError> {
+    let ReplayContext { network, chain, report, .. } = *context;
+    history.reads.sort_unstable_by_key(|read| std::cmp::Reverse(read.height));
+    let mut model = ShardModel {
+        context,
+        report,
+        shard_count: network.get_shard_count(),
+        history,
+        balances: FxHashMap::default(),
+        used_nonces: FxHashSet::default(),
+        replay: ShardReplay { shard, ..ShardReplay::default() },
+    };
+    let get_header = |height| Some((height, chain.get_chunk_header(shard, height)?));
+    let headers: Vec<_> = chain.heights.clone().filter_map(get_header).collect();
+    for window in headers.chunks(FETCH_WINDOW) {
+        let chunks = window.par_iter().map(|&(height, _)| {
+            let path = format!("/v1/shards/{shard}/chunks/{height}");
+            network.fetch_with_failover(Some(shard), height, &path)
+        });
+        for (chunk, &(height, header)) in
+            chunks.collect::<Result<Vec<Chunk>, _>>()?.iter().zip(window)
+        {
+            let is_included =
+                chunk.hash == header.hash && chunk.transactions.len() == header.transaction_count;
+            require!(
+                report,
+                P1,
+                is_included,
+                "chunk {height} of shard {shard} differs from its block"
+            );
+            model.check_reads_below(height);
+            chunk.applied_batches.iter().for_each(|batch| model.apply_batch(height, batch));
+            chunk
+                .transactions
+                .iter()
+                .for_each(|executed| model.apply_transaction(height, executed));
+        }
+    }
+    model.check_reads_below(chain.heights.end() + 1);
+    for (&(_, currency), balance) in &model.balances {
+        *model.replay.total_changes.entry(currency).or_default() += balance.change;
+    }
+    Ok(model.replay)
+}
+
+impl ShardModel<'_> {
+    fn get_balance(&mut self, account: Account, currency: Currency) -> &mut Balance {
+        let ReplayContext { network, chain, .. } = self.context;
+        self.balances.entry((account, currency)).or_insert_with(|| {
+            let opening = network.get_genesis_balance(account, currency);
+            Balance { opening: opening.filter(|_| *chain.heights.start() == 1), change: 0 }
+        })
+    }
+
+    fn is_listed(&self, account: Account) -> bool {
+        let subjects =
+            [Subject::Account(account), Subject::Shard(account.get_shard(self.shard_count))];
+        subjects.iter().any(|subject| self.context.listed_subjects.contains(subject))
+    }
+
+    fn check_reads_below(&mut self, end_height: Height) {
+        while let Some(read) = self.history.reads.pop_if(|read| read.height < end_height) {
+            let AccountRead { account, height, balances } = read;
+            let mut is_compared = false;
+            for currency in self.context.network.genesis.currencies.iter().map(|entry| entry.code) {
+                let actual = balances.get(&currency).map_or(0, |amount| i128::from(amount.0));
+                let Balance { opening, change } = self.get_balance(account, currency);
+                is_compared |= opening.is_some();
+                let expected = *opening.get_or_insert(actual - *change) + *change;
+                require!(
+                    self.report,
+                    P5,
+                    actual == expected,
+                    "{account} was read with {actual} {currency:?} at height {height}, expected {expected}"
+                );
+            }
+            self.replay.compared_read_count += usize::from(is_compared);
+        }
+    }
+
+    fn apply_batch(&mut self, height: Height, batch: &Batch) {
+        let destination = self.replay.shard;
+        let id =
+            BatchId { debit_height: batch.debit_height, source: batch.source_shard, destination };
+        let mut checksum = CreditChecksum::default();
+        for &Credit { account, currency, amount: Decimal(amount) } in &batch.credits {
+            require!(
+                self.report,
+                P4,
+                account.get_shard(self.shard_count) == destination,
+                "{id:?} credits {account} of another shard"
+            );
+            checksum.add_payment(Payment { to: account, currency, amount });
+            self.get_balance(account, currency).change += i128::from(amount);
+        }
+        let is_first = self.replay.applied_batches.insert(id, (height, checksum)).is_none();
+        require!(self.report, P4, is_first, "{id:?} was applied again at height {height}");
+        let deadline = self.context.chain.get_credit_deadline(destination, id.debit_height);
+        require!(
+            self.report,
+            P4,
+            id.debit_height < height && height <= deadline,
+            "{id:?} was applied at height {height}; its deadline is {deadline}"
+        );
+        if batch.credits.iter().any(|credit| self.is_listed(credit.account)) {
+            self.replay.postings.push(Posting::Batch { id, height });
+        }
+    }
+
+    fn apply_transaction(&mut self, height: Height, executed: &ExecutedTransaction) {
+        let ExecutedTransaction { id, decline_reason, .. } = *executed;
+        let Transaction { from, nonce, operation } = executed.transaction;
+        self.replay.transaction_count += 1;
+        require!(
+            self.report,
+            P4,
+            self.used_nonces.insert((from, nonce)),
+            "{id:?} uses nonce {} of {from} again at height {height}",
+            nonce.0
+        );
+        let is_valid = from == id.from
+            && from.get_shard(self.shard_count) == self.replay.shard
+            && height <= id.expiry_height;
+        require!(
+            self.report,
+            P6,
+            is_valid,
+            "{id:?} has the wrong sender, shard or expiry at height {height}"
+        );
+        let payment = operation.to_payment();
+        let kind = match (decline_reason, payment) {
+            (Some(_), _) => EntryKind::Declined,
+            (None, Some(_)) => EntryKind::Debit,
+            (None, None) => EntryKind::Administrative,
+        };
+        let entry = Entry { height, kind, id, from, payment };
+        if self.is_listed(from) {
+            self.replay.postings.push(Posting::Local(entry));
+        }
+        let Some(payment) = payment else { return };
+        let execution = Execution { height, decline_reason };
+        self.match_submission(id, payment, execution);
+        self.check_outcome(id, payment, execution);
+        if kind == EntryKind::Debit {
+            self.apply_debit(entry, payment);
+        }
+    }
+
+    fn match_submission(&mut self, id: TransactionId, payment: Payment, execution: Execution) {
+        let submitted = self.history.transfers.get_mut(&id).and_then(|transfer| {
+            transfer.chain_execution.get_or_insert(execution);
+            transfer.payment
+        });
+        let height = execution.height;
+        let is_required =
+            self.context.complete_range.as_ref().is_some_and(|(partition, heights)| {
+                heights.contains(&height)
+                    && partition.contains(id.from.get_leaf_index(self.shard_count))
+            });
+        require!(
+            self.report,
+            P6,
+            submitted.map_or(!is_required, |submitted| submitted == payment),
+            "{id:?} executed {payment:?} at height {height}, but clients submitted {submitted:?}"
+        );
+    }
+
+    fn check_outcome(&mut self, id: TransactionId, payment: Payment, execution: Execution) {
+        let Payment { to, currency, amount } = payment;
+        let destination = to.get_shard(self.shard_count);
+        let is_unknown = execution.decline_reason == Some(DeclineReason::UnknownRecipient);
+        if let Some(count) =
+            self.context.chain.get_account_count_before(destination, execution.height)
+        {
+            require!(
+                self.report,
+                P6,
+                is_unknown == (to.get_leaf_index(self.shard_count) >= count),
+                "{id:?} to {to} has {execution:?}; the destination has {count} accounts"
+            );
+        }
+        if let Balance { opening: Some(opening), change } = *self.get_balance(id.from, currency)
+            && !is_unknown
+        {
+            let balance = opening + change;
+            require!(
+                self.report,
+                P3,
+                execution.decline_reason.is_none() == (balance >= i128::from(amount)),
+                "{id:?} with amount {amount} has {execution:?}; the sender's balance is {balance}"
+            );
+        }
+    }
+
+    fn apply_debit(&mut self, debit: Entry, payment: Payment) {
+        let Payment { to, currency, amount } = payment;
+        self.get_balance(debit.from, currency).change -= i128::from(amount);
+        let (source, destination) = (self.replay.shard, to.get_shard(self.shard_count));
+        if source == destination {
+            self.get_balance(to, currency).change += i128::from(amount);
+            if self.is_listed(to) {
+                self.replay
+                    .postings
+                    .push(Posting::Local(Entry { kind: EntryKind::Credit, ..debit }));
+            }
+            return;
+        }
+        let id = BatchId { debit_height: debit.height, source, destination };
+        self.replay.sent_batches.entry(id).or_default().add_payment(payment);
+        if self.is_listed(to) {
+            self.replay.listed_debits.entry(id).or_default().push(debit);
+        }
+    }
+}

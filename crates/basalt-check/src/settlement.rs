@@ -1,0 +1,104 @@
+//! The checks that join the replays of several shards: receipts, supply and reported outcomes.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use crate::{
+    Report,
+    chain::Chain,
+    history::History,
+    replay::{BatchId, ShardReplay},
+    report::require,
+    transfer::Execution,
+};
+
+/// `replays` is in shard order.
+fn find_replay(replays: &[ShardReplay], shard: usize) -> Option<&ShardReplay> {
+    replays.binary_search_by_key(&shard, |replay| replay.shard).ok().map(|index| &replays[index])
+}
+
+/// Matches the debits and credits between the replayed shards.
+pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize, report: &Report) {
+    let (mut matched_count, mut in_flight_count) = (0, 0);
+    let mut supply_changes = BTreeMap::<_, i128>::new();
+    for replay in replays {
+        for (id, (height, checksum)) in &replay.applied_batches {
+            require!(report, P3, id.source < shard_count, "{id:?} has no source shard");
+            if let Some(source) = find_replay(replays, id.source)
+                && id.debit_height >= *chain.heights.start()
+            {
+                require!(
+                    report,
+                    P3,
+                    source.sent_batches.get(id) == Some(checksum),
+                    "the credits of {id:?} at height {height} differ from its debits"
+                );
+                matched_count += 1;
+            }
+        }
+        for id in replay.sent_batches.keys() {
+            let destination = find_replay(replays, id.destination);
+            if destination.is_some_and(|destination| !destination.applied_batches.contains_key(id))
+            {
+                let deadline = chain.get_credit_deadline(id.destination, id.debit_height);
+                require!(
+                    report,
+                    P4,
+                    deadline > *chain.heights.end(),
+                    "{id:?} was not applied by its deadline, height {deadline}"
+                );
+                in_flight_count += 1;
+            }
+        }
+        for (&currency, change) in &replay.total_changes {
+            *supply_changes.entry(currency).or_default() += change;
+        }
+    }
+    let is_settled =
+        replays.len() == shard_count && *chain.heights.start() == 1 && in_flight_count == 0;
+    for (currency, change) in supply_changes {
+        require!(
+            report,
+            P3,
+            !is_settled || change == 0,
+            "the supply of {currency:?} changed by {change}"
+        );
+    }
+    let supply = if is_settled { "summed" } else { "not summed" };
+    report.add_coverage(format!("receipts: {matched_count} batches compared with their debits, {in_flight_count} in flight; supply {supply}"));
+}
+
+/// Compares the outcomes that clients received with those of the replayed shards.
+pub fn check_outcomes(history: &History, chain: &Chain, replays: &[ShardReplay], report: &Report) {
+    let counts = history.shards.par_iter().enumerate().map(|(source, shard_history)| {
+        let is_replayed = find_replay(replays, source).is_some();
+        let (mut debit_count, mut credit_count) = (0, 0);
+        for (id, transfer) in &shard_history.transfers {
+            let execution = transfer.chain_execution.or(transfer.reported_execution);
+            if execution.is_some_and(|execution| execution.height < *chain.heights.start()) {
+                continue;
+            }
+            if is_replayed {
+                transfer.check_debit(id, report);
+                debit_count += 1;
+            }
+            if let Some(Execution { height, decline_reason: None }) = execution
+                && let Some(payment) = transfer.payment
+                && let Some(replay) =
+                    find_replay(replays, payment.to.get_shard(history.shards.len()))
+            {
+                let batch_id = BatchId { debit_height: height, source, destination: replay.shard };
+                let batch_height = replay.applied_batches.get(&batch_id).map(|&(height, _)| height);
+                let credit_height =
+                    if source == replay.shard { Some(height) } else { batch_height };
+                transfer.check_credit(id, credit_height, report);
+                credit_count += 1;
+            }
+        }
+        (debit_count, credit_count)
+    });
+    let (debit_count, credit_count) =
+        counts.reduce(|| (0u64, 0u64), |left, right| (left.0 + right.0, left.1 + right.1));
+    report.add_coverage(format!("outcomes: {debit_count} transfers compared with their source shard, {credit_count} with their destination"));
+}

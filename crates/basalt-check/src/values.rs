@@ -1,0 +1,165 @@
+//! The scalar values that the API writes as JSON strings.
+
+use std::{fmt, marker::PhantomData};
+
+use serde::{Deserialize, Deserializer, de};
+
+pub type Height = u64;
+
+trait ParseText: Sized {
+    fn parse_text(text: &str) -> Option<Self>;
+}
+
+struct TextVisitor<T>(&'static str, PhantomData<T>);
+
+impl<T: ParseText> de::Visitor<'_> for TextVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.0)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        T::parse_text(text).ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+    }
+}
+
+macro_rules! deserialize_from_text {
+    ($($name:ty),*) => {$(
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_str(TextVisitor(stringify!($name), PhantomData))
+            }
+        }
+    )*};
+}
+
+deserialize_from_text!(Account, Currency, Decimal, Hash, TransactionId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Account(pub u64);
+
+impl Account {
+    pub fn get_shard(self, shard_count: usize) -> usize {
+        (self.0 % shard_count as u64) as usize
+    }
+
+    pub fn get_leaf_index(self, shard_count: usize) -> u64 {
+        self.0 / shard_count as u64
+    }
+}
+
+impl ParseText for Account {
+    fn parse_text(text: &str) -> Option<Self> {
+        text.split_once('-')?.1.parse().ok().map(Self)
+    }
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        // ISO 7064 MOD 97-10.
+        let check_digits = 98 - u128::from(self.0) * 100 % 97;
+        write!(formatter, "BP{check_digits:02}-{}", self.0)
+    }
+}
+
+/// A currency code, padded with zero bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Currency([u8; 8]);
+
+impl Currency {
+    pub const USD: Self = Self(*b"USD\0\0\0\0\0");
+}
+
+impl ParseText for Currency {
+    fn parse_text(text: &str) -> Option<Self> {
+        let mut code = [0; 8];
+        code.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
+        Some(Self(code))
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+    }
+}
+
+/// An amount or a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Decimal(pub u64);
+
+impl ParseText for Decimal {
+    fn parse_text(text: &str) -> Option<Self> {
+        text.parse().ok().map(Self)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Hash([u8; 32]);
+
+impl ParseText for Hash {
+    fn parse_text(text: &str) -> Option<Self> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text, &mut bytes).ok().map(|()| Self(bytes))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TransactionId {
+    pub expiry_height: Height,
+    pub from: Account,
+    hash: Hash,
+}
+
+impl ParseText for TransactionId {
+    fn parse_text(text: &str) -> Option<Self> {
+        Some(Self {
+            expiry_height: u64::from_str_radix(text.get(..16)?, 16).ok()?,
+            from: Account(u64::from_str_radix(text.get(16..32)?, 16).ok()?),
+            hash: Hash::parse_text(text.get(32..)?)?,
+        })
+    }
+}
+
+impl fmt::Debug for TransactionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}{:016x}{:?}", self.expiry_height, self.from.0, self.hash)
+    }
+}
+
+/// The fields of a transfer that determine its effect on the recipient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payment {
+    pub to: Account,
+    pub currency: Currency,
+    pub amount: u64,
+}
+
+/// The `operation` of a transaction. Only a transfer has these fields.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Operation {
+    to: Option<Account>,
+    currency: Option<Currency>,
+    amount: Option<Decimal>,
+}
+
+impl Operation {
+    pub fn to_payment(self) -> Option<Payment> {
+        Some(Payment { to: self.to?, currency: self.currency?, amount: self.amount?.0 })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeclineReason {
+    InsufficientFunds,
+    UnknownRecipient,
+    ShardFull,
+}
