@@ -82,7 +82,8 @@ impl ShardStore {
         read_result.map(|()| state)
     }
 
-    fn replay_chunks(
+    /// Applies the stored chunks up to `through`, until one does not continue `state`.
+    pub fn replay_chunks(
         &self,
         spec: &ChainSpec,
         state: &mut ShardState,

@@ -21,6 +21,11 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Verify the chain, every certificate, every shard's execution and the supply
+    Audit(basalt_audit::AuditArguments),
+    /// Export, verify and restore backups
+    #[command(subcommand)]
+    Snapshot(basalt_audit::SnapshotCommand),
     /// Send open-loop load to a test network, and measure and check the results
     Load(basalt_load::LoadArguments),
     /// Process the reports of `basalt load`
@@ -46,6 +51,8 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Audit(arguments) => block_on(basalt_audit::run_audit(arguments))??,
+        Command::Snapshot(command) => block_on(basalt_audit::run_snapshot(command))??,
         Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,
         Command::Report(command) => basalt_load::run_report(command)?,
         Command::Localnet(command) => command.run()?,

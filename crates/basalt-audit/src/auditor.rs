@@ -1,0 +1,249 @@
+//! Re-executes the chain and checks every rule.
+//!
+//! Heights are processed in windows. While one window is fetched, the previous one is checked on
+//! all cores: each shard executes its chunks in order, and certificates are verified beside that.
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_runtime::{ExecutionError, ShardState, derive_batches};
+use basalt_types::{Amount, Chunk, CurrencyId, Height, MAX_CURRENCY_COUNT, ReceiptBatch, ShardId};
+use futures::{StreamExt, future::try_join_all};
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+
+use crate::credits::CreditTracker;
+use crate::download::download_snapshot;
+use crate::history::{HeightRecord, Source, count_buffered_heights};
+use crate::tasks::{run_blocking, spawn_task};
+use crate::{AuditError, AuditReport, Backup, CurrencySupply, NodePool, Result};
+
+/// Audits every shard from the genesis, or from the base of `backup`, to the current head.
+pub async fn audit_network(pool: &Arc<NodePool>, backup: Option<Backup>) -> Result<AuditReport> {
+    let shards: Vec<_> = pool.spec.iter_shards().collect();
+    if let Some(backup) = backup.as_ref().filter(|backup| backup.manifest.shards != shards) {
+        return Err(AuditError::from_shard_mismatch(&backup.manifest.shards, &shards));
+    }
+    let min_height = backup.as_ref().map_or(Height(1), |backup| backup.manifest.last_height);
+    let target = pool.fetch_head(min_height).await?;
+    let auditor = match backup {
+        Some(backup) => Auditor::replay_backup(backup).await?,
+        None => Auditor::download_genesis(pool).await?,
+    };
+    let auditor = auditor.advance(Source::Network(pool.clone()), target.height).await?;
+    let (first, second) = (auditor.head.hash(), target.compute_hash());
+    if first != second {
+        return Err(AuditError::Fork { height: target.height, first, second });
+    }
+    run_blocking(move || auditor.finish()).await
+}
+
+/// Audits the shards and heights of `backup`, without a network.
+pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
+    let auditor = Auditor::replay_backup(backup).await?;
+    run_blocking(move || auditor.finish()).await
+}
+
+struct Auditor {
+    base_height: Height,
+    head: Arc<ChainHead>,
+    shards: Vec<ShardId>,
+    /// The state of each of `shards` at `head`.
+    states: Vec<ShardState>,
+    credits: CreditTracker,
+    chunk_count: u64,
+    transaction_count: u64,
+}
+
+impl Auditor {
+    fn new(
+        head: Arc<ChainHead>,
+        states: Vec<ShardState>,
+        in_flight: Vec<ReceiptBatch>,
+    ) -> Result<Self> {
+        let shards: Vec<_> = states.iter().map(ShardState::shard).collect();
+        let credits = CreditTracker::new(head.ledger(), &shards, in_flight)?;
+        let base_height = head.height();
+        let auditor = Self {
+            base_height,
+            head,
+            shards,
+            states,
+            credits,
+            chunk_count: 0,
+            transaction_count: 0,
+        };
+        // Without proofs of possession, a rogue key could forge aggregate signatures.
+        let verify_keys = || auditor.head.spec().genesis().verify_possession_proofs();
+        let (keys, supply) = rayon::join(verify_keys, || auditor.check_supply());
+        keys?;
+        supply.map(|_| auditor)
+    }
+
+    async fn download_genesis(pool: &Arc<NodePool>) -> Result<Self> {
+        let head = Arc::new(ChainHead::from_genesis(pool.spec.clone()));
+        let downloads = pool.spec.iter_shards().map(|shard| {
+            spawn_task(download_snapshot(
+                pool.clone(),
+                shard,
+                head.ledger().shards()[shard.as_index()],
+            ))
+        });
+        let states = try_join_all(downloads).await?;
+        run_blocking(move || Self::new(head, states, Vec::new())).await
+    }
+
+    async fn replay_backup(backup: Backup) -> Result<Self> {
+        let base = backup.load_base().await?;
+        let (source, last_height) = (backup.get_source(), backup.manifest.last_height);
+        let auditor = run_blocking(move || {
+            let shards = backup.manifest.shards.par_iter();
+            let states = shards
+                .map(|&shard| backup.load_snapshot(&base.head, shard))
+                .collect::<Result<_>>()?;
+            Self::new(base.head, states, base.in_flight)
+        });
+        auditor.await?.advance(source, last_height).await
+    }
+
+    async fn advance(mut self, source: Source, last_height: Height) -> Result<Self> {
+        let window_size = count_buffered_heights(self.shards.len());
+        let (sender, mut receiver) = mpsc::channel(window_size);
+        let mut records = source.stream_history(self.head.clone(), last_height, &self.shards);
+        let fetcher = spawn_task(async move {
+            while let Some(record) = records.next().await
+                && sender.send(record).await.is_ok()
+            {}
+        });
+        let mut received = Vec::new();
+        while receiver.recv_many(&mut received, window_size).await > 0 {
+            let window = received.drain(..).collect::<Result<Vec<_>>>()?;
+            self = run_blocking(move || self.check_window(&window).map(|()| self)).await?;
+            if std::io::stderr().is_terminal() {
+                eprint!("height {} of {last_height}\r", self.head.height());
+            }
+        }
+        fetcher.await;
+        assert_eq!(self.head.height(), last_height, "the history ended without an error");
+        Ok(self)
+    }
+
+    fn check_window(&mut self, window: &[HeightRecord]) -> Result<()> {
+        let (executions, certificates) = rayon::join(
+            || {
+                self.states
+                    .par_iter_mut()
+                    .map(|state| execute_chunks(state, window))
+                    .collect::<Result<Vec<_>>>()
+            },
+            || window.par_iter().try_for_each(verify_certificates),
+        );
+        certificates?;
+        // Execution has checked that each credit is at a greater height than its debit.
+        for batch in executions?.into_iter().flatten() {
+            self.credits.record_debit(batch);
+        }
+        for record in window {
+            self.head = record.head.clone();
+            for Chunk { header, body } in &record.chunks {
+                body.incoming
+                    .iter()
+                    .try_for_each(|batch| self.credits.record_credit(header.height, batch))?;
+                self.chunk_count += 1;
+                self.transaction_count += body.transactions.len() as u64;
+            }
+            self.credits.check_delays(self.head.ledger())?;
+        }
+        Ok(())
+    }
+
+    /// Checks that balances and credits in flight sum to the supply, if every shard is audited.
+    fn check_supply(&self) -> Result<Vec<CurrencySupply>> {
+        let genesis = self.head.spec().genesis();
+        if self.shards.len() < genesis.shards.len() {
+            return Ok(Vec::new());
+        }
+        let sum_balances = |state: &ShardState| {
+            sum_amounts(state.iter_accounts().flat_map(|account| account.balances.iter()))
+        };
+        let shard_sums: Vec<_> = self.states.par_iter().map(sum_balances).collect();
+        let in_flight = sum_amounts(
+            self.credits.iter_in_flight().map(|credit| (credit.currency, credit.amount)),
+        );
+        let currencies = genesis.currencies.iter().enumerate().map(|(index, currency)| {
+            let balances: u128 = shard_sums.iter().map(|sums| sums[index]).sum();
+            let (code, actual, expected) =
+                (currency.code.clone(), balances + in_flight[index], currency.supply.0);
+            if actual != expected.into() {
+                return Err(AuditError::Supply {
+                    code,
+                    height: self.head.height(),
+                    actual,
+                    expected,
+                });
+            }
+            let [balances, in_flight] = [balances, in_flight[index]].map(|sum| Amount(sum as u64));
+            Ok(CurrencySupply { code, balances, in_flight })
+        });
+        currencies.collect()
+    }
+
+    fn finish(self) -> Result<AuditReport> {
+        self.credits.check_inboxes(self.head.ledger())?;
+        let supply = self.check_supply()?;
+        // Freeing tens of millions of accounts takes seconds on one core.
+        self.states.into_par_iter().for_each(drop);
+        Ok(AuditReport {
+            chain_id: *self.head.spec().chain_id(),
+            from_height: self.base_height,
+            to_height: self.head.height(),
+            block_hash: self.head.hash(),
+            shards: self.shards,
+            chunk_count: self.chunk_count,
+            transaction_count: self.transaction_count,
+            credits: self.credits.totals,
+            supply,
+        })
+    }
+}
+
+/// Returns the sum for each currency id that a genesis can define.
+fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> [u128; MAX_CURRENCY_COUNT] {
+    let mut sums = [0; MAX_CURRENCY_COUNT];
+    for (currency, amount) in amounts {
+        if let Some(sum) = sums.get_mut(currency.as_index()) {
+            *sum += u128::from(amount.0);
+        }
+    }
+    sums
+}
+
+fn verify_certificates(record: &HeightRecord) -> Result<()> {
+    let result = record.parent.verify_signatures(&record.finalized.block);
+    result.map_err(|error| AuditError::InvalidBlock {
+        height: record.head.height(),
+        error: error.into(),
+    })
+}
+
+fn build_chunk_error(Chunk { header, .. }: &Chunk, error: ExecutionError) -> AuditError {
+    AuditError::InvalidChunk { shard: header.shard, height: header.height, error: error.into() }
+}
+
+/// Applies the shard's chunks in `window` to `state`. Returns their outgoing batches.
+fn execute_chunks(state: &mut ShardState, window: &[HeightRecord]) -> Result<Vec<ReceiptBatch>> {
+    let mut outgoing = Vec::new();
+    for HeightRecord { parent, chunks, .. } in window {
+        let Ok(index) = chunks.binary_search_by_key(&state.shard(), |chunk| chunk.header.shard)
+        else {
+            continue;
+        };
+        let chunk = &chunks[index];
+        let result = state.audit_chunk(&parent.get_chunk_context(), chunk);
+        let update = result.map_err(|error| build_chunk_error(chunk, error))?;
+        state.commit(update);
+        outgoing.extend(derive_batches(parent.spec(), chunk));
+    }
+    Ok(outgoing)
+}

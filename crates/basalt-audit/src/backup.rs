@@ -1,0 +1,154 @@
+//! The directory that `basalt snapshot export` writes: a manifest, the genesis and a store.
+//!
+//! The store holds a base (a checkpoint, its block and a snapshot of each shard, all at one height)
+//! and every later block and chunk. The manifest is replaced only after the data that it names is
+//! durable, so an interrupted export leaves the previous backup valid.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_files::{FileErrorKind, WithPath, read_json};
+use basalt_runtime::{ShardState, VerifiedBatch};
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{ChainSpec, FinalizedBlock, Height, ReceiptBatch, ReceiptDelivery, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::credits::list_inbox_entries;
+use crate::history::{Source, get_shard_store};
+use crate::{AuditError, Record, Result};
+
+/// Version of the backup layout.
+pub const BACKUP_VERSION: u16 = 1;
+pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.json";
+/// Differs from the data directory of a home, so that neither is mistaken for the other.
+pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
+
+/// The content of `manifest.json`. It only selects data, which is then verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Equals [`BACKUP_VERSION`].
+    pub version: u16,
+    /// The exported shards, in ascending order.
+    pub shards: Vec<ShardId>,
+    /// Height of the checkpoint and of the snapshots.
+    pub base_height: Height,
+    /// Height through which blocks and chunks are complete.
+    pub last_height: Height,
+}
+
+/// Returns `shards` in ascending order without duplicates, or all shards if it is empty.
+pub(crate) fn normalize_shards(spec: &ChainSpec, shards: &[ShardId]) -> Result<Vec<ShardId>> {
+    let shard_count = spec.shard_count();
+    if let Some(&shard) = shards.iter().find(|shard| shard.0 >= shard_count) {
+        return Err(AuditError::UnknownShard { shard, shard_count });
+    }
+    Ok(spec.iter_shards().filter(|shard| shards.is_empty() || shards.contains(shard)).collect())
+}
+
+impl Manifest {
+    pub(crate) fn read(directory: &Path, spec: &ChainSpec) -> Result<Self> {
+        let path = directory.join(MANIFEST_FILE_NAME);
+        let manifest: Self = read_json(&path)?;
+        if manifest.version != BACKUP_VERSION {
+            Err(FileErrorKind::Version { version: manifest.version, expected: BACKUP_VERSION })
+                .with_path(&path)?;
+        }
+        if manifest.last_height < manifest.base_height {
+            let cause = format!("last_height {} is below base_height", manifest.last_height);
+            return Err(AuditError::CorruptBackup {
+                record: Record::Block(manifest.base_height),
+                cause,
+            });
+        }
+        Ok(Self { shards: normalize_shards(spec, &manifest.shards)?, ..manifest })
+    }
+}
+
+/// Returns the checkpoint record of a base: the chain state and the batches in flight, in
+/// ascending order of ids. The supply cannot be checked without them.
+pub(crate) fn encode_base(head: &ChainHead, in_flight: &[ReceiptDelivery]) -> Vec<u8> {
+    encode(&(encode(head.state()), in_flight))
+}
+
+/// The authenticated chain at a backup's base height.
+pub(crate) struct Base {
+    pub head: Arc<ChainHead>,
+    /// `None` at the genesis.
+    pub finalized: Option<FinalizedBlock>,
+    pub in_flight: Vec<ReceiptBatch>,
+}
+
+/// A backup that is open for reading. An export may extend it meanwhile.
+#[derive(Clone)]
+pub struct Backup {
+    /// The shards and heights at the time of opening.
+    pub manifest: Manifest,
+    spec: Arc<ChainSpec>,
+    store: Arc<Store>,
+}
+
+impl Backup {
+    /// Opens the backup in `directory`, which must belong to the chain of `spec`.
+    pub fn open(directory: &Path, spec: Arc<ChainSpec>) -> Result<Self> {
+        loop {
+            let manifest = Manifest::read(directory, &spec)?;
+            let files =
+                Arc::new(DiskFileSystem::new_read_only(directory.join(STORE_DIRECTORY_NAME)));
+            let store =
+                Store::open(files, spec.chain_id(), &manifest.shards, StoreOptions::default())?;
+            // An export deletes the old snapshots after it moves the base. Open ones stay readable.
+            if Manifest::read(directory, &spec)?.base_height == manifest.base_height {
+                return Ok(Self { manifest, spec, store: Arc::new(store) });
+            }
+        }
+    }
+
+    pub(crate) fn get_source(&self) -> Source {
+        Source::Backup(self.store.clone())
+    }
+
+    pub(crate) async fn load_base(&self) -> Result<Base> {
+        let height = self.manifest.base_height;
+        let finalized = match height {
+            Height(0) => None,
+            _ => Some(self.get_source().fetch_block(&self.spec, height).await?),
+        };
+        let record = Record::Checkpoint(height);
+        let bytes = self
+            .store
+            .checkpoints()
+            .get(&height)?
+            .ok_or(AuditError::from_missing_record(record))?;
+        self.decode_base(finalized, &bytes)
+            .map_err(|error| AuditError::CorruptBackup { record, cause: error.to_string() })
+    }
+
+    fn decode_base(
+        &self,
+        finalized: Option<FinalizedBlock>,
+        bytes: &[u8],
+    ) -> std::result::Result<Base, Box<dyn std::error::Error>> {
+        let (checkpoint, deliveries): (Vec<u8>, Vec<ReceiptDelivery>) = decode(bytes)?;
+        let head = Arc::new(match &finalized {
+            Some(finalized) => {
+                ChainHead::from_checkpoint(self.spec.clone(), &finalized.block.header, &checkpoint)?
+            }
+            None => ChainHead::from_genesis(self.spec.clone()),
+        });
+        let entries = list_inbox_entries(head.ledger(), &self.manifest.shards);
+        let batches = deliveries.into_iter().zip(entries).map(|(delivery, entry)| {
+            VerifiedBatch::new(&self.spec, delivery, &entry.receipts_root)
+                .map(|verified| verified.batch().clone())
+        });
+        Ok(Base { in_flight: batches.collect::<std::result::Result<_, _>>()?, head, finalized })
+    }
+
+    /// Returns the state of `shard` at `base`, verified against its state root. This blocks.
+    pub(crate) fn load_snapshot(&self, base: &ChainHead, shard: ShardId) -> Result<ShardState> {
+        let summary = base.ledger().shards()[shard.as_index()];
+        let state = get_shard_store(&self.store, shard).load_snapshot(summary)?;
+        state.ok_or(AuditError::from_missing_record(Record::Snapshot(shard, base.height())))
+    }
+}

@@ -1,0 +1,142 @@
+//! Follows every receipt batch from its debit to its credit, independently of the inboxes.
+
+use std::collections::BTreeMap;
+
+use basalt_runtime::{InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS};
+use basalt_types::{BatchId, Credit, Height, ReceiptBatch, ShardId};
+
+use crate::{AuditError, CreditTotals, Result};
+
+/// Returns the unapplied batches between the ascending `shards`, in ascending order of ids.
+pub(crate) fn list_inbox_entries(ledger: &LedgerState, shards: &[ShardId]) -> Vec<InboxEntry> {
+    let mut entries: Vec<_> = shards.iter().flat_map(|&shard| ledger.get_inbox(shard)).collect();
+    entries.retain(|entry| shards.binary_search(&entry.id.source).is_ok());
+    entries.sort_by_key(|entry| entry.id);
+    entries
+}
+
+/// The batches in flight between the audited shards.
+pub(crate) struct CreditTracker {
+    shards: Vec<ShardId>,
+    in_flight: BTreeMap<BatchId, ReceiptBatch>,
+    /// For each shard, the last height at which it was stalled. Stalls before the audit are
+    /// unknown, so this starts at the audit's base height.
+    last_stall_heights: Vec<Height>,
+    pub totals: CreditTotals,
+}
+
+impl CreditTracker {
+    /// Starts at `ledger`, whose inboxes must hold exactly `in_flight`.
+    pub fn new(
+        ledger: &LedgerState,
+        shards: &[ShardId],
+        in_flight: Vec<ReceiptBatch>,
+    ) -> Result<Self> {
+        let tracker = Self {
+            shards: shards.to_vec(),
+            in_flight: in_flight.into_iter().map(|batch| (batch.id, batch)).collect(),
+            last_stall_heights: vec![ledger.height(); ledger.shards().len()],
+            totals: CreditTotals::default(),
+        };
+        tracker.check_inboxes(ledger)?;
+        Ok(tracker)
+    }
+
+    pub fn record_debit(&mut self, batch: ReceiptBatch) {
+        if self.shards.binary_search(&batch.id.destination).is_ok() {
+            self.in_flight.insert(batch.id, batch);
+        }
+    }
+
+    /// Checks that `batch`, which the block at `height` applies, is in flight and unaltered.
+    pub fn record_credit(&mut self, height: Height, batch: &ReceiptBatch) -> Result<()> {
+        let id = batch.id;
+        if self.shards.binary_search(&id.source).is_err() {
+            return Ok(());
+        }
+        if self.in_flight.remove(&id).ok_or(AuditError::UnknownBatch { height, id })? != *batch {
+            return Err(AuditError::AlteredBatch { height, id });
+        }
+        let (delay_blocks, totals) = (height.count_blocks_since(id.height), &mut self.totals);
+        totals.applied_count += batch.credits.len() as u64;
+        totals.max_delay_blocks = totals.max_delay_blocks.max(delay_blocks);
+        if delay_blocks > MAX_CREDIT_DELAY_BLOCKS {
+            totals.stalled_count += batch.credits.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Checks the delay bound after the block that produced `ledger`. A batch is exempt if its
+    /// destination was stalled at any height since the debit.
+    pub fn check_delays(&mut self, ledger: &LedgerState) -> Result<()> {
+        let height = ledger.height();
+        for shard in self.shards.iter().filter(|&&shard| ledger.is_stalled(shard)) {
+            self.last_stall_heights[shard.as_index()] = height;
+        }
+        let is_due =
+            |id: &&BatchId| height.count_blocks_since(id.height) >= MAX_CREDIT_DELAY_BLOCKS;
+        let mut due_ids = self.in_flight.keys().take_while(is_due);
+        match due_ids.find(|id| self.last_stall_heights[id.destination.as_index()] < id.height) {
+            Some(&id) => Err(AuditError::LateBatch { id }),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that the inboxes of `ledger` hold exactly the batches in flight.
+    pub fn check_inboxes(&self, ledger: &LedgerState) -> Result<()> {
+        let entries = list_inbox_entries(ledger, &self.shards);
+        let is_equal = entries.iter().map(|entry| &entry.id).eq(self.in_flight.keys());
+        if is_equal { Ok(()) } else { Err(AuditError::InboxMismatch { height: ledger.height() }) }
+    }
+
+    pub fn iter_in_flight(&self) -> impl Iterator<Item = &Credit> {
+        self.in_flight.values().flat_map(|batch| &batch.credits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::TestLedger;
+    use basalt_types::Hash;
+
+    use super::*;
+
+    const ID: BatchId = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
+    const BATCH: ReceiptBatch =
+        ReceiptBatch { id: ID, credits: Vec::new(), details_hash: Hash([0; 32]) };
+
+    fn create_tracker(ledger: &TestLedger) -> CreditTracker {
+        let mut tracker =
+            CreditTracker::new(ledger.ledger(), &[ID.source, ID.destination], Vec::new()).unwrap();
+        tracker.record_debit(BATCH);
+        tracker
+    }
+
+    /// Returns the first height at which [`BATCH`] is late, if its destination has no chunk at
+    /// `omitted_count` heights after the debit.
+    fn find_late_height(omitted_count: u64) -> Option<u64> {
+        let mut ledger = TestLedger::default();
+        let mut tracker = create_tracker(&ledger);
+        (1..20).find(|height| {
+            let omitted = (2..2 + omitted_count).contains(height).then_some(ID.destination);
+            ledger.advance_without(omitted.as_slice(), &[]);
+            matches!(tracker.check_delays(ledger.ledger()), Err(AuditError::LateBatch { id: ID }))
+        })
+    }
+
+    #[test]
+    fn requires_the_credit_within_ten_blocks_unless_the_destination_stalled() {
+        assert_eq!([0, 3, 4].map(find_late_height), [Some(11), Some(11), None]);
+    }
+
+    #[test]
+    fn rejects_a_second_credit_and_a_batch_that_no_inbox_holds() {
+        let ledger = TestLedger::default();
+        let mut tracker = create_tracker(&ledger);
+        let result = tracker.check_inboxes(ledger.ledger());
+        assert!(matches!(result, Err(AuditError::InboxMismatch { height: Height(0) })));
+        tracker.record_credit(Height(2), &BATCH).unwrap();
+        let result = tracker.record_credit(Height(3), &BATCH);
+        assert!(matches!(result, Err(AuditError::UnknownBatch { height: Height(3), id: ID })));
+    }
+}

@@ -1,0 +1,198 @@
+//! Reconstructs the chain state, shard states and batches in flight at any retained height.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_client::NodeClient;
+use basalt_runtime::{
+    InboxEntry, ShardState, VerifiedBatch, count_snapshot_parts, derive_deliveries,
+    verify_snapshot_part,
+};
+use basalt_store::Store;
+use basalt_types::{Chunk, ChunkPointer, Height, ReceiptDelivery, ShardId, ShardSummary};
+use futures::future::{join_all, try_join_all};
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::credits::list_inbox_entries;
+use crate::history::{Source, get_shard_store, verify_chunk};
+use crate::node_pool::reject_response;
+use crate::tasks::{run_blocking, spawn_task};
+use crate::{AuditError, NodePool, Record, Result};
+
+/// Number of snapshot parts or chunks of one shard that are requested ahead.
+const MAX_PREFETCHED_RECORDS: usize = 32;
+/// Number of snapshots or checkpoints that are tried from one node's listing.
+const MAX_OFFERS_PER_NODE: usize = 2;
+
+/// Returns each node's newest offers at or below `max_height`, in descending order of height.
+fn select_offers<T: PartialEq>(
+    listings: Vec<Vec<T>>,
+    max_height: Height,
+    get_height: impl Fn(&T) -> Height,
+) -> Vec<T> {
+    let select_newest = |listing: Vec<T>| {
+        let offers = listing.into_iter().rev().filter(|offer| get_height(offer) <= max_height);
+        offers.take(MAX_OFFERS_PER_NODE)
+    };
+    let mut offers: Vec<T> = listings.into_iter().flat_map(select_newest).collect();
+    offers.sort_by_key(|offer| Reverse(get_height(offer)));
+    offers.dedup();
+    offers
+}
+
+/// Downloads the snapshot of `shard` that matches `summary`.
+pub(crate) async fn download_snapshot(
+    pool: Arc<NodePool>,
+    shard: ShardId,
+    summary: ShardSummary,
+) -> Result<ShardState> {
+    let height = summary.last_chunk.height;
+    let record = Record::Snapshot(shard, height);
+    let downloads = stream::iter(0..count_snapshot_parts(summary.account_count)).map(|index| {
+        let request = move |node: NodeClient| async move {
+            let bytes = node.get_snapshot_part(shard, height, index).await?;
+            verify_snapshot_part(&summary, index, &bytes).map_err(reject_response)
+        };
+        let pool = pool.clone();
+        spawn_task(async move { pool.fetch_record(record, request).await })
+    });
+    let parts: Vec<_> = downloads.buffer_unordered(MAX_PREFETCHED_RECORDS).try_collect().await?;
+    let state = run_blocking(move || ShardState::from_parts(shard, summary, parts)).await;
+    state.map_err(|error| build_unavailable(record, error))
+}
+
+fn build_unavailable(record: Record, cause: impl ToString) -> AuditError {
+    AuditError::Unavailable { record, causes: cause.to_string(), is_retryable: false }
+}
+
+/// Returns the state of `shard` with the authentic summary `target`: an earlier snapshot, advanced
+/// by the chunks after it. Puts those chunks into `store`.
+pub(crate) async fn download_state(
+    pool: &Arc<NodePool>,
+    store: &Arc<Store>,
+    shard: ShardId,
+    target: ShardSummary,
+) -> Result<ShardState> {
+    let record = Record::Snapshot(shard, target.last_chunk.height);
+    let request = |node: NodeClient| async move {
+        let snapshots = node.list_snapshots(shard).await?.snapshots.into_iter();
+        Ok(snapshots.map(|snapshot| snapshot.to_summary()).collect::<Vec<_>>())
+    };
+    let listings = pool.survey_nodes(record, request).await?;
+    let mut last_error = build_unavailable(record, "no valid snapshot precedes that height");
+    let mut pointer = target.last_chunk;
+    for offer in select_offers(listings, pointer.height, |offer| offer.last_chunk.height) {
+        pointer = download_chunks(pool, store, shard, pointer, offer.last_chunk.height).await?;
+        if offer.last_chunk != pointer || offer.account_count > target.account_count {
+            continue;
+        }
+        match download_snapshot(pool.clone(), shard, offer).await {
+            Ok(mut state) => {
+                let (store, spec) = (store.clone(), pool.spec.clone());
+                let replay = move || {
+                    let stored = get_shard_store(&store, shard);
+                    stored
+                        .replay_chunks(&spec, &mut state, target.last_chunk.height)
+                        .map(|()| state)
+                };
+                let state = run_blocking(replay).await?;
+                // Only this comparison authenticates the offered state root.
+                if state.summary() == target {
+                    return Ok(state);
+                }
+            }
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// Stores the chunks from `pointer` down to `floor`, exclusive, and returns the next pointer. The
+/// `previous` links authenticate them, because the blocks of a stalled shard's chunks may be pruned.
+async fn download_chunks(
+    pool: &Arc<NodePool>,
+    store: &Store,
+    shard: ShardId,
+    mut pointer: ChunkPointer,
+    floor: Height,
+) -> Result<ChunkPointer> {
+    let source = Source::Network(pool.clone());
+    while pointer.height > floor {
+        // Each chunk reveals the height of its predecessor, so these requests are speculative.
+        let node = &pool.get_preferred_node(shard);
+        let heights =
+            (floor.next().0..=pointer.height.0).rev().take(MAX_PREFETCHED_RECORDS).map(Height);
+        let requests =
+            heights.map(|height| async move { (height, node.get_chunk(shard, height).await) });
+        for (height, response) in join_all(requests).await {
+            if height == pointer.height {
+                let chunk = match response.map(|chunk| verify_chunk(pointer, chunk)) {
+                    Ok(Ok(chunk)) => chunk,
+                    _ => source.fetch_chunk(shard, pointer).await?,
+                };
+                get_shard_store(store, shard).chunks().put(height, &chunk)?;
+                pointer = chunk.header.previous;
+            }
+        }
+    }
+    Ok(pointer)
+}
+
+async fn download_checkpoint(pool: &Arc<NodePool>, height: Height) -> Result<ChainHead> {
+    let finalized = &Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?;
+    let request = |node: NodeClient| async move {
+        let checkpoint = node.get_checkpoint(height).await?;
+        ChainHead::from_checkpoint(pool.spec.clone(), &finalized.block.header, &checkpoint)
+            .map_err(reject_response)
+    };
+    pool.fetch_record(Record::Checkpoint(height), request).await
+}
+
+/// Returns the chain at `height`: an earlier checkpoint or the genesis, advanced by the blocks.
+pub(crate) async fn download_head(pool: &Arc<NodePool>, height: Height) -> Result<Arc<ChainHead>> {
+    let request = |node: NodeClient| async move { Ok(node.list_checkpoints().await?.heights) };
+    let listings = pool.survey_nodes(Record::Checkpoint(height), request).await?;
+    let mut head = Arc::new(ChainHead::from_genesis(pool.spec.clone()));
+    for offer in select_offers(listings, height, |&offer| offer) {
+        if let Ok(checkpoint) = download_checkpoint(pool, offer).await {
+            head = Arc::new(checkpoint);
+            break;
+        }
+    }
+    Source::Network(pool.clone()).advance_head(head, height).await
+}
+
+/// Returns the batches in flight between `shards` at `head`, in ascending order of ids.
+pub(crate) async fn download_in_flight(
+    pool: &Arc<NodePool>,
+    head: &ChainHead,
+    shards: &[ShardId],
+) -> Result<Vec<ReceiptDelivery>> {
+    let downloads: Vec<_> = list_inbox_entries(head.ledger(), shards)
+        .chunk_by(|left, right| {
+            (left.id.height, left.id.source) == (right.id.height, right.id.source)
+        })
+        .map(|entries| spawn_task(download_deliveries(pool.clone(), entries.to_vec())))
+        .collect();
+    Ok(try_join_all(downloads).await?.concat())
+}
+
+/// Downloads the batches of `entries`, which all belong to one source chunk.
+async fn download_deliveries(
+    pool: Arc<NodePool>,
+    entries: Vec<InboxEntry>,
+) -> Result<Vec<ReceiptDelivery>> {
+    let extract_deliveries = |chunk: Chunk| {
+        let mut deliveries = derive_deliveries(&pool.spec, &chunk).into_iter();
+        let verify_entry = |entry: &InboxEntry| {
+            let delivery = deliveries.find(|delivery| delivery.id == entry.id);
+            let delivery = delivery.ok_or_else(|| format!("the chunk lacks {:?}", entry.id))?;
+            let verified = VerifiedBatch::new(&pool.spec, delivery, &entry.receipts_root);
+            Ok(verified.map_err(|error| error.to_string())?.delivery().clone())
+        };
+        entries.iter().map(verify_entry).collect()
+    };
+    let id = entries[0].id;
+    Source::Network(pool.clone()).fetch_chunk_with(id.source, id.height, extract_deliveries).await
+}

@@ -1,0 +1,95 @@
+//! The reasons for which an audit, export or restore fails.
+
+use std::{fmt, path::PathBuf};
+
+use basalt_chain::BlockError;
+use basalt_client::NodeError;
+use basalt_config::ConfigError;
+use basalt_files::FileError;
+use basalt_runtime::{ExecutionError, MAX_CREDIT_DELAY_BLOCKS};
+use basalt_store::StoreError;
+use basalt_types::{BatchId, GenesisError, Hash, Height, ShardId};
+
+/// The result of an audit, export or restore.
+pub type Result<T> = std::result::Result<T, AuditError>;
+
+/// Names one record of a node or a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Record {
+    Head { min_height: Height },
+    Block(Height),
+    Checkpoint(Height),
+    Chunk(ShardId, Height),
+    Snapshot(ShardId, Height),
+}
+
+impl fmt::Display for Record {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Head { min_height } => write!(formatter, "a head of height {min_height} or more"),
+            Self::Block(height) => write!(formatter, "block {height}"),
+            Self::Checkpoint(height) => write!(formatter, "checkpoint {height}"),
+            Self::Chunk(shard, height) => write!(formatter, "chunk {height} of shard {shard}"),
+            Self::Snapshot(shard, height) => {
+                write!(formatter, "the state of shard {shard} at height {height}")
+            }
+        }
+    }
+}
+
+/// A violated rule, a gap in the data, or a failure of the environment.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AuditError {
+    #[error("finalized block {height} is invalid: {error}")]
+    InvalidBlock { height: Height, error: Box<BlockError> },
+    #[error("finalized chunk {height} of shard {shard} is invalid: {error}")]
+    InvalidChunk { shard: ShardId, height: Height, error: Box<ExecutionError> },
+    #[error("two blocks are finalized at height {height}: {first} and {second}")]
+    Fork { height: Height, first: Hash, second: Hash },
+    #[error("block {height} applies {id:?}, which was never debited or is already applied")]
+    UnknownBatch { height: Height, id: BatchId },
+    #[error("block {height} applies {id:?} with contents that differ from the debits")]
+    AlteredBatch { height: Height, id: BatchId },
+    #[error("{id:?} is unapplied after {MAX_CREDIT_DELAY_BLOCKS} blocks without a stall")]
+    LateBatch { id: BatchId },
+    #[error("the inboxes at height {height} differ from the debited and unapplied batches")]
+    InboxMismatch { height: Height },
+    #[error("{code} sums to {actual} at height {height}, expected the supply {expected}")]
+    Supply { code: String, height: Height, actual: u128, expected: u64 },
+    #[error("no node served {record}: {causes}")]
+    Unavailable { record: Record, causes: String, is_retryable: bool },
+    #[error("the backup cannot supply {record}: {cause}")]
+    CorruptBackup { record: Record, cause: String },
+    #[error("the backup has the shards {actual:?}, expected {expected:?}")]
+    BackupShards { actual: Vec<u16>, expected: Vec<u16> },
+    #[error("{} is neither empty nor a backup", path.display())]
+    OccupiedDirectory { path: PathBuf },
+    #[error("height {height} is below the backup's last_height {last_height}")]
+    HeightBelowBackup { height: Height, last_height: Height },
+    #[error("shard {shard} must be below shard_count {shard_count}")]
+    UnknownShard { shard: ShardId, shard_count: u16 },
+    #[error(transparent)]
+    Client(Box<NodeError>),
+    #[error(transparent)]
+    Config(Box<ConfigError>),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl AuditError {
+    pub(crate) fn from_missing_record(record: Record) -> Self {
+        Self::CorruptBackup { record, cause: "the record is missing or corrupt".into() }
+    }
+
+    pub(crate) fn from_shard_mismatch(actual: &[ShardId], expected: &[ShardId]) -> Self {
+        let [actual, expected] =
+            [actual, expected].map(|shards| shards.iter().map(|shard| shard.0).collect());
+        Self::BackupShards { actual, expected }
+    }
+}

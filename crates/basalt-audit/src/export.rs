@@ -1,0 +1,253 @@
+//! Creates a backup, extends it, and moves its base forward to bound its size.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use basalt_chain::ChainHead;
+use basalt_config::GENESIS_FILE_NAME;
+use basalt_files::write_json;
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::{Height, ShardId, ShardSummary};
+use futures::future::{OptionFuture, RemoteHandle};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::backup::{MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, encode_base, normalize_shards};
+use crate::download::{download_head, download_in_flight, download_state};
+use crate::history::{Source, get_shard_store, sync_history};
+use crate::tasks::{count_cores, run_blocking, spawn_task};
+use crate::{AuditError, BACKUP_VERSION, Backup, Manifest, NodePool, Result};
+
+/// An export that is far behind updates the manifest after each this many heights.
+const COMMIT_INTERVAL_BLOCKS: u64 = 256;
+const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What a backup holds.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ExportOptions {
+    /// Shards to export, separated by commas [default: those of the existing backup, or all]
+    #[arg(long, value_delimiter = ',', value_name = "LIST")]
+    pub shards: Vec<ShardId>,
+    /// Replace the snapshots once they are this many blocks old, and delete older history
+    #[arg(long, default_value_t = 1024, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub snapshot_interval_blocks: u64,
+}
+
+/// The only writer of a backup.
+pub struct Exporter {
+    directory: PathBuf,
+    writer: BaseWriter,
+    snapshot_interval_blocks: u64,
+    /// Equals the file.
+    manifest: Manifest,
+    /// The last height in the store. It may be unsynced.
+    head: Arc<ChainHead>,
+}
+
+impl Exporter {
+    /// Creates or extends the backup in `directory`, through `height` or else the current head.
+    pub async fn export(
+        pool: Arc<NodePool>,
+        directory: &Path,
+        options: &ExportOptions,
+        height: Option<Height>,
+    ) -> Result<Self> {
+        let writer = BaseWriter::open(pool.clone(), directory, options)?;
+        let is_new = !directory.join(MANIFEST_FILE_NAME).exists();
+        let backup = (!is_new).then(|| Backup::open(directory, pool.spec.clone())).transpose()?;
+        let last_height = backup.as_ref().map_or(Height(0), |backup| backup.manifest.last_height);
+        if let Some(height) = height.filter(|&height| height < last_height) {
+            return Err(AuditError::HeightBelowBackup { height, last_height });
+        }
+        let network_head = pool.fetch_head(height.unwrap_or(last_height).max(Height(1))).await?;
+        let height = height.unwrap_or(network_head.height);
+        let (base_height, head) = match backup {
+            Some(backup) => (backup.manifest.base_height, load_last_head(&backup).await?),
+            None => {
+                write_json(&directory.join(GENESIS_FILE_NAME), pool.spec.genesis())?;
+                (height, writer.clone().write_base(download_head(&pool, height).await?).await?)
+            }
+        };
+        let shards = writer.shards.clone();
+        let mut exporter = Self {
+            directory: directory.into(),
+            writer,
+            snapshot_interval_blocks: options.snapshot_interval_blocks,
+            manifest: Manifest {
+                version: BACKUP_VERSION,
+                shards,
+                base_height,
+                last_height: head.height(),
+            },
+            head,
+        };
+        exporter.append_history(height).await?;
+        if let Some(task) = exporter.start_new_base() {
+            exporter.move_base(&*task.await?).await?;
+        }
+        Ok(exporter)
+    }
+
+    /// Returns the shards and heights that are durable.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Appends each new height. Returns only after an error that a retry cannot resolve.
+    pub async fn follow_chain(mut self) -> AuditError {
+        let mut base_task = None;
+        loop {
+            match self.follow_once(&mut base_task).await {
+                Ok(()) => {}
+                Err(error @ AuditError::Unavailable { is_retryable: true, .. }) => {
+                    eprintln!("warning: the backup is at height {}: {error}", self.head.height());
+                    tokio::time::sleep(FOLLOW_RETRY_DELAY).await;
+                }
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Snapshots are written in the background, because a backup that trails the chain by more
+    /// than the endorsers' retention cannot restore a shard.
+    async fn follow_once(&mut self, base_task: &mut Option<BaseTask>) -> Result<()> {
+        if base_task.is_none() {
+            *base_task = self.start_new_base();
+        }
+        tokio::select! {
+            Some(base) = OptionFuture::from(base_task.as_mut()) => {
+                *base_task = None;
+                self.move_base(&*base?).await
+            }
+            header = self.writer.pool.fetch_head(self.head.height().next()) => {
+                self.append_history(header?.height).await
+            }
+        }
+    }
+
+    async fn append_history(&mut self, last_height: Height) -> Result<()> {
+        let source = Source::Network(self.writer.pool.clone());
+        let mut records =
+            source.stream_history(self.head.clone(), last_height, &self.writer.shards);
+        let result = loop {
+            let record = match records.try_next().await {
+                Ok(Some(record)) => record,
+                end => break end.map(drop),
+            };
+            record.write(&self.writer.store)?;
+            self.head = record.head;
+            if self.head.height().count_blocks_since(self.manifest.last_height)
+                >= COMMIT_INTERVAL_BLOCKS
+            {
+                self.commit_manifest().await?;
+            }
+        };
+        // The heights before a failure may be the last ones that a lost shard ever served.
+        self.commit_manifest().await?;
+        result
+    }
+
+    async fn commit_manifest(&mut self) -> Result<()> {
+        sync_history(&self.writer.store).await?;
+        self.manifest.last_height = self.head.height();
+        Ok(write_json(&self.directory.join(MANIFEST_FILE_NAME), &self.manifest)?)
+    }
+
+    fn start_new_base(&self) -> Option<BaseTask> {
+        let age_blocks = self.head.height().count_blocks_since(self.manifest.base_height);
+        (age_blocks >= self.snapshot_interval_blocks)
+            .then(|| spawn_task(self.writer.clone().write_base(self.head.clone())))
+    }
+
+    /// Switches to the written `base`. History since the previous base stays, for concurrent
+    /// readers and so that a restored replica knows the outcomes of recent transactions.
+    async fn move_base(&mut self, base: &ChainHead) -> Result<()> {
+        let previous_height = std::mem::replace(&mut self.manifest.base_height, base.height());
+        self.commit_manifest().await?;
+        let (store, is_needed) = (&self.writer.store, |height: &Height| *height >= previous_height);
+        for stored in store.iter_shards() {
+            let current = base.ledger().shards()[stored.shard().as_index()];
+            for summary in
+                stored.snapshots().list_complete().into_iter().filter(|&summary| summary != current)
+            {
+                stored.snapshots().remove(summary.last_chunk.height)?;
+            }
+            stored.chunks().prune(is_needed)?;
+        }
+        store.blocks().prune(is_needed)?;
+        Ok(store.checkpoints().prune(is_needed)?)
+    }
+}
+
+async fn load_last_head(backup: &Backup) -> Result<Arc<ChainHead>> {
+    let base = backup.load_base().await?.head;
+    backup.get_source().advance_head(base, backup.manifest.last_height).await
+}
+
+type BaseTask = RemoteHandle<Result<Arc<ChainHead>>>;
+
+/// Writes the checkpoint and the snapshots of one height.
+#[derive(Clone)]
+struct BaseWriter {
+    pool: Arc<NodePool>,
+    store: Arc<Store>,
+    shards: Vec<ShardId>,
+}
+
+impl BaseWriter {
+    /// Locks the store of the backup in `directory`, creating it if necessary.
+    fn open(pool: Arc<NodePool>, directory: &Path, options: &ExportOptions) -> Result<Self> {
+        let store_directory = directory.join(STORE_DIRECTORY_NAME);
+        let mut shards = normalize_shards(&pool.spec, &options.shards)?;
+        if directory.join(MANIFEST_FILE_NAME).exists() {
+            let existing = Manifest::read(directory, &pool.spec)?.shards;
+            if !options.shards.is_empty() && shards != existing {
+                return Err(AuditError::from_shard_mismatch(&existing, &shards));
+            }
+            shards = existing;
+        } else if !store_directory.exists()
+            && directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
+        {
+            return Err(AuditError::OccupiedDirectory { path: directory.into() });
+        }
+        let defaults = StoreOptions::default();
+        let store_options = StoreOptions {
+            max_segment_records: defaults
+                .max_segment_records
+                .min(options.snapshot_interval_blocks.div_ceil(4) as usize),
+            ..defaults
+        };
+        let files = Arc::new(DiskFileSystem::new(store_directory));
+        let store = Arc::new(Store::open(files, pool.spec.chain_id(), &shards, store_options)?);
+        Ok(Self { pool, store, shards })
+    }
+
+    /// Returns `head` once its base is in the store. The caller must sync the logs.
+    async fn write_base(self, head: Arc<ChainHead>) -> Result<Arc<ChainHead>> {
+        let height = head.height();
+        let in_flight = download_in_flight(&self.pool, &head, &self.shards).await?;
+        if height > Height(0) {
+            let source = Source::Network(self.pool.clone());
+            self.store.blocks().put(height, &source.fetch_block(head.spec(), height).await?)?;
+        }
+        let writes = stream::iter(self.shards.clone()).map(|shard| {
+            spawn_task(self.clone().write_snapshot(shard, head.ledger().shards()[shard.as_index()]))
+        });
+        writes.buffer_unordered(count_cores()).try_collect::<()>().await?;
+        self.store.checkpoints().put(height, &encode_base(&head, &in_flight))?;
+        Ok(head)
+    }
+
+    /// Derives the state from the backup's own snapshot and chunks, or else downloads it.
+    async fn write_snapshot(self, shard: ShardId, target: ShardSummary) -> Result<()> {
+        let (store, spec) = (self.store.clone(), self.pool.spec.clone());
+        let load =
+            move || get_shard_store(&store, shard).load_state(&spec, target.last_chunk.height);
+        let state = match run_blocking(load).await? {
+            Some(state) if state.summary() == target => state,
+            _ => download_state(&self.pool, &self.store, shard, target).await?,
+        };
+        let write = move || get_shard_store(&self.store, shard).snapshots().write(&state.freeze());
+        Ok(run_blocking(write).await?)
+    }
+}

@@ -1,0 +1,26 @@
+//! `basalt audit` and `basalt snapshot`: verification, backup and restore through the public API.
+//!
+//! Only the genesis is trusted. Every record from a node or a backup is authenticated before use:
+//! a block by its commit, a chunk by its header's hash, and a snapshot part by its Merkle proof.
+
+mod auditor;
+mod backup;
+mod commands;
+mod credits;
+mod download;
+mod error;
+mod export;
+mod history;
+mod node_pool;
+mod report;
+mod restore;
+mod tasks;
+
+pub use auditor::{audit_network, verify_backup};
+pub use backup::{BACKUP_VERSION, Backup, Manifest};
+pub use commands::{AuditArguments, SnapshotCommand, run_audit, run_snapshot};
+pub use error::{AuditError, Record, Result};
+pub use export::{ExportOptions, Exporter};
+pub use node_pool::NodePool;
+pub use report::{AuditReport, CreditTotals, CurrencySupply};
+pub use restore::restore_backup;

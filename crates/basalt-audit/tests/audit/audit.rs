@@ -1,0 +1,153 @@
+//! The audit accepts a valid chain from any nodes, and names each violation and gap.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use basalt_api::ErrorCode;
+use basalt_audit::{AuditError, AuditReport, CreditTotals, Record, Result, audit_network};
+use basalt_runtime::ExecutionError;
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_types::{AccountId, Amount, BatchId, Height, ShardId};
+
+use crate::support::*;
+
+async fn audit_chain(chain: TestChain) -> Result<AuditReport> {
+    audit_network(&start_nodes(&[MockNode::new(&chain.into_shared())]).await, None).await
+}
+
+#[tokio::test]
+async fn reports_the_range_credits_and_supply_of_a_valid_chain() {
+    let chain = TestChain::with_blocks(70);
+    let expected = format!(
+        "chain id      {}\n\
+         last block    {}\n\
+         shards        4\n\
+         chunks        280\n\
+         transactions  280\n\
+         credits       276 applied once, max delay 1 blocks, 0 beyond 10 because of a stalled shard\n\
+         supply        USD 63999980 in balances + 20 in flight\n\
+         supply        EUR 64000000 in balances + 0 in flight\n\
+         verified heights 0 to 70",
+        chain.ledger.spec().chain_id(),
+        chain.get_head().hash()
+    );
+    assert_eq!(audit_chain(chain).await.unwrap().to_string(), expected);
+}
+
+#[tokio::test]
+async fn exempts_credits_to_a_stalled_shard_from_the_delay_bound() {
+    let mut chain = TestChain::with_blocks(2);
+    chain.add_blocks(11, &[ShardId(1)]);
+    chain.add_blocks(1, &[]);
+    let CreditTotals { stalled_count, max_delay_blocks, .. } =
+        audit_chain(chain).await.unwrap().credits;
+    assert_eq!((stalled_count, max_delay_blocks), (2, 12));
+}
+
+#[tokio::test]
+async fn gives_the_same_report_with_one_honest_node_among_faulty_ones() {
+    let chain = TestChain::with_blocks(6);
+    let expected = audit_chain(chain.clone()).await.unwrap();
+    let pool = start_faulty_nodes(&chain.into_shared()).await;
+    assert_eq!(audit_network(&pool, None).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn combines_partial_histories_and_retries_an_overloaded_node() {
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut pruned = TestChain::with_blocks(6);
+    pruned.prune_history(Height(4));
+    let edit_response = |path: &str, body| {
+        let is_refused =
+            path == "/v1/blocks/2" && REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) < 2;
+        if is_refused { Err(ErrorCode::Overloaded) } else { Ok(body) }
+    };
+    let lagging =
+        MockNode { edit_response, ..MockNode::new(&TestChain::with_blocks(3).into_shared()) };
+    let pool = start_nodes(&[lagging, MockNode::new(&pruned.into_shared())]).await;
+    assert_eq!(audit_network(&pool, None).await.unwrap().to_height, Height(6));
+}
+
+#[tokio::test]
+async fn names_the_record_that_no_node_has() {
+    let shard = ShardId(2);
+    for expected in [
+        Record::Block(Height(2)),
+        Record::Chunk(shard, Height(3)),
+        Record::Snapshot(shard, Height(0)),
+    ] {
+        let mut chain = TestChain::with_blocks(3);
+        chain.blocks.retain(|&height, _| Record::Block(height) != expected);
+        chain.encoded_chunks.retain(|key, _| Record::Chunk(key.0, key.1) != expected);
+        chain.snapshots.retain(|key, _| Record::Snapshot(key.0, key.1) != expected);
+        let error = audit_chain(chain).await.unwrap_err();
+        assert!(
+            matches!(error, AuditError::Unavailable { record, .. } if record == expected),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn detects_a_finalized_block_with_a_forged_chunk_certificate() {
+    let mut chain = TestChain::with_blocks(2);
+    chain.finalize_block(&chain.build_chunks(&[], &[]), |body| {
+        body.chunks[0].endorsements.signature = body.chunks[1].endorsements.signature;
+    });
+    let error = audit_chain(chain).await.unwrap_err();
+    assert!(matches!(error, AuditError::InvalidBlock { height: Height(3), .. }), "{error}");
+}
+
+#[tokio::test]
+async fn detects_a_certified_transfer_with_a_forged_signature() {
+    let mut chain = TestChain::with_blocks(2);
+    let mut transfers = chain.sign_transfers();
+    Arc::make_mut(&mut transfers[1]).signed.signature = transfers[0].signed.signature;
+    chain.advance(&[], &transfers);
+    let expected =
+        "finalized chunk 3 of shard 1 is invalid: a transaction has an invalid signature";
+    assert_eq!(audit_chain(chain).await.unwrap_err().to_string(), expected);
+}
+
+#[tokio::test]
+async fn detects_a_certified_empty_chunk_that_changes_the_state_root() {
+    let mut chain = TestChain::with_blocks(0);
+    let mut chunks = chain.build_chunks(&[], &[]);
+    chunks[2].chunk.header.state_root.0[0] ^= 1;
+    chain.finalize_block(&chunks, |_| {});
+    let Err(AuditError::InvalidChunk { shard: ShardId(2), height: Height(1), error }) =
+        audit_chain(chain).await
+    else {
+        panic!("expected chunk 1 of shard 2 to be invalid");
+    };
+    assert!(matches!(*error, ExecutionError::StateRoot { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn detects_a_certified_credit_that_exceeds_its_debit() {
+    let mut chain = TestChain::with_blocks(0);
+    let inflated = chain.ledger.sign_transfer(AccountId(4), AccountId(5), 6, 0);
+    let mut rival = chain.clone();
+    rival.advance(&[], &[inflated]);
+    chain.advance(&[], &chain.sign_transfers()[..1]);
+    rival.ledger.context.parent_hash = chain.get_head().hash();
+    chain.finalize_block(&rival.build_chunks(&[ShardId(0)], &[]), |_| {});
+
+    let expected = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
+    let error = audit_chain(chain).await.unwrap_err();
+    assert!(
+        matches!(error, AuditError::AlteredBatch { height: Height(2), id } if id == expected),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn detects_opening_balances_that_differ_from_the_supply() {
+    let states = TestLedger::default().states;
+    let mut genesis = TestConfig::default().build_genesis(&states);
+    genesis.currencies[1].supply = Amount(63_999_999);
+    let mut chain = TestChain::new(TestLedger::from_genesis(genesis, states));
+    chain.add_blocks(1, &[]);
+    let expected = "EUR sums to 64000000 at height 0, expected the supply 63999999";
+    assert_eq!(audit_chain(chain).await.unwrap_err().to_string(), expected);
+}

@@ -1,0 +1,265 @@
+//! Export, verification and restore of backups.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use basalt_audit::{
+    AuditError, AuditReport, Backup, ExportOptions, Exporter, NodePool, Record, Result,
+    audit_network, restore_backup, verify_backup,
+};
+use basalt_store::{DiskFileSystem, MemoryFileSystem, Store, StoreOptions};
+use basalt_types::{ChainSpec, Height, ShardId};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// A chain of 12 blocks with snapshots at heights 0 and 8, one honest node and a backup directory.
+struct Setup {
+    chain: SharedChain,
+    spec: Arc<ChainSpec>,
+    pool: Arc<NodePool>,
+    directory: TempDir,
+    options: ExportOptions,
+}
+
+impl Setup {
+    async fn new() -> Self {
+        let mut chain = TestChain::with_blocks(8);
+        chain.take_snapshots();
+        chain.add_blocks(2, &[ShardId(1)]);
+        chain.add_blocks(2, &[ShardId(2)]);
+        let (spec, chain) = (chain.ledger.spec().clone(), chain.into_shared());
+        let pool = start_nodes(&[MockNode::new(&chain)]).await;
+        let options = ExportOptions { shards: Vec::new(), snapshot_interval_blocks: 100 };
+        Self { chain, spec, pool, directory: TempDir::new().unwrap(), options }
+    }
+
+    fn add_blocks(&self, block_count: u64) {
+        self.chain.write().unwrap().add_blocks(block_count, &[]);
+    }
+
+    async fn export_backup(&self, height: Option<u64>) -> Result<Exporter> {
+        Exporter::export(
+            self.pool.clone(),
+            self.directory.path(),
+            &self.options,
+            height.map(Height),
+        )
+        .await
+    }
+
+    fn open_backup(&self) -> Backup {
+        Backup::open(self.directory.path(), self.spec.clone()).unwrap()
+    }
+
+    fn open_writable_store(&self) -> Store {
+        let files = Arc::new(DiskFileSystem::new(self.directory.path().join("store")));
+        Store::open(files, self.spec.chain_id(), &[ShardId(0)], StoreOptions::default()).unwrap()
+    }
+
+    async fn restore_shard(&self, shard: ShardId) -> Result<Arc<Store>> {
+        let files = Arc::new(MemoryFileSystem::new());
+        let open_store =
+            || Store::open(files.clone(), self.spec.chain_id(), &[shard], StoreOptions::default());
+        assert_eq!(restore_backup(&self.open_backup(), &Arc::new(open_store()?)).await?, [shard]);
+        files.lose_power(shard.0.into());
+        Ok(Arc::new(open_store()?))
+    }
+
+    async fn assert_restores_head_state(&self, shard: ShardId) {
+        let store = self.restore_shard(shard).await.unwrap();
+        let actual =
+            store.get_shard(shard).unwrap().load_state(&self.spec, Height(u64::MAX)).unwrap();
+        let chain = self.chain.read().unwrap();
+        assert_eq!(actual.as_ref(), Some(&chain.ledger.states[shard.as_index()]));
+        assert_eq!(store.blocks().get_last_key(), Some(chain.get_head().height()));
+        assert_eq!(store.votes().load(), Ok(None));
+    }
+}
+
+fn get_range(report: Result<AuditReport>) -> (u64, u64) {
+    report.map(|report| (report.from_height.0, report.to_height.0)).unwrap()
+}
+
+fn count_files(directory: &Path) -> usize {
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| if path.is_dir() { count_files(&path) } else { 1 }).sum()
+}
+
+#[tokio::test]
+async fn exports_any_height_and_extends_it_to_the_head() {
+    for height in [0, 3, 8, 10] {
+        let setup = Setup::new().await;
+        setup.export_backup(Some(height)).await.unwrap();
+        assert_eq!(get_range(verify_backup(setup.open_backup()).await), (height, height));
+        setup.export_backup(None).await.unwrap();
+        assert_eq!(get_range(verify_backup(setup.open_backup()).await), (height, 12));
+        setup.assert_restores_head_state(ShardId(height as u16 % 3)).await;
+    }
+}
+
+#[tokio::test]
+async fn audits_from_an_export_once_nodes_have_pruned_the_genesis() {
+    let mut setup = Setup::new().await;
+    setup.chain.write().unwrap().prune_history(Height(8));
+    let honest_pool = std::mem::replace(&mut setup.pool, start_faulty_nodes(&setup.chain).await);
+    setup.export_backup(None).await.unwrap();
+    setup.add_blocks(3);
+    setup.chain.write().unwrap().prune_history(Height(13));
+    assert!(matches!(audit_network(&honest_pool, None).await, Err(AuditError::Unavailable { .. })));
+    assert_eq!(get_range(audit_network(&honest_pool, Some(setup.open_backup())).await), (12, 15));
+}
+
+#[tokio::test]
+async fn detects_a_network_that_has_forked_from_the_backup() {
+    let setup = Setup::new().await;
+    setup.export_backup(None).await.unwrap();
+    *setup.chain.write().unwrap() = TestChain::with_blocks(12);
+    let error = audit_network(&setup.pool, Some(setup.open_backup())).await.unwrap_err();
+    assert!(matches!(error, AuditError::Fork { height: Height(12), .. }), "{error}");
+}
+
+#[tokio::test]
+async fn limits_a_partial_export_to_its_shards() {
+    let mut setup = Setup::new().await;
+    setup.options.shards = vec![ShardId(2), ShardId(1)];
+    setup.export_backup(Some(10)).await.unwrap();
+    setup.options.shards.clear();
+    setup.export_backup(None).await.unwrap();
+
+    let report = verify_backup(setup.open_backup()).await.unwrap();
+    assert_eq!((report.shards, report.supply), (vec![ShardId(1), ShardId(2)], vec![]));
+    setup.assert_restores_head_state(ShardId(1)).await;
+    setup.options.shards = vec![ShardId(3)];
+    let errors = [
+        (setup.export_backup(None).await.err(), "[3]"),
+        (setup.restore_shard(ShardId(0)).await.err(), "[0]"),
+        (audit_network(&setup.pool, Some(setup.open_backup())).await.err(), "[0, 1, 2, 3]"),
+    ];
+    for (error, expected) in errors {
+        assert_eq!(
+            error.unwrap().to_string(),
+            format!("the backup has the shards [1, 2], expected {expected}")
+        );
+    }
+}
+
+#[tokio::test]
+async fn refuses_an_occupied_directory_an_unknown_shard_and_a_lower_height() {
+    let mut setup = Setup::new().await;
+    let path = setup.directory.path().join("genesis.json");
+    std::fs::write(&path, "unrelated").unwrap();
+    assert!(matches!(setup.export_backup(None).await, Err(AuditError::OccupiedDirectory { .. })));
+    std::fs::remove_file(path).unwrap();
+    setup.export_backup(None).await.unwrap();
+    assert!(matches!(
+        setup.export_backup(Some(11)).await,
+        Err(AuditError::HeightBelowBackup { .. })
+    ));
+    setup.options.shards = vec![ShardId(4)];
+    assert!(matches!(setup.export_backup(None).await, Err(AuditError::UnknownShard { .. })));
+}
+
+#[tokio::test]
+async fn keeps_the_heights_before_an_unavailable_chunk() {
+    let setup = Setup::new().await;
+    setup.export_backup(Some(3)).await.unwrap();
+    setup.chain.write().unwrap().encoded_chunks.remove(&(ShardId(0), Height(11)));
+    assert!(matches!(setup.export_backup(None).await, Err(AuditError::Unavailable { .. })));
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 10));
+}
+
+/// Replaces `record` with a well-formed one that has valid checksums and other contents.
+fn falsify_record(store: &Store, record: Record) {
+    let shard = store.get_shard(ShardId(0)).unwrap();
+    match record {
+        Record::Block(height) => {
+            let mut finalized = store.blocks().get(&height).unwrap().unwrap();
+            finalized.commit.round.0 += 1;
+            store.blocks().put(height, &finalized).unwrap();
+        }
+        Record::Chunk(_, height) => {
+            let mut chunk = shard.chunks().get(&height).unwrap().unwrap();
+            chunk.body.incoming[0].credits[0].amount.0 += 1;
+            shard.chunks().put(height, &chunk).unwrap();
+        }
+        Record::Checkpoint(height) => {
+            let mut bytes = store.checkpoints().get(&height).unwrap().unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            store.checkpoints().put(height, &bytes).unwrap();
+        }
+        Record::Snapshot(_, height) => {
+            let mut bytes = shard.snapshots().read_part(height, 0).unwrap().unwrap();
+            bytes[10] ^= 1;
+            shard.snapshots().begin(&shard.snapshots().list_complete()[0]).unwrap();
+            shard.snapshots().put_part(height, 0, &bytes).unwrap();
+            shard.snapshots().finish(height).unwrap();
+        }
+        Record::Head { .. } => unreachable!("a backup stores no head"),
+    }
+}
+
+#[tokio::test]
+async fn neither_verifies_nor_restores_a_falsified_record() {
+    let (shard, base, last) = (ShardId(0), Height(3), Height(12));
+    for expected in [
+        Record::Block(base),
+        Record::Block(last),
+        Record::Chunk(shard, last),
+        Record::Checkpoint(base),
+        Record::Snapshot(shard, base),
+    ] {
+        let setup = Setup::new().await;
+        setup.export_backup(Some(base.0)).await.unwrap();
+        setup.export_backup(None).await.unwrap();
+        falsify_record(&setup.open_writable_store(), expected);
+        for error in
+            [verify_backup(setup.open_backup()).await.err(), setup.restore_shard(shard).await.err()]
+        {
+            assert!(
+                matches!(error, Some(AuditError::CorruptBackup { record, .. }) if record == expected),
+                "{error:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn bounds_the_number_of_files_over_many_exports() {
+    let mut setup = Setup::new().await;
+    setup.options.snapshot_interval_blocks = 4;
+    let mut file_counts = Vec::new();
+    for _ in 0..6 {
+        setup.add_blocks(4);
+        setup.export_backup(None).await.unwrap();
+        // Later snapshots must be derived from the backup itself.
+        setup.chain.write().unwrap().snapshots.clear();
+        file_counts.push(count_files(setup.directory.path()));
+    }
+    assert_eq!(file_counts[3..], [file_counts[2]; 3]);
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (36, 36));
+    let store = setup.restore_shard(ShardId(3)).await.unwrap();
+    assert_eq!(
+        store.get_shard(ShardId(3)).unwrap().chunks().list_keys(..),
+        [32, 33, 34, 35, 36].map(Height)
+    );
+}
+
+#[tokio::test]
+async fn follows_the_chain_and_moves_the_base() {
+    let mut setup = Setup::new().await;
+    setup.options.snapshot_interval_blocks = 4;
+    let follower = tokio::spawn(setup.export_backup(None).await.unwrap().follow_chain());
+    for (block_count, expected) in [(1, (12, 13)), (4, (17, 17)), (2, (17, 19))] {
+        setup.add_blocks(block_count);
+        let wait_for_range = async {
+            while get_range(verify_backup(setup.open_backup()).await) != expected {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(50), wait_for_range).await.unwrap();
+        setup.assert_restores_head_state(ShardId(2)).await;
+    }
+    assert!(!follower.is_finished());
+}

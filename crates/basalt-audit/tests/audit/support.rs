@@ -1,0 +1,70 @@
+//! The workload and the faulty nodes of the tests.
+
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use basalt_api::{ErrorCode, SnapshotListResponse};
+use basalt_audit::NodePool;
+use basalt_runtime::VerifiedTransaction;
+use basalt_runtime::testing::TestLedger;
+use basalt_types::{AccountId, Hash, Height, ShardId};
+
+pub use crate::fixture::chain::TestChain;
+pub use crate::fixture::server::{MockNode, SharedChain, start_nodes};
+
+impl TestChain {
+    /// Returns a chain of four shards with `block_count` blocks of [`Self::sign_transfers`].
+    pub fn with_blocks(block_count: u64) -> Self {
+        let mut chain = Self::new(TestLedger::default());
+        chain.add_blocks(block_count, &[]);
+        chain
+    }
+
+    /// Returns a transfer of 5 minor units from each shard to the next one.
+    pub fn sign_transfers(&self) -> Vec<Arc<VerifiedTransaction>> {
+        let nonce = self.get_head().height().0;
+        (4..8)
+            .map(|from| self.ledger.sign_transfer(AccountId(from), AccountId(from + 1), 5, nonce))
+            .collect()
+    }
+
+    pub fn add_blocks(&mut self, block_count: u64, omitted_shards: &[ShardId]) {
+        (0..block_count).for_each(|_| self.advance(omitted_shards, &self.sign_transfers()));
+    }
+
+    /// Deletes every record below `first_height`.
+    pub fn prune_history(&mut self, first_height: Height) {
+        self.blocks.retain(|height, _| *height >= first_height);
+        self.encoded_chunks.retain(|key, _| key.1 >= first_height);
+        self.snapshots.retain(|key, _| key.1 >= first_height);
+    }
+
+    pub fn into_shared(self) -> SharedChain {
+        Arc::new(RwLock::new(self))
+    }
+}
+
+/// Starts one honest node among a paused, a lagging, a failing and two lying ones.
+pub async fn start_faulty_nodes(chain: &SharedChain) -> Arc<NodePool> {
+    let honest = MockNode::new(chain);
+    let liar = MockNode { edit_response: falsify_response, ..honest.clone() };
+    start_nodes(&[
+        liar.clone(),
+        MockNode::new(&TestChain::with_blocks(2).into_shared()),
+        MockNode { delay: Duration::from_secs(3600), ..honest.clone() },
+        honest.clone(),
+        MockNode { edit_response: |_, _| Err(ErrorCode::Internal), ..honest },
+        liar,
+    ])
+    .await
+}
+
+fn falsify_response(_path: &str, mut body: Vec<u8>) -> Result<Vec<u8>, ErrorCode> {
+    if let Ok(mut listing) = serde_json::from_slice::<SnapshotListResponse>(&body) {
+        listing.snapshots.iter_mut().for_each(|snapshot| snapshot.chunk_hash = Hash([1; 32]));
+        return Ok(serde_json::to_vec(&listing).unwrap());
+    }
+    let index = body.len() / 2;
+    body[index] ^= 1;
+    Ok(body)
+}
