@@ -1,0 +1,62 @@
+# Witness format and execution cost
+
+Over 100 validators check each witness. The goals, for 400 uniform transfers and their credits in
+625,000 accounts: 850 bytes a transfer, validation within 1.15 times its primitives, and a build of
+1.5 ms with cold caches.
+
+Figures come from `cargo bench -p basalt-runtime` on a shared 32-core AMD EPYC with AVX-512 IFMA, at
+load averages of 11 to 33. Each is the median of 101 chunks (21 for state proofs). The same binary
+varied by 30%. The workload has two currencies, 12-byte references and one new nonce gap per sender.
+
+## Design
+
+- Every role extracts the same partial state (touched leaves and one multiproof) and runs the same
+  `apply_chunk`. The touched set does not depend on outcomes, so the witness needs no leaf indexes.
+- The producer selects first, without balances, and then executes strictly. This needs no rollback.
+  The cost: a declined transfer occupies a granted credit that is not sent.
+- An opening touches the last leaf, whose path also proves the appended leaves.
+- Leaves are padded to whole BLAKE3 blocks, because `hash_many` accepts only those.
+- The witness ends with the chunk hash. Without it, altered demands would give another valid chunk.
+
+## Results (three concurrent runs)
+
+| Measure | Result | Goal |
+|---|---|---|
+| Witness per transfer | 775 bytes | met |
+| State proof against eth_trie, size | 256 kB against 834 kB: 3.25 times | met |
+| The same, time to check | 0.18 to 0.19 ms against 12 to 13 ms: 66 to 70 times | met |
+| Resident memory with one shard | 90 MB | met |
+| `build_chunk`, cold | 1.73, 1.29, 1.73 ms | missed in two runs |
+| `validate_witness` | 3.33, 2.56, 3.34 ms: 1.28, 1.24, 1.28 times its primitives | missed |
+| `execute_certified` | 0.8 to 1.1 ms | |
+| `commit` while every page is shared with a frozen state | 1.4 to 1.8 ms | |
+| `freeze` | 0.3 ms | |
+
+## Changes tried
+
+Each row adds one change. The four binaries ran side by side three times, at a load average of 33.
+
+| Version | Cold build, ms | Validation / primitives |
+|---|---|---|
+| First version | 2.35, 2.07, 2.36 | 1.35, 1.34, 1.35 |
+| Only replicas record the new trie nodes | 2.40, 2.50, 2.20 | 1.28, 1.27, 1.25 |
+| The producer prefetches accounts | 1.93, 2.04, 2.09 | 1.35, 1.34, 1.25 |
+| Sorted receipt grouping, scalar hash of a single node | 2.12, 2.07, 1.78 | 1.26, 1.28, 1.31 |
+
+Only prefetching shows a gain, about 0.3 ms. The ratio follows the noise: it is lower whenever other
+load slows the signatures. A wrong guess was that validation paid for reloading the curve code after
+the cache eviction: a warm-up run did not lower the ratio (1.31 without it).
+
+Temporary timers in `validate_witness`, without cache eviction, in microseconds: signatures 2,113,
+old root 149, new root 147, transactions 110, incoming batches 95, body hash and outcomes root 95,
+outcome leaves and outgoing batches 81, other decoding 72, the rest 27. Pure hashing is about 370 of
+the 776 outside signatures, and no step dominates the remainder. Not tried: one traversal for both
+roots, an inline first nonce range, and another allocator (malloc and free are about 6% of a profile).
+
+## Half-aggregated signatures: not adopted
+
+Half-aggregation would save 32 bytes a transfer, 4.1% of the witness. commonware's curve crate does
+not export its multiscalar multiplication, so the benchmark uses curve25519-dalek's default build:
+7.7, 6.5 and 8.0 ms for 400 signatures, against 2.2, 1.7 and 2.2 ms for batch verification. That is
+about 5 ms more per validator to save 12.8 kB, which take 0.5 ms at 200 Mbit/s. dalek's IFMA backend
+was not measured. Reconsider if the fast library exports its arithmetic.
