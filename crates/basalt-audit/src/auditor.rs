@@ -1,13 +1,15 @@
 //! Re-executes the chain and checks every rule.
 //!
 //! Heights are processed in windows. While one window is fetched, the previous one is checked on
-//! all cores: each shard executes its chunks in order, and certificates are verified beside that.
+//! all cores: each shard executes its chunks in order, and signatures and certificates are
+//! verified beside that.
 
 use std::io::IsTerminal;
 use std::sync::Arc;
 
 use basalt_chain::ChainHead;
 use basalt_runtime::{ExecutionError, ShardState, derive_batches};
+use basalt_types::ed25519::{SignatureClaim, verify_batch};
 use basalt_types::{Amount, Chunk, CurrencyId, Height, MAX_CURRENCY_COUNT, ReceiptBatch, ShardId};
 use futures::{StreamExt, future::try_join_all};
 use rayon::prelude::*;
@@ -140,8 +142,15 @@ impl Auditor {
             || window.par_iter().try_for_each(verify_certificates),
         );
         certificates?;
+        let spec = self.head.spec();
+        let outgoing = executions?.into_par_iter().flatten().map(|(chunk, claims)| {
+            if !claims.is_empty() && !verify_batch(&claims) {
+                return Err(build_chunk_error(chunk, ExecutionError::InvalidSignature));
+            }
+            Ok(derive_batches(spec, chunk))
+        });
         // Execution has checked that each credit is at a greater height than its debit.
-        for batch in executions?.into_iter().flatten() {
+        for batch in outgoing.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
             self.credits.record_debit(batch);
         }
         for record in window {
@@ -231,19 +240,22 @@ fn build_chunk_error(Chunk { header, .. }: &Chunk, error: ExecutionError) -> Aud
     AuditError::InvalidChunk { shard: header.shard, height: header.height, error: error.into() }
 }
 
-/// Applies the shard's chunks in `window` to `state`. Returns their outgoing batches.
-fn execute_chunks(state: &mut ShardState, window: &[HeightRecord]) -> Result<Vec<ReceiptBatch>> {
-    let mut outgoing = Vec::new();
+/// Applies the shard's chunks in `window` to `state`. Returns each with its unverified signatures.
+fn execute_chunks<'a>(
+    state: &mut ShardState,
+    window: &'a [HeightRecord],
+) -> Result<Vec<(&'a Chunk, Vec<SignatureClaim>)>> {
+    let mut executed = Vec::new();
     for HeightRecord { parent, chunks, .. } in window {
         let Ok(index) = chunks.binary_search_by_key(&state.shard(), |chunk| chunk.header.shard)
         else {
             continue;
         };
         let chunk = &chunks[index];
-        let result = state.audit_chunk(&parent.get_chunk_context(), chunk);
-        let update = result.map_err(|error| build_chunk_error(chunk, error))?;
+        let result = state.audit_execution(&parent.get_chunk_context(), chunk);
+        let (update, claims) = result.map_err(|error| build_chunk_error(chunk, error))?;
         state.commit(update);
-        outgoing.extend(derive_batches(parent.spec(), chunk));
+        executed.push((chunk, claims));
     }
-    Ok(outgoing)
+    Ok(executed)
 }
