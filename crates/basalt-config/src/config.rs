@@ -31,8 +31,6 @@ pub struct NodeConfig {
     pub observer: Option<ObserverConfig>,
     /// Retention and tuning. The protocol defines and checks these keys.
     pub protocol: Table,
-    /// Limits of the HTTP API. The gateway defines and checks these keys.
-    pub gateway: Table,
     /// Connections to other nodes.
     pub network: NetworkConfig,
 }

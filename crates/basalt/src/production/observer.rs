@@ -52,7 +52,7 @@ impl ObserverCommand {
         // Observers dial the validators, so nothing needs to reach this listener.
         config.network.listen_address = ([127, 0, 0, 1], 0).into();
         if archive {
-            config.protocol.insert("retention_blocks".into(), i64::MAX.into());
+            config.protocol.insert("archive".into(), true.into());
         }
         print_chain_summary(&spec);
         join.write_config(config)?;

@@ -13,6 +13,7 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    demo::run_demo,
     layout::{Layout, get_home, get_node_name},
     ports::PortRange,
     readiness::wait_until_finalizing,
@@ -34,6 +35,9 @@ pub struct LocalnetArguments {
     /// Shards that new observers store: none, all, or a list such as 0,2
     #[arg(long, value_name = "SHARDS", default_value = "none")]
     observer_shards: ShardSelection,
+    /// Show one cross-shard transfer finalizing, then keep running
+    #[arg(long = "demo")]
+    runs_demo: bool,
     #[command(flatten)]
     config: OverrideOptions,
     #[command(flatten)]
@@ -86,6 +90,12 @@ impl LocalnetArguments {
                 height = wait_until_finalizing(&network) => height?,
                 _ = supervisor.wait_for_exit() => bail!("a node exited during start-up"),
             };
+            // The demo precedes network.json, so that it cannot change balances under a script.
+            if self.runs_demo
+                && let Err(error) = run_demo(&network).await
+            {
+                eprintln!("warning: the demo transfer failed: {error:#}");
+            }
             network.write(&network_path)?;
             print_line!("Network:    {}", network_path.display());
             print_line!(

@@ -1,5 +1,6 @@
 //! The commands that create and run networks with derived keys.
 
+mod demo;
 mod derivation;
 mod layout;
 mod localnet;

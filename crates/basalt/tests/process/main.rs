@@ -1,0 +1,11 @@
+//! Tests that run the `basalt` binary as real processes.
+//!
+//! They form one test binary so that [`harness`] can bound the number of concurrent networks.
+
+mod faults;
+mod harness;
+mod load;
+mod localnet;
+mod production;
+mod testnet;
+mod transfers;

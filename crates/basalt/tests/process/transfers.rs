@@ -1,0 +1,64 @@
+//! Transfers on networks without faults.
+
+use basalt_api::{AccountQuery, ErrorCode};
+use basalt_types::{AccountId, ShardId};
+
+use crate::harness::{ChainFollower, Network, NetworkOptions};
+
+#[tokio::test]
+async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
+    // Replicas are excluded from committees once they hold at most an eighth of the stake.
+    let init_arguments = "--block-interval-ms 3000";
+    let options = NetworkOptions {
+        validator_count: 36,
+        shard_count: 9,
+        init_arguments,
+        ..Default::default()
+    };
+    let network = Network::start(options).await;
+    let ledger = &network.ledger;
+
+    let status = ledger.send_transfer(10, 23, 1250).await;
+    assert_eq!(ledger.get_balance_changes([10, 23]).await, [-1250, 1250]);
+
+    let (debit_height, credit_height) =
+        (status.debit_height.unwrap(), status.credit_height.unwrap());
+    let mut chain = ChainFollower::new(ledger);
+    for (height, shard) in [(debit_height, ShardId(1)), (credit_height, ShardId(5))] {
+        while chain.get_next_duties().height() < height {
+            chain.apply_next_block(ledger).await;
+        }
+        let duties = chain.get_next_duties();
+        let block = chain.apply_next_block(ledger).await;
+        assert_eq!(block.header.height, height);
+        let chunk = block.body.find_chunk(shard).unwrap();
+        let committee = duties.find_committee(shard, chunk.seat_count).unwrap();
+        let mut endorsed_seat_count = 0;
+        for endorser in committee.iter_signers(&chunk.endorsements.signers) {
+            endorsed_seat_count += endorser.seat_count;
+            let node = ledger.nodes[endorser.validator.as_index()].get_node_status().await.unwrap();
+            assert!(
+                node.shards.iter().all(|stored| stored.shard != shard),
+                "{endorser:?} stores {shard:?}"
+            );
+        }
+        let mut sizes = ledger.spec.genesis().committee_sizes.iter();
+        let size = sizes.find(|size| size.seat_count == chunk.seat_count).unwrap();
+        assert!(endorsed_seat_count >= size.quorum, "{endorsed_seat_count} seats of {size:?}");
+    }
+}
+
+#[tokio::test]
+async fn serves_reads_and_writes_from_observer() {
+    let init_arguments = "--observer 127.0.0.1 --observer-shards 0";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let observer = network.ledger.select_node(8);
+    assert_eq!(observer.nodes[0].get_node_status().await.unwrap().validator, None);
+
+    // The observer stores the shard of account 0 and routes requests for account 1.
+    observer.send_transfer(0, 1, 700).await;
+    observer.send_transfer(1, 0, 200).await;
+    assert_eq!(observer.get_balance_changes([0, 1]).await, [-500, 500]);
+    let result = observer.nodes[0].get_account(AccountId(5001), AccountQuery::default()).await;
+    assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::AccountNotFound));
+}
