@@ -26,8 +26,8 @@ Seeds refer to the generator at the time; a scripted test is named where one exi
 | Reading, then `validator_resumes` | Halt although a quorum was up | Peers reported a head and lost it in a power loss. The restarted node waited for that block, which needed its vote | Query again after 3 s without progress |
 | Reading, then `shard_recovers` | A suspended shard never resumed | Its one replica had downloaded its only snapshot, and the header that authenticates it was pruned everywhere | Take a snapshot of a shard that has stopped for 16 blocks |
 | The trace of that test | A second download of the same snapshot started | The busy flag was cleared between loading and installing | Clear it after installing |
-| `false_parts` | Honest chunks omitted with one faulty validator of ten | Consecutive parts took adjacent slices of the stake table, so one validator was all five relays | Stride over the slices |
-| Seed 20914 | No block for 15 s with a quorum up | Proposers were drawn with replacement: four rounds in a row had no proposal, with one validator not voting | Avoid repeats within 8 rounds |
+| `false_parts` | Honest chunks omitted with one faulty validator of ten | Consecutive parts took adjacent slices of the stake table, so one validator was all five relays | Spread the relays of a witness over the table |
+| Seeds 20914, 7939 | No block for 14 s or more with a quorum up | Validators that had lost their vote logs could not propose, and each round without a proposal waited for a longer timeout | Such a proposer broadcasts its timeout vote at once, and the others follow. Drawing proposers without replacement was tried first: it fixed seed 20914, but seed 7939 failed with it |
 
 No seed broke P1-P6, and 824,466 mutated messages caused no panic. A first guess, that `shard_recovers` fails as
 soon as endorsers prune the chunk, was wrong: the replica also learns headers by replaying blocks.
@@ -35,7 +35,7 @@ soon as endorsers prune the chunk, was wrong: the replica also learns headers by
 ## Open findings
 
 - With up to a third of stake stopped and not yet recorded as absent, finality was not on schedule after 10 s in 20
-  of 3,452 such seeds (before the proposer fix). Each round with a stopped proposer costs its timeout.
+  of 3,452 such seeds, and in 5 of 2,347 with proposers drawn without replacement. Each round with a stopped proposer costs its timeout.
 - A replica does not compare a certified chunk's incoming batches with the inbox. It reports a captured committee's
   overdraft, while an inflated credit is caught only by the model.
 
@@ -61,6 +61,7 @@ Each ran alone on seeds 0-199.
 - The block rate check allowed 500 ms of jitter, but a block on schedule is 600 ms later if it waits for the
   endorsement timeout. It now allows 600 ms over 5 blocks, and also demands 10 blocks in 11 s.
 - The pruning check applied the retention limit to archives.
-- `saturated_ring` expected an inbox size that the grants never allow. It now asserts that demand exceeds the grant.
+- `saturated_ring` expected an inbox size that the grants never allow. Its next precondition, demand above
+  the grant at half the heights, ignored admission control. It now needs that once per shard, and a third of the load refused (49% was).
 - `mutated_messages` let its target relay parts that the test had re-signed with an honest producer's key.
 - `twelve_seats` stopped after 1,000 blocks, too few to be sure of a random capture. It now runs until the first.

@@ -226,6 +226,9 @@ impl Node {
         current.aggregators.values_mut().for_each(|aggregator| aggregator.poll(context, round));
         current.acknowledgements.poll(context);
         current.consensus.poll_fetches(context);
+        if self.recovery.standing == Standing::Rejoining {
+            current.consensus.decline_round(context);
+        }
         if self.recovery.standing != Standing::Voting
             || context.height() < self.write_ahead.record().height
         {

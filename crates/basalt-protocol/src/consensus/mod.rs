@@ -22,7 +22,11 @@ mod malachite;
 mod proposal;
 mod voter;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use basalt_chain::ChainHead;
 use basalt_types::{
@@ -76,6 +80,8 @@ impl RoundState {
 pub(crate) struct Consensus {
     voter: Voter,
     round_state: RoundState,
+    /// Rounds above 0 whose own proposer has sent a timeout vote.
+    declined_rounds: BTreeSet<Round>,
     prevote_certificates: BTreeMap<Round, VoteCertificate>,
     commit_certificate: Option<VoteCertificate>,
     candidates: Candidates,
@@ -97,6 +103,7 @@ impl Consensus {
             round_state: RoundState::new(context, record.voter.round(), record.entry_certificate),
             prevote_certificates: BTreeMap::new(),
             commit_certificate: None,
+            declined_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
         };
@@ -131,6 +138,12 @@ impl Consensus {
         let vote = signed.vote;
         if vote.height != context.height() || vote.round > self.round().next() {
             return;
+        }
+        if vote.kind == VoteKind::Timeout
+            && vote.round.0 > 0
+            && from == context.head.duties().get_proposer(vote.round)
+        {
+            self.declined_rounds.insert(vote.round);
         }
         if self.needs_certificate(vote) {
             self.collector.add_vote(context, from, signed);
@@ -184,6 +197,18 @@ impl Consensus {
             self.send_vote(context, write_ahead, kind);
         }
         self.poll_timeout(context, proposal.is_some());
+    }
+
+    /// Announces that this validator may not propose in its round, so that nobody waits for it.
+    /// Round 0 is left to its timeout, because the chunks are certified meanwhile.
+    pub fn decline_round(&mut self, context: &mut Context) {
+        if self.round().0 > 0
+            && self.round_state.proposer == context.identity().id
+            && self.declined_rounds.insert(self.round())
+        {
+            let signed = self.sign_vote(context, VoteKind::Timeout);
+            context.send_at_height(context.spec.iter_validators(), HeightMessage::Vote(signed));
+        }
     }
 
     fn needs_certificate(&self, vote: Vote) -> bool {
@@ -284,11 +309,11 @@ impl Consensus {
     fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool) {
         let growth_ms = self.count_timeout_steps() * TIMEOUT_STEP_MS;
         let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
-        if context.has_elapsed(
-            self.get_proposal_deadline(context),
-            PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms,
-        ) && let Some(attempt_index) =
-            self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
+        let timeout_ms = PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms;
+        let is_declined = !has_proposal && self.declined_rounds.contains(&self.round());
+        if (is_declined || context.has_elapsed(self.get_proposal_deadline(context), timeout_ms))
+            && let Some(attempt_index) =
+                self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
         {
             let signed = self.sign_vote(context, VoteKind::Timeout);
             let recipients = match attempt_index {

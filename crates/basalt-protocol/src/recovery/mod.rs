@@ -165,8 +165,8 @@ impl Recovery {
         if reported_height > head_height {
             // A validator reports its head before that block is on disk. After a power loss the
             // block may exist nowhere, and finalizing it again may need this node's vote.
-            if context.has_elapsed(halted_since, SUSPECTED_HALT_MS) {
-                (self.probe, self.halt) = (Some(Probe::new(context)), None);
+            if context.has_elapsed(halted_since.max(probe.started_at), SUSPECTED_HALT_MS) {
+                self.probe = Some(Probe::new(context));
                 self.poll(context, record);
             }
             return;

@@ -5,7 +5,7 @@
 //! that commit's block. So no block above `h + 1` was final when the query started, and no honest
 //! validator had voted above `h + 2`. Faulty replies can raise `h`, but never lower it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
@@ -31,6 +31,7 @@ impl HeightStakes {
 
 pub(super) struct Probe {
     nonce: u64,
+    pub started_at: Duration,
     retry: Retry,
     /// The best standing that each validator has reported.
     standings: BTreeMap<ValidatorId, Standing>,
@@ -44,6 +45,7 @@ impl Probe {
     pub fn new(context: &mut Context) -> Self {
         Self {
             nonce: context.rng.random(),
+            started_at: context.now,
             retry: Retry::default(),
             standings: BTreeMap::new(),
             voting: HeightStakes::default(),

@@ -143,8 +143,12 @@ fn saturated_ring_of_shards_drains() -> TestResult {
         };
         let saturated_count =
             blocks.iter().zip(list_chunks(&blocks[1..], source)).filter(is_saturated).count();
-        assert!(saturated_count >= 10, "shard {source} has saturated_count {saturated_count}");
+        assert!(saturated_count > 0, "the demand of shard {source} never exceeded its grant");
     }
+    // Admission keeps each backlog near its grant, so the excess load appears as refusals.
+    let [accepted, refused] =
+        ["client.accepted", "client.refused"].map(|name| simulation.counters().get(name));
+    assert!(2 * refused > accepted, "{accepted} transactions were accepted and {refused} refused");
     simulation.run_until_recovered()?;
     assert_eq!(simulation.head().ledger().iter_pending_chunks().count(), 0);
     Ok(())
