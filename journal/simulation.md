@@ -65,3 +65,5 @@ Each ran alone on seeds 0-199.
   the grant at half the heights, ignored admission control. It now needs that once per shard, and a third of the load refused (49% was).
 - `mutated_messages` let its target relay parts that the test had re-signed with an honest producer's key.
 - `twelve_seats` stopped after 1,000 blocks, too few to be sure of a random capture. It now runs until the first.
+- The count of runs delayed by stopped proposers looked only at rounds 0 and 1 (seeds 5544, 6980). It now looks at
+  the rounds that were entered.

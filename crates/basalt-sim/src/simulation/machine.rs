@@ -261,7 +261,11 @@ impl Simulation {
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),
-            Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
+            Event::RoundEntered { height, round } => {
+                self.counters.add("node.round_entered", 1);
+                let highest = self.highest_rounds.entry(height).or_default();
+                *highest = round.max(*highest);
+            }
             _ => {}
         }
         Ok(())

@@ -76,8 +76,10 @@ impl Simulation {
         let stopped: Vec<_> = nodes.map(|node| ValidatorId(node.0)).collect();
         let drew_stopped_proposer = |parent_height: u64| {
             let parent = self.checker.find_head(Height(parent_height)).expect("it is finalized");
-            stopped.contains(&parent.duties().get_proposer(Round(0)))
-                || stopped.contains(&parent.duties().get_proposer(Round(1)))
+            let last_round =
+                self.highest_rounds.get(&parent.height().next()).map_or(0, |round| round.0);
+            (0..=last_round)
+                .any(|round| stopped.contains(&parent.duties().get_proposer(Round(round))))
         };
         if !matches!(violation, Violation::NoProgress { .. })
             || !(fault_height.0..=self.head().height().0).any(drew_stopped_proposer)
