@@ -20,6 +20,8 @@ const MAX_COLLECTOR_REGIONS: usize = 4;
 const MIN_COLLECTOR_COUNT: usize = 3;
 /// Bounds the search for a validator that differs from earlier draws.
 const MAX_REDRAW_COUNT: usize = 16;
+/// Rounds are grouped by this number, and a group avoids repeating a proposer.
+const DISTINCT_PROPOSER_ROUNDS: u32 = 8;
 /// A region with fewer present validators leaves relaying to the whole network.
 const MIN_REGIONAL_RELAY_COUNT: usize = 16;
 
@@ -92,20 +94,25 @@ impl Duties {
 
     /// Returns the block proposer of `round`.
     pub fn get_proposer(&self, round: Round) -> ValidatorId {
+        let mut failed = Vec::new();
+        for earlier in round.0 - round.0 % DISTINCT_PROPOSER_ROUNDS..round.0 {
+            failed.push(self.draw_proposer(Round(earlier), &failed));
+        }
+        self.draw_proposer(round, &failed)
+    }
+
+    /// Draws the proposer of `round`, avoiding the `failed` proposers of earlier rounds.
+    fn draw_proposer(&self, round: Round, failed: &[ValidatorId]) -> ValidatorId {
         let draws = || self.draw_present(Purpose::Proposer(round));
+        let get_region = |id| self.topology.get_region_index(id);
         let preferred = match round.0 {
             0 => Some(self.get_base_proposer()).filter(|&base| self.is_present(base)),
             // Round 0 may have failed because its proposer's whole region is unreachable.
-            1 => {
-                let failed = self.get_proposer(Round(0));
-                let failed_region = self.topology.get_region_index(failed);
-                let remote =
-                    draws().find(|&id| self.topology.get_region_index(id) != failed_region);
-                remote.or_else(|| draws().find(|&id| id != failed))
-            }
+            1 => draws().find(|&id| get_region(id) != get_region(failed[0])),
             _ => None,
         };
-        preferred.or_else(|| draws().next()).expect("two-thirds of stake is always present")
+        let untried = preferred.or_else(|| draws().find(|id| !failed.contains(id)));
+        untried.or_else(|| draws().next()).expect("two-thirds of stake is always present")
     }
 
     /// Returns the validators that aggregate the votes of `round`: the proposer and one validator

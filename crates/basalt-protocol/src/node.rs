@@ -8,7 +8,7 @@ use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, Statement};
 
 use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
 use crate::recovery::{ReadBarrier, Recovery};
-use crate::witness::{Aggregator, EndorsementWriter, Endorser, Producer};
+use crate::witness::{Aggregator, EndorsementWriter, Endorser, Previews, Producer};
 use crate::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
@@ -81,6 +81,7 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) endorsement_writer: EndorsementWriter,
+    pub(crate) previews: Previews,
     pub(crate) recovery: Recovery,
     pub(crate) read_barrier: ReadBarrier,
     pub(crate) block_sync: BlockSync,
@@ -116,6 +117,7 @@ impl Node {
             early_messages: EarlyMessages::default(),
             clock: Clock::default(),
             endorsement_writer: EndorsementWriter::default(),
+            previews: Previews::default(),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
             server: Server::default(),
@@ -189,12 +191,14 @@ impl Node {
             || head.height().0 % context.config.snapshot_interval_blocks == 0;
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
         self.server.publish_block(context, &finalized);
+        self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
         context.advance_head(finalized.clone(), head.clone());
         context.height_start = self.clock.compute_height_start(context);
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
         self.block_sync.observe_head(context);
+        self.previews.observe_head(context);
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.local_messages.extend(self.early_messages.drain());
         context.report_event(Event::BlockFinalized { block: finalized, head });
@@ -236,12 +240,16 @@ impl Node {
         }
         if context.height() >= self.recovery.first_chunk_height {
             for (shard, producer) in &mut current.producers {
+                if current.aggregators[shard].is_certified() {
+                    producer.send_results(context);
+                }
                 producer.poll(
                     context,
                     self.replicas.get_mut(shard).expect("a producer stores its shard"),
                 );
             }
         }
+        self.previews.poll(context, &self.replicas);
         current.consensus.poll_proposal(
             context,
             &mut self.write_ahead,

@@ -54,6 +54,19 @@ impl Context {
             && self.head.predict_chunk_producer(shard, height) == validator
     }
 
+    /// Returns the other validators among `recipients`, those of other regions first, because the
+    /// last arrival of a multicast determines its latency.
+    pub fn sort_distant_first(
+        &self,
+        recipients: impl Iterator<Item = ValidatorId>,
+    ) -> Vec<ValidatorId> {
+        let (own_id, topology) = (self.identity().id, self.head.topology());
+        let mut recipients: Vec<_> = recipients.filter(|&id| id != own_id).collect();
+        recipients
+            .sort_by_key(|&id| topology.get_region_index(id) == topology.get_region_index(own_id));
+        recipients
+    }
+
     /// Chooses another validator at random. Early attempts prefer present and nearby ones, and
     /// every eighth attempt has no preference, so that repeated attempts reach every candidate.
     pub fn choose_peer(

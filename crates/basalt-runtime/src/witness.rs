@@ -7,6 +7,7 @@
 use std::io;
 
 use basalt_trie::{ProofError, compute_root, count_path_hashes};
+use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
@@ -161,6 +162,15 @@ pub(crate) fn validate_witness_bytes(
 /// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
 /// The witness names its shard, so the caller compares `header.shard` with the expected one.
 pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
+    validate_previewed_witness(context, witness, |_| false)
+}
+
+/// Like [`validate_witness`], but skips the signatures that the caller has already verified.
+pub fn validate_previewed_witness(
+    context: &ChunkContext,
+    witness: &[u8],
+    is_verified: impl Fn(&SignatureClaim) -> bool,
+) -> Result<Chunk, WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(spec, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
@@ -182,8 +192,9 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
     let state = reader.read_partial_state(&input)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let execution = apply_chunk(&input, state, compute_root)?;
+    let mut execution = apply_chunk(&input, state, compute_root)?;
     ledger.validate_header(spec, &execution.header)?;
+    execution.signature_claims.retain(|claim| !is_verified(claim));
     verify_signatures(&execution.signature_claims)?;
     execution.validate_chunk_hash(chunk_hash)?;
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };

@@ -228,11 +228,7 @@ impl Consensus {
         // A collector also passes on another collector's certificate, which a faulty one may have
         // sent to only a few validators.
         if get_collectors(context, vote).contains(&context.identity().id) {
-            let get_region = |id| context.head.topology().get_region_index(id);
-            let own_region = get_region(context.identity().id);
-            let mut recipients: Vec<_> = context.spec.iter_validators().collect();
-            // Distant recipients go first, because the last arrival determines the latency.
-            recipients.sort_by_key(|&id| get_region(id) == own_region);
+            let recipients = context.sort_distant_first(context.spec.iter_validators());
             context.send_at_height(recipients, HeightMessage::Certificate(certificate.clone()));
         }
         match vote.kind {

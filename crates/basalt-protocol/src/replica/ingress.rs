@@ -205,11 +205,7 @@ impl Ingress {
     }
 
     fn forward_unsent(&mut self, context: &mut Context) {
-        let (open_height, build_time) = if context.now < context.height_start {
-            (context.height(), context.height_start)
-        } else {
-            (context.height().next(), context.height_start + context.scale_ms(1000))
-        };
+        let (open_height, build_time) = context.get_next_chunk_start();
         let urgent_from = build_time.saturating_sub(context.scale_ms(URGENT_WINDOW_MS));
         let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]
             .map(|delay_ms| self.unsent_since + context.scale_ms(delay_ms));

@@ -71,6 +71,10 @@ impl Aggregator {
         self.endorsements.entry(from).or_insert((chunk_hash, share));
     }
 
+    pub fn is_certified(&self) -> bool {
+        self.certified.is_some()
+    }
+
     /// Returns the step at which the chunk stopped, given that the block lacks it.
     pub fn get_omission_cause(&self) -> OmissionCause {
         match (&self.announced, &self.certified) {

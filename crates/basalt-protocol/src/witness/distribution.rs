@@ -9,10 +9,14 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_types::{Bitmap, ValidatorId};
 
+use super::planner::Plan;
 use crate::{Event, HeightMessage, WitnessPart, context::Context};
 
-const LOCAL_CONFIRMATION_TIMEOUT_MS: u32 = 110;
-const REMOTE_CONFIRMATION_TIMEOUT_MS: u32 = 220;
+/// A busy network needs longer, up to half of its typical time to a certificate.
+const MIN_CONFIRMATION_TIMEOUT_MS: u32 = 80;
+const CONFIRMATION_MS_PER_MEGABYTE: u32 = 30;
+/// Additional time for a relay in another region.
+const REMOTE_ROUND_TRIP_MS: u32 = 130;
 /// Limit of the parts served to pulling members, as a multiple of the witness.
 const MAX_PULLED_WITNESS_COUNT: usize = 8;
 
@@ -20,6 +24,7 @@ pub(crate) struct Distribution {
     parts: Vec<Arc<WitnessPart>>,
     relays: Vec<ValidatorId>,
     relayed_count: usize,
+    confirmation_timeout: Duration,
     confirmation_deadlines: BTreeMap<usize, Duration>,
     /// Members that have not pulled yet.
     pull_candidates: BTreeSet<ValidatorId>,
@@ -27,11 +32,7 @@ pub(crate) struct Distribution {
 }
 
 impl Distribution {
-    pub fn start(
-        context: &mut Context,
-        parts: Vec<Arc<WitnessPart>>,
-        spare_part_percent: usize,
-    ) -> Self {
+    pub fn start(context: &mut Context, parts: Vec<Arc<WitnessPart>>, plan: Plan) -> Self {
         let manifest = parts[0].manifest;
         let duties = context.head.duties();
         let committee = duties
@@ -39,10 +40,13 @@ impl Distribution {
             .expect("the plan uses a genesis size");
         let members: Vec<_> = committee.iter_validators().collect();
         let data_part_count = usize::from(manifest.layout.data_part_count);
+        let min_timeout_ms = MIN_CONFIRMATION_TIMEOUT_MS
+            + CONFIRMATION_MS_PER_MEGABYTE * (manifest.layout.witness_bytes >> 20);
         let mut distribution = Self {
             relays: duties.get_relays(manifest.shard, parts.len()),
             parts,
             relayed_count: 0,
+            confirmation_timeout: context.scale_ms(min_timeout_ms).max(plan.typical_latency / 2),
             confirmation_deadlines: BTreeMap::new(),
             pull_candidates: members.iter().copied().collect(),
             remaining_pull_count: MAX_PULLED_WITNESS_COUNT * data_part_count,
@@ -52,7 +56,8 @@ impl Distribution {
             (0..data_part_count)
                 .for_each(|index| distribution.send_part(context, &members, index, false));
         } else {
-            let spare_count = data_part_count.saturating_mul(spare_part_percent).div_ceil(100);
+            let spare_count =
+                data_part_count.saturating_mul(plan.redundancy.spare_part_percent).div_ceil(100);
             distribution.relay_parts(context, data_part_count + spare_count);
         }
         distribution
@@ -97,12 +102,8 @@ impl Distribution {
             let relay = self.relays[index];
             let get_region = |id| context.head.topology().get_region_index(id);
             let is_local = get_region(relay) == get_region(context.identity().id);
-            let timeout_ms = if is_local {
-                LOCAL_CONFIRMATION_TIMEOUT_MS
-            } else {
-                REMOTE_CONFIRMATION_TIMEOUT_MS
-            };
-            let deadline = context.now + context.scale_ms(timeout_ms);
+            let round_trip = context.scale_ms(if is_local { 0 } else { REMOTE_ROUND_TRIP_MS });
+            let deadline = context.now + self.confirmation_timeout + round_trip;
             context.is_due(deadline);
             self.confirmation_deadlines.insert(index, deadline);
             self.send_part(context, &[relay], index, true);

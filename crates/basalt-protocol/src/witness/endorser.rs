@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
-use basalt_runtime::validate_witness;
+use basalt_runtime::validate_previewed_witness;
 use basalt_store::Store;
 use basalt_types::{
     Bitmap, Chunk, ChunkPointer, Hash, ShardId, SignatureShare, Statement, ValidatorId,
 };
 use bytes::Bytes;
 
+use super::preview::{Previews, VerifiedClaims};
 use crate::context::{Context, HeightJob};
 use crate::{HeightMessage, HeightStep, Lane, Manifest, WitnessPart, decode_witness};
 
@@ -38,10 +39,7 @@ impl Slot {
         let is_valid = manifest.height == context.height()
             && context.head.state().check_replication(&context.spec, manifest.shard).is_ok()
             && part.verify_manifest(&context.spec, duties.get_chunk_producer(manifest.shard));
-        let mut recipients: Vec<_> =
-            committee.iter_validators().filter(|&id| id != own_id).collect();
-        let get_region = |id| context.head.topology().get_region_index(id);
-        recipients.sort_by_key(|&id| get_region(id) == get_region(own_id));
+        let recipients = context.sort_distant_first(committee.iter_validators());
         let parts = (committee.count_seats(own_id) > 0).then(BTreeMap::new);
         is_valid.then_some(Self {
             manifest,
@@ -81,6 +79,7 @@ impl Endorser {
     pub fn handle_part(
         &mut self,
         context: &mut Context,
+        previews: &mut Previews,
         from: ValidatorId,
         part: Arc<WitnessPart>,
         should_relay: bool,
@@ -128,7 +127,8 @@ impl Endorser {
         if let Some(parts) = slot.parts.take_if(is_complete) {
             self.first_arrivals.remove(&shard);
             context.report_step(HeightStep::WitnessReceived);
-            start_validation(context, part.manifest, parts);
+            let verified_claims = previews.get_verified_claims(context, shard);
+            start_validation(context, part.manifest, parts, verified_claims);
         }
     }
 
@@ -155,7 +155,12 @@ impl Endorser {
     }
 }
 
-fn start_validation(context: &mut Context, manifest: Manifest, parts: BTreeMap<u16, Bytes>) {
+fn start_validation(
+    context: &mut Context,
+    manifest: Manifest,
+    parts: BTreeMap<u16, Bytes>,
+    verified_claims: VerifiedClaims,
+) {
     let job = HeightJob {
         lane: Lane::Validation,
         name: "validate_witness",
@@ -165,8 +170,11 @@ fn start_validation(context: &mut Context, manifest: Manifest, parts: BTreeMap<u
     let (chunk_context, identity) = (context.head.get_chunk_context(), context.identity().clone());
     let work = move || {
         let witness = decode_witness(manifest.layout, &parts).ok_or("the parts do not decode")?;
-        let chunk =
-            validate_witness(&chunk_context, &witness).map_err(|error| error.to_string())?;
+        let verified_claims = std::mem::take(&mut *verified_claims.lock());
+        let chunk = validate_previewed_witness(&chunk_context, &witness, |claim| {
+            verified_claims.contains(claim)
+        })
+        .map_err(|error| error.to_string())?;
         if chunk.header.shard != manifest.shard {
             return Err(format!("shard is {}, expected {}", chunk.header.shard, manifest.shard));
         }

@@ -5,6 +5,7 @@ mod coding;
 mod distribution;
 mod endorser;
 mod planner;
+mod preview;
 mod producer;
 mod redundancy;
 
@@ -14,4 +15,6 @@ pub use coding::{
 };
 pub(crate) use endorser::{EndorsementWriter, Endorser};
 pub(crate) use planner::Planner;
+pub use preview::PreviewPart;
+pub(crate) use preview::Previews;
 pub(crate) use producer::Producer;

@@ -3,6 +3,8 @@
 //! The input is the finalized blocks, so all replicas reach the same values without coordination.
 //! No validity rule depends on them.
 
+use std::time::Duration;
+
 use basalt_types::{Block, ShardId};
 
 use super::redundancy::{Redundancy, RedundancyEstimator};
@@ -28,6 +30,8 @@ const BACKLOG_FACTOR: f64 = 5.0;
 pub(crate) struct Plan {
     pub byte_budget: usize,
     pub redundancy: Redundancy,
+    /// Median time to a certificate in the last block.
+    pub typical_latency: Duration,
 }
 
 /// What one block shows about the load of the whole network. Times are shares of the timeout.
@@ -88,6 +92,7 @@ impl Planner {
         let plan = Plan {
             byte_budget: context.config.max_chunk_bytes,
             redundancy: estimator.choose_redundancy(context),
+            typical_latency: Duration::ZERO,
         };
         Self { shard, estimator, plan, last_witness_bytes: plan.byte_budget as f64 }
     }
@@ -146,6 +151,12 @@ impl Planner {
         byte_budget *= (self.plan.redundancy.count_copies() / redundancy.count_copies()).min(1.0);
         let byte_budget =
             (byte_budget.max(MIN_BUDGET_BYTES) as usize).min(context.config.max_chunk_bytes);
-        self.plan = Plan { byte_budget, redundancy };
+        let timeout =
+            Duration::from_millis(context.spec.parameters().endorsement_timeout_ms.into());
+        self.plan = Plan {
+            byte_budget,
+            redundancy,
+            typical_latency: timeout.mul_f64(load.median_time.min(1.0)),
+        };
     }
 }

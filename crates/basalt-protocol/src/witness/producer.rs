@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use basalt_runtime::{BuiltChunk, build_chunk};
-use basalt_types::ShardId;
+use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
 use super::planner::Plan;
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const REBUILD_DELAY_MS: u32 = 40;
+/// Time from the start of the height at which results are sent even without a certificate.
+const RESULT_DELAY_MS: u32 = 450;
 
 /// This validator's turn as the chunk producer of one shard.
 pub(crate) struct Producer {
@@ -24,6 +26,8 @@ pub(crate) struct Producer {
     /// Why no chunk has been built so far.
     pub obstacle: Option<OmissionCause>,
     pub distribution: Option<Distribution>,
+    /// The body and the receipts. They wait so that they do not compete with witness parts.
+    results: Vec<(Vec<ValidatorId>, Message)>,
 }
 
 impl Producer {
@@ -33,10 +37,19 @@ impl Producer {
             next_attempt: Some(context.now),
             obstacle: Some(OmissionCause::ProducerRecovering),
             distribution: None,
+            results: Vec::new(),
         }
     }
 
+    /// Sends the body to the replicas and the receipts to their destinations, once.
+    pub fn send_results(&mut self, context: &mut Context) {
+        self.results.drain(..).for_each(|(recipients, message)| context.send(recipients, message));
+    }
+
     pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
+        if !self.results.is_empty() && context.has_elapsed(context.height_start, RESULT_DELAY_MS) {
+            self.send_results(context);
+        }
         if let Some(distribution) = &mut self.distribution {
             return distribution.poll(context);
         }
@@ -117,8 +130,7 @@ impl Producer {
         let Manifest { height, shard, seat_count, layout: PartLayout { witness_bytes, .. } } =
             parts[0].manifest;
         self.obstacle = None;
-        self.distribution =
-            Some(Distribution::start(context, parts, plan.redundancy.spare_part_percent));
+        self.distribution = Some(Distribution::start(context, parts, plan));
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.head.duties().get_aggregators(shard);
         context.send_at_height(
@@ -134,16 +146,6 @@ impl Producer {
         });
         replica.ingress.mempool.remove(&built.invalid);
 
-        let replicas = context.spec.get_replicas(shard).to_vec();
-        let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
-        if !applied.is_empty() {
-            let own_id = context.identity().id;
-            context.send(
-                replicas.iter().copied().filter(|&id| id != own_id),
-                Message::Receipts(applied),
-            );
-        }
-        context.send(replicas, Message::Chunks(vec![Arc::new(built.chunk)]));
         for delivery in built.deliveries {
             // The second producer needs the batch at once if the first one's chunk is omitted.
             let predict = |offset| {
@@ -151,7 +153,15 @@ impl Producer {
                     .head
                     .predict_chunk_producer(delivery.id.destination, height.saturating_add(offset))
             };
-            context.send([1, 2].map(predict), Message::Receipts(vec![delivery]));
+            self.results.push(([1, 2].map(predict).to_vec(), Message::Receipts(vec![delivery])));
         }
+        let mut replicas =
+            context.sort_distant_first(context.spec.get_replicas(shard).iter().copied());
+        let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
+        if !applied.is_empty() {
+            self.results.push((replicas.clone(), Message::Receipts(applied)));
+        }
+        replicas.push(context.identity().id);
+        self.results.push((replicas, Message::Chunks(vec![Arc::new(built.chunk)])));
     }
 }
