@@ -38,6 +38,8 @@ soon as endorsers prune the chunk, was wrong: the replica also learns headers by
   of 3,452 such seeds, and in 5 of 2,347 with proposers drawn without replacement. Each round with a stopped proposer costs its timeout.
 - A replica does not compare a certified chunk's incoming batches with the inbox. It reports a captured committee's
   overdraft, while an inflated credit is caught only by the model.
+- `false_parts` fails again since spare parts became adaptive: with none, one faulty relay can confirm a part and
+  withhold it, and a member that receives no part never pulls.
 
 ## Planted bugs
 
