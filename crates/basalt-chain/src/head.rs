@@ -87,15 +87,10 @@ impl ChainHead {
         &self.duties[0]
     }
 
-    /// Returns the duties of `height` if it is one of the next two.
-    pub fn find_duties(&self, height: Height) -> Option<&Arc<Duties>> {
-        self.duties.iter().find(|duties| duties.height() == height)
-    }
-
     /// Returns the chunk producer of `shard` at a `height` above this block. The result is exact
     /// for the next two heights and a prediction beyond them.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
-        match self.find_duties(height) {
+        match self.duties.iter().find(|duties| duties.height() == height) {
             Some(duties) => duties.get_chunk_producer(shard),
             None => self.duties[1].predict_chunk_producer(shard, height),
         }

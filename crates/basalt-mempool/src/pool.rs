@@ -120,6 +120,19 @@ impl Mempool {
         Ok(())
     }
 
+    /// Returns the error with which every new transaction of a client is refused at present, so
+    /// that the caller can skip verifying them.
+    pub fn check_shard_backlog(&self) -> Result<(), AdmissionError> {
+        let shard = self.shard;
+        if self.limits.is_stalled[shard.as_index()] {
+            return Err(AdmissionError::Stalled { shard });
+        }
+        if self.backlog.exceeds_byte_limit(1, &self.limits) {
+            return Err(AdmissionError::ShardBacklog { shard });
+        }
+        Ok(())
+    }
+
     /// Counts only the rounds that precede the new transaction, so a sender with a long queue is
     /// refused before it affects senders with shorter ones.
     fn check_source_backlog(
@@ -127,16 +140,8 @@ impl Mempool {
         from: AccountId,
         pending_count: usize,
     ) -> Result<(), AdmissionError> {
-        let shard = self.shard;
-        let exceeds_limit =
-            |round_count| self.backlog.exceeds_byte_limit(round_count, &self.limits);
-        if self.limits.is_stalled[shard.as_index()] {
-            return Err(AdmissionError::Stalled { shard });
-        }
-        if exceeds_limit(1) {
-            return Err(AdmissionError::ShardBacklog { shard });
-        }
-        if exceeds_limit(pending_count + 1) {
+        self.check_shard_backlog()?;
+        if self.backlog.exceeds_byte_limit(pending_count + 1, &self.limits) {
             return Err(AdmissionError::SenderBacklog {
                 from,
                 pending_count: pending_count as u32,

@@ -4,6 +4,7 @@
 //! loop, which owns the state machine. Each lane of jobs has its own threads. The API runtime runs
 //! the gateway. Thread niceness orders them, so clients cannot delay validation or voting.
 
+mod allocator;
 mod backend;
 mod clock;
 mod error;

@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     NodeError,
+    allocator::configure_allocator,
     backend::{NodeBackend, answer_peer_queries},
     clock::Clock,
     event_loop::{EventLoop, PendingReplies},
@@ -46,6 +47,7 @@ const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// It takes over the process: it installs signal handlers and makes a panic on any thread abort.
 pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
     install_panic_hook();
+    configure_allocator();
     let threads = home.config.threads;
     let network_runtime = SchedulingClass::Critical
         .build_runtime("network", resolve_thread_count(threads.io_count, 2), MAX_RESOLVER_THREADS)

@@ -24,8 +24,6 @@ pub struct ProtocolConfig {
     pub spare_part_percent: usize,
     /// A witness goes to its committee without relays if all copies total at most this size.
     pub max_direct_bytes: usize,
-    /// Sends signatures to the committee before the height starts, so that it verifies them early.
-    pub send_previews: bool,
     /// Always uses the smallest committee with at least this many seats, or the largest one.
     /// Off by default, because adapting to participation halves the work in a healthy network. A
     /// high value avoids the few omitted heights when much stake fails at once, for networks with
@@ -43,7 +41,6 @@ impl Default for ProtocolConfig {
             part_bytes: 58_000,
             spare_part_percent: 0,
             max_direct_bytes: 256 << 10,
-            send_previews: true,
             fixed_seat_count: None,
         }
     }

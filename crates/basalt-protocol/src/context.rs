@@ -25,7 +25,6 @@ use crate::{
 const RECENT_BLOCK_COUNT: usize = 16;
 /// Allows for the proposer's height starting later than this node's.
 const WINDOW_SLACK_MS: u32 = 60;
-const PREVIEW_LIFETIME_MS: u32 = 200;
 const MESSAGE_LIFETIME_MS: u32 = 3000;
 
 /// A validator's id and keys.
@@ -151,14 +150,6 @@ impl Context {
             + Duration::from_millis(self.spec.parameters().endorsement_timeout_ms.into())
     }
 
-    /// Returns the first height that has not started, and its expected start.
-    pub fn get_next_chunk_start(&self) -> (Height, Duration) {
-        if self.now < self.height_start {
-            return (self.height(), self.height_start);
-        }
-        (self.height().next(), self.height_start + self.scale_ms(1000))
-    }
-
     /// Returns when witness parts and validation jobs of the current height expire.
     pub fn get_witness_expiry(&self) -> Duration {
         self.get_endorsement_deadline() + self.scale_ms(WINDOW_SLACK_MS)
@@ -189,9 +180,6 @@ impl Context {
         }
         let expires_at = match message.get_priority() {
             Priority::Witness => self.get_witness_expiry(),
-            _ if matches!(message, Message::Preview(_)) => {
-                self.now + self.scale_ms(PREVIEW_LIFETIME_MS)
-            }
             _ => self.now + self.scale_ms(MESSAGE_LIFETIME_MS),
         };
         if !recipients.is_empty() {

@@ -53,7 +53,6 @@ impl Node {
             (Message::AtHeight(height, message), Some(from)) => {
                 self.dispatch_by_height(from, height, message)
             }
-            (Message::Preview(part), Some(from)) => self.previews.handle_part(context, from, part),
             (Message::HeadReply(reply), Some(from)) => {
                 context.peers.responders.insert(from);
                 self.block_sync.record_claim(context, from, reply.height);
@@ -143,7 +142,7 @@ impl Node {
         let (context, current) = (&mut self.context, &mut self.current);
         match message {
             HeightMessage::WitnessPart { part, should_relay } => {
-                current.endorser.handle_part(context, &mut self.previews, from, part, should_relay)
+                current.endorser.handle_part(context, from, part, should_relay)
             }
             HeightMessage::PartRelayed { shard, index } => {
                 if let Some(distribution) = current

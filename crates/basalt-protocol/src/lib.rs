@@ -40,6 +40,5 @@ pub use message::{
 pub use node::Node;
 pub use recovery::{SILENT_BLOCK_COUNT, Standing};
 pub use witness::{
-    Manifest, PartLayout, PreviewPart, WitnessPart, decode_witness, encode_witness,
-    initialize_coding_tables,
+    Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };

@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{PreviewPart, Standing, WitnessPart};
+use crate::{Standing, WitnessPart};
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
@@ -123,8 +123,6 @@ pub struct HeadReply {
 pub enum Message {
     /// A step toward the block at the given height.
     AtHeight(Height, HeightMessage),
-    /// Chunk producer to relay, and relay to committee, before the height starts.
-    Preview(Arc<PreviewPart>),
     /// Transactions that another replica accepted.
     Transactions {
         shard: ShardId,
@@ -173,7 +171,7 @@ impl Message {
             | Self::HeadReply(_)
             | Self::Head(_)
             | Self::Request(_) => Priority::Consensus,
-            Self::Preview(_) | Self::Transactions { .. } | Self::Receipts(_) | Self::Chunks(_) => {
+            Self::Transactions { .. } | Self::Receipts(_) | Self::Chunks(_) => {
                 Priority::Transactions
             }
             Self::Blocks(_)

@@ -8,7 +8,7 @@ use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, Statement};
 
 use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
 use crate::recovery::{ReadBarrier, Recovery};
-use crate::witness::{Aggregator, EndorsementWriter, Endorser, Previews, Producer};
+use crate::witness::{Aggregator, EndorsementWriter, Endorser, Producer};
 use crate::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
@@ -81,7 +81,6 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) endorsement_writer: EndorsementWriter,
-    pub(crate) previews: Previews,
     pub(crate) recovery: Recovery,
     pub(crate) read_barrier: ReadBarrier,
     pub(crate) block_sync: BlockSync,
@@ -117,7 +116,6 @@ impl Node {
             early_messages: EarlyMessages::default(),
             clock: Clock::default(),
             endorsement_writer: EndorsementWriter::default(),
-            previews: Previews::default(),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
             server: Server::default(),
@@ -198,7 +196,6 @@ impl Node {
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
         self.block_sync.observe_head(context);
-        self.previews.observe_head(context);
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.local_messages.extend(self.early_messages.drain());
         context.report_event(Event::BlockFinalized { block: finalized, head });
@@ -249,7 +246,6 @@ impl Node {
                 );
             }
         }
-        self.previews.poll(context, &self.replicas);
         current.consensus.poll_proposal(
             context,
             &mut self.write_ahead,

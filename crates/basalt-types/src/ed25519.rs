@@ -6,7 +6,6 @@
 
 use std::fmt;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
@@ -72,7 +71,7 @@ impl PublicKey {
 }
 
 /// The claim that `signature` is `public_key`'s signature of `digest`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub struct SignatureClaim {
     pub public_key: PublicKey,

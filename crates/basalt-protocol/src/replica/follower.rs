@@ -75,11 +75,6 @@ impl Follower {
         self.position.map(|position| position.chunk.height)
     }
 
-    /// Iterates over the received chunks that are not applied yet, finalized or not.
-    pub fn iter_unapplied_chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
-        self.chunks.values().map(|(_, chunk)| chunk)
-    }
-
     /// Returns whether the state is the shard's state at the head.
     pub fn is_current(&self, context: &Context) -> bool {
         self.position.is_some_and(|position| {

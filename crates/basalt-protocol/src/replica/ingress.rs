@@ -69,6 +69,13 @@ impl Ingress {
         request: RequestId,
         transactions: Vec<SignedTransaction>,
     ) {
+        // Under overload most submissions are retries, whose signatures would add to the load.
+        if let Err(error) = self.mempool.check_shard_backlog() {
+            let check_pooled =
+                |signed| if self.is_pooled(context, signed) { Ok(()) } else { Err(error.clone()) };
+            let results = transactions.iter().map(check_pooled).collect();
+            return context.actions.push(Action::Submitted { request, results });
+        }
         self.verify_transactions(
             context,
             follower,
@@ -96,9 +103,7 @@ impl Ingress {
         {
             return;
         }
-        transactions.retain(|signed| {
-            !self.mempool.contains(&signed.transaction.compute_hash(context.spec.chain_id()))
-        });
+        transactions.retain(|signed| !self.is_pooled(context, signed));
         self.verify_transactions(
             context,
             follower,
@@ -139,6 +144,10 @@ impl Ingress {
                 view_height.saturating_add(REBROADCAST_INTERVAL_BLOCKS),
             );
         }
+    }
+
+    fn is_pooled(&self, context: &Context, signed: &SignedTransaction) -> bool {
+        self.mempool.contains(&signed.transaction.compute_hash(context.spec.chain_id()))
     }
 
     fn verify_transactions(
@@ -205,7 +214,11 @@ impl Ingress {
     }
 
     fn forward_unsent(&mut self, context: &mut Context) {
-        let (open_height, build_time) = context.get_next_chunk_start();
+        let (open_height, build_time) = if context.now < context.height_start {
+            (context.height(), context.height_start)
+        } else {
+            (context.height().next(), context.height_start + context.scale_ms(1000))
+        };
         let urgent_from = build_time.saturating_sub(context.scale_ms(URGENT_WINDOW_MS));
         let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]
             .map(|delay_ms| self.unsent_since + context.scale_ms(delay_ms));

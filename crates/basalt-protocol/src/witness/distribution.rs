@@ -17,6 +17,8 @@ const MIN_CONFIRMATION_TIMEOUT_MS: u32 = 80;
 const CONFIRMATION_MS_PER_MEGABYTE: u32 = 30;
 /// Additional time for a relay in another region.
 const REMOTE_ROUND_TRIP_MS: u32 = 130;
+/// A member pulls only after its first part, so even a small witness needs several relays.
+const MIN_RELAY_COUNT: usize = 4;
 /// Limit of the parts served to pulling members, as a multiple of the witness.
 const MAX_PULLED_WITNESS_COUNT: usize = 8;
 
@@ -58,7 +60,7 @@ impl Distribution {
         } else {
             let spare_count =
                 data_part_count.saturating_mul(plan.redundancy.spare_part_percent).div_ceil(100);
-            distribution.relay_parts(context, data_part_count + spare_count);
+            distribution.relay_parts(context, MIN_RELAY_COUNT.max(data_part_count + spare_count));
         }
         distribution
     }

@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
-use basalt_runtime::validate_previewed_witness;
+use basalt_runtime::validate_witness;
 use basalt_store::Store;
 use basalt_types::{
     Bitmap, Chunk, ChunkPointer, Hash, ShardId, SignatureShare, Statement, ValidatorId,
 };
 use bytes::Bytes;
 
-use super::preview::{Previews, VerifiedClaims};
 use crate::context::{Context, HeightJob};
 use crate::{HeightMessage, HeightStep, Lane, Manifest, WitnessPart, decode_witness};
 
@@ -79,7 +78,6 @@ impl Endorser {
     pub fn handle_part(
         &mut self,
         context: &mut Context,
-        previews: &mut Previews,
         from: ValidatorId,
         part: Arc<WitnessPart>,
         should_relay: bool,
@@ -127,8 +125,7 @@ impl Endorser {
         if let Some(parts) = slot.parts.take_if(is_complete) {
             self.first_arrivals.remove(&shard);
             context.report_step(HeightStep::WitnessReceived);
-            let verified_claims = previews.get_verified_claims(context, shard);
-            start_validation(context, part.manifest, parts, verified_claims);
+            start_validation(context, part.manifest, parts);
         }
     }
 
@@ -155,12 +152,7 @@ impl Endorser {
     }
 }
 
-fn start_validation(
-    context: &mut Context,
-    manifest: Manifest,
-    parts: BTreeMap<u16, Bytes>,
-    verified_claims: VerifiedClaims,
-) {
+fn start_validation(context: &mut Context, manifest: Manifest, parts: BTreeMap<u16, Bytes>) {
     let job = HeightJob {
         lane: Lane::Validation,
         name: "validate_witness",
@@ -170,11 +162,8 @@ fn start_validation(
     let (chunk_context, identity) = (context.head.get_chunk_context(), context.identity().clone());
     let work = move || {
         let witness = decode_witness(manifest.layout, &parts).ok_or("the parts do not decode")?;
-        let verified_claims = std::mem::take(&mut *verified_claims.lock());
-        let chunk = validate_previewed_witness(&chunk_context, &witness, |claim| {
-            verified_claims.contains(claim)
-        })
-        .map_err(|error| error.to_string())?;
+        let chunk =
+            validate_witness(&chunk_context, &witness).map_err(|error| error.to_string())?;
         if chunk.header.shard != manifest.shard {
             return Err(format!("shard is {}, expected {}", chunk.header.shard, manifest.shard));
         }

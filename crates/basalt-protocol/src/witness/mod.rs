@@ -5,7 +5,6 @@ mod coding;
 mod distribution;
 mod endorser;
 mod planner;
-mod preview;
 mod producer;
 mod redundancy;
 
@@ -15,6 +14,4 @@ pub use coding::{
 };
 pub(crate) use endorser::{EndorsementWriter, Endorser};
 pub(crate) use planner::Planner;
-pub use preview::PreviewPart;
-pub(crate) use preview::Previews;
 pub(crate) use producer::Producer;
