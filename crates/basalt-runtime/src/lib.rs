@@ -12,6 +12,8 @@
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
 mod account;
+#[cfg(feature = "benchmarking")]
+pub mod benchmarking;
 mod builder;
 mod execution;
 mod grants;

@@ -84,11 +84,7 @@ fn hash_part(bytes: &Bytes) -> Hash {
 
 impl WitnessPart {
     /// Returns whether the manifest is within the limits and signed by `producer`.
-    pub(crate) fn verify_manifest(
-        &self,
-        spec: &ChainSpec,
-        producer: basalt_types::ValidatorId,
-    ) -> bool {
+    pub fn verify_manifest(&self, spec: &ChainSpec, producer: basalt_types::ValidatorId) -> bool {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
@@ -97,7 +93,7 @@ impl WitnessPart {
     }
 
     /// Returns whether the bytes belong to the root. The manifest must be verified.
-    pub(crate) fn verify_bytes(&self) -> bool {
+    pub fn verify_bytes(&self) -> bool {
         let layout = self.manifest.layout;
         self.bytes.len() == layout.count_part_bytes()
             && compute_root(

@@ -5,90 +5,30 @@
 
 mod half_aggregation;
 mod patricia;
-mod workload;
 
-use std::{collections::BTreeMap, hint::black_box, time::Instant};
+use std::hint::black_box;
 
-use basalt_runtime::{Account, BuiltChunk, ShardState, derive_batches, validate_witness};
-use basalt_trie::{LeafHasher, NODE_KEY, Trie, compute_root, hash_nodes};
+use basalt_runtime::benchmarking::{
+    ACCOUNT_COUNT, Measurements, Sample, Workload, measure_hashing,
+};
+use basalt_runtime::{Account, ShardState, validate_witness};
+use basalt_trie::{LeafHasher, Trie, compute_root};
 use basalt_types::ed25519::{SignatureClaim, has_ifma, verify_batch};
-use basalt_types::encoding::{count_encoded_bytes, decode, encode};
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{Hash, HashDomain, ShardId};
 use borsh::BorshSerialize;
 
 use crate::half_aggregation::{aggregate_signatures, verify_aggregate};
 use crate::patricia::PatriciaState;
-use crate::workload::{ACCOUNT_COUNT, SHARD_COUNT, Sample, TRANSFER_COUNT, Workload};
 
+const TRANSFER_COUNT: usize = 400;
 const CHUNK_SAMPLE_COUNT: usize = 101;
 const PROOF_SAMPLE_COUNT: usize = 21;
 /// Writing this many bytes evicts the state from every cache level.
 const EVICTION_BYTES: usize = 256 << 20;
 
-#[derive(Default)]
-struct Measurements(BTreeMap<&'static str, Vec<f64>>);
-
-impl Measurements {
-    fn record_value(&mut self, name: &'static str, value: f64) {
-        self.0.entry(name).or_default().push(value);
-    }
-
-    fn record_time<T>(&mut self, name: &'static str, run: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        let result = black_box(run());
-        self.record_value(name, start.elapsed().as_secs_f64() * 1e6);
-        result
-    }
-
-    fn compute_median(&self, name: &str) -> f64 {
-        let mut values = self.0[name].clone();
-        values.sort_by(f64::total_cmp);
-        values[values.len() / 2]
-    }
-}
-
-/// Times the hashes that validating `built` requires, on prepared inputs of the same lengths.
-fn measure_hashing(measurements: &mut Measurements, sample: &Sample, built: &BuiltChunk) {
-    let mut indexes = sample.list_leaf_indexes();
-    let mut widths = vec![TRANSFER_COUNT, indexes.len()];
-    for _ in 0..ACCOUNT_COUNT.next_power_of_two().ilog2() {
-        indexes.iter_mut().for_each(|index| *index /= 2);
-        indexes.dedup();
-        widths.push(indexes.len());
-    }
-    // The state is hashed before and after the chunk, and the outcome and receipt tries once.
-    widths.extend_from_within(..);
-    widths.extend([TRANSFER_COUNT, SHARD_COUNT.into()]);
-
-    let (header, body) = (&built.chunk.header, &built.chunk.body);
-    let outgoing = derive_batches(&sample.context.spec, &built.chunk);
-    let mut lengths = vec![count_encoded_bytes(header), count_encoded_bytes(body)];
-    lengths.extend(
-        body.transactions.iter().map(|signed| 32 + count_encoded_bytes(&signed.transaction)),
-    );
-    lengths.extend(body.outcomes.iter().map(|outcome| 32 + count_encoded_bytes(outcome)));
-    lengths.extend(body.incoming.iter().chain(&outgoing).map(count_encoded_bytes));
-    lengths.extend(built.deliveries.iter().map(|delivery| 4 + 32 * delivery.transfers.len()));
-    let path_hash_count = body.incoming.len() * SHARD_COUNT.ilog2() as usize;
-
-    let (blocks, mut outputs) = (vec![[7; 64]; 2048], vec![[1; 32]; 2048]);
-    measurements.record_time("primitive: hashing, us", || {
-        widths.iter().for_each(|&width| hash_nodes(&blocks[..width], black_box(&mut outputs)));
-        for &length in &lengths {
-            black_box(blake3::hash(&blocks.as_flattened()[..=length]));
-        }
-        for block in &blocks[..path_hash_count] {
-            black_box(blake3::keyed_hash(&NODE_KEY, block));
-        }
-    });
-}
-
 fn measure_signatures(measurements: &mut Measurements, sample: &Sample) {
-    let claims = Vec::from_iter(sample.candidates.iter().map(|candidate| SignatureClaim {
-        public_key: candidate.public_key,
-        digest: candidate.hash,
-        signature: candidate.signed.signature,
-    }));
+    let claims = sample.list_signature_claims();
     assert!(measurements.record_time("primitive: signatures, us", || verify_batch(&claims)));
     let aggregate = aggregate_signatures(&claims);
     assert!(
@@ -98,10 +38,11 @@ fn measure_signatures(measurements: &mut Measurements, sample: &Sample) {
 }
 
 fn measure_chunks(measurements: &mut Measurements, workload: &mut Workload) {
-    let warmup_sample = workload.generate_sample();
+    let warmup_sample = workload.generate_sample(TRANSFER_COUNT, TRANSFER_COUNT);
     let mut eviction_buffer = vec![0_u8; EVICTION_BYTES];
     for _ in 0..CHUNK_SAMPLE_COUNT {
-        let (sample, state) = (workload.generate_sample(), workload.state());
+        let (sample, state) =
+            (workload.generate_sample(TRANSFER_COUNT, TRANSFER_COUNT), workload.state());
         let (context, mut replica) = (&sample.context, state.clone());
         measurements.record_time("grants of one block, us", || {
             context.ledger.get_grants(&context.spec, ShardId(0))
@@ -154,7 +95,7 @@ fn measure_state_proofs(measurements: &mut Measurements, workload: &mut Workload
         ShardState::from_accounts(ShardId(0), accounts.iter().cloned())
     });
     for _ in 0..PROOF_SAMPLE_COUNT {
-        let indexes = workload.generate_sample().list_leaf_indexes();
+        let indexes = workload.generate_sample(TRANSFER_COUNT, TRANSFER_COUNT).list_leaf_indexes();
         let values =
             encode(&Vec::from_iter(indexes.iter().map(|&index| &accounts[index as usize])));
         let proof = trie.prove(&indexes);
@@ -182,7 +123,7 @@ fn read_resident_kibibytes() -> Option<u64> {
 }
 
 fn main() {
-    let (mut measurements, mut workload) = (Measurements::default(), Workload::new());
+    let (mut measurements, mut workload) = (Measurements::default(), Workload::default());
     println!("{TRANSFER_COUNT} uniform transfers and their credits in {ACCOUNT_COUNT} accounts");
     println!("AVX-512 IFMA: {}", has_ifma());
     if let Some(kibibytes) = read_resident_kibibytes() {
@@ -192,7 +133,7 @@ fn main() {
     measure_state_proofs(&mut measurements, &mut workload);
 
     let get_median = |name| measurements.compute_median(name);
-    measurements.0.keys().for_each(|name| println!("{name:<34}{:>10.0}", get_median(name)));
+    measurements.print_medians();
     let primitives_us =
         get_median("primitive: signatures, us") + get_median("primitive: hashing, us");
     let figures = [

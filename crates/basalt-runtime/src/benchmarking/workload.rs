@@ -1,20 +1,23 @@
-//! One shard of the reference network at peak: 400 uniform transfers out and 400 credits in.
+//! One shard of the reference network, with uniform outgoing transfers and incoming credits.
 
 use std::sync::Arc;
 
-use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_runtime::{
-    BuiltChunk, ChunkContext, ShardState, VerifiedBatch, VerifiedTransaction, build_chunk,
-    derive_batches, derive_deliveries,
-};
 use basalt_trie::compute_root;
-use basalt_types::{AccountId, Amount, Chunk, CurrencyId, Operation, Outcome, ShardId};
+use basalt_types::ed25519::SignatureClaim;
+use basalt_types::{AccountId, Amount, Chunk, ChunkPointer, CurrencyId, Operation, Outcome, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::testing::{TestConfig, TestLedger};
+use crate::{
+    BuiltChunk, ChunkContext, ShardState, VerifiedBatch, VerifiedTransaction, build_chunk,
+    derive_batches, derive_deliveries,
+};
+
+/// Number of shards in the ledger.
 pub const SHARD_COUNT: u16 = 64;
+/// Number of accounts in each shard.
 pub const ACCOUNT_COUNT: u32 = 625_000;
-pub const TRANSFER_COUNT: usize = 400;
 const SHARD: ShardId = ShardId(0);
 
 /// Generates chunks of shard 0. The other shards have headers but no state.
@@ -24,6 +27,7 @@ pub struct Workload {
 }
 
 /// The inputs of one chunk.
+#[allow(missing_docs)]
 pub struct Sample {
     pub context: ChunkContext,
     pub batches: Vec<Arc<VerifiedBatch>>,
@@ -31,6 +35,16 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Returns the signature claim of each candidate.
+    pub fn list_signature_claims(&self) -> Vec<SignatureClaim> {
+        Vec::from_iter(self.candidates.iter().map(|candidate| SignatureClaim {
+            public_key: candidate.public_key,
+            digest: candidate.hash,
+            signature: candidate.signed.signature,
+        }))
+    }
+
+    /// Builds the chunk on `state` with the largest byte budget.
     pub fn build_chunk(&self, state: &ShardState) -> BuiltChunk {
         build_chunk(&self.context, state, &self.batches, &self.candidates, usize::MAX).unwrap()
     }
@@ -51,8 +65,8 @@ impl Sample {
     }
 }
 
-impl Workload {
-    pub fn new() -> Self {
+impl Default for Workload {
+    fn default() -> Self {
         let config = TestConfig {
             shard_count: SHARD_COUNT,
             accounts_per_shard: ACCOUNT_COUNT,
@@ -61,12 +75,21 @@ impl Workload {
         let states = vec![config.build_state(SHARD)];
         let mut genesis = config.build_genesis(&states);
         genesis.shards = vec![genesis.shards[0]; SHARD_COUNT.into()];
-        Self {
-            fixture: TestLedger::from_genesis(genesis, states),
-            random: ChaCha8Rng::seed_from_u64(1),
-        }
-    }
+        let mut fixture = TestLedger::from_genesis(genesis, states);
 
+        // A first chunk declares high demands, so that grants do not limit a hot shard's chunk.
+        let (mut chunk, spec) = (fixture.build_chunk(SHARD, &[], 0).chunk, fixture.spec().clone());
+        chunk.header.credit_demands[1..].fill(spec.parameters().max_batch_credits);
+        let state = &mut fixture.states[0];
+        state.commit(state.execute_certified(&spec, &chunk).unwrap());
+        let ledger = fixture.ledger().apply_headers(&spec, &[&chunk.header]);
+        fixture.context.ledger = Arc::new(ledger.unwrap());
+        Self { fixture, random: ChaCha8Rng::seed_from_u64(1) }
+    }
+}
+
+impl Workload {
+    /// The genesis state of shard 0.
     pub fn state(&self) -> &ShardState {
         &self.fixture.states[0]
     }
@@ -100,6 +123,7 @@ impl Workload {
         chunk.body.transactions = transfers.map(|transfer| transfer.signed.clone()).collect();
         chunk.body.outcomes = vec![Outcome::Applied; transfer_count];
         chunk.header.shard = source;
+        chunk.header.previous = ChunkPointer::default();
         let spec = self.fixture.spec();
         let batch = derive_batches(spec, chunk).remove(0);
         let delivery = derive_deliveries(spec, chunk).remove(0);
@@ -109,12 +133,14 @@ impl Workload {
         VerifiedBatch::new(spec, delivery, &chunk.header.receipts_root).unwrap()
     }
 
-    pub fn generate_sample(&mut self) -> Sample {
+    /// Generates `transfer_count` transfers from shard 0. Each of the first `credit_count` also has
+    /// a transfer from its destination shard into shard 0.
+    pub fn generate_sample(&mut self, transfer_count: usize, credit_count: usize) -> Sample {
         let mut transfer_counts = [0; SHARD_COUNT as usize];
         let mut candidates = Vec::new();
-        for _ in 0..TRANSFER_COUNT {
+        for index in 0..transfer_count {
             let other_shard = ShardId(self.random.random_range(0..SHARD_COUNT));
-            transfer_counts[other_shard.as_index()] += 1;
+            transfer_counts[other_shard.as_index()] += usize::from(index < credit_count);
             candidates.push(self.generate_transfer(SHARD, other_shard));
         }
         let mut context = self.fixture.context.clone();
