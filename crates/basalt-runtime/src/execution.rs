@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use basalt_trie::{ProofError, Trie};
-use basalt_types::ed25519::{SignatureClaim, verify_batch};
+use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, Amount, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash,
     HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch,
@@ -129,12 +129,6 @@ pub(crate) struct Execution {
     pub signature_claims: Vec<SignatureClaim>,
     pub outgoing: OutgoingReceipts,
     pub leaves: Vec<Leaf>,
-}
-
-/// Checks all `claims` as one batch.
-pub(crate) fn verify_signatures(claims: &[SignatureClaim]) -> Result<(), ExecutionError> {
-    let is_valid = claims.is_empty() || verify_batch(claims);
-    if is_valid { Ok(()) } else { Err(ExecutionError::InvalidSignature) }
 }
 
 impl Execution {

@@ -1,4 +1,4 @@
-//! The ledger's state transition, free of I/O, clocks and threads. `docs/ledger.md` has the rules.
+//! The ledger's state transition, free of I/O and clocks. `docs/ledger.md` has the rules.
 //!
 //! Four entry points share one `apply_chunk`:
 //!
@@ -22,6 +22,7 @@ mod ledger;
 mod nonces;
 mod partial_state;
 mod receipts;
+mod signatures;
 mod snapshot;
 mod state;
 #[cfg(feature = "testing")]

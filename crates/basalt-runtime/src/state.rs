@@ -9,11 +9,12 @@ use basalt_types::{
 };
 
 use crate::account::{hash_accounts, hash_authorities};
-use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk, verify_signatures};
+use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
 use crate::header_rules::validate_previous;
 use crate::partial_state::{
     Leaf, LeafAuthority, PartialState, find_leaf_index, list_leaf_accesses,
 };
+use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
 use crate::{Account, AccountProof, ChunkContext, ExecutionError, HeaderError};
 

@@ -16,9 +16,10 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::verify_leaves;
-use crate::execution::{ChunkInput, apply_chunk, verify_signatures};
+use crate::execution::{ChunkInput, apply_chunk};
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
 use crate::receipts::verify_batch_proof;
+use crate::signatures::verify_signatures;
 use crate::witness_size::HASH_BYTES;
 use crate::{
     AccountProofError, BatchError, ChunkContext, ExecutionError, HeaderError, InboxEntry,

@@ -9,7 +9,8 @@ use basalt_trie::{Trie, compute_root};
 use basalt_types::{ChainSpec, Hash, HashDomain, Height, SecretKey, ShardId, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+
+use super::erasure::{Interpolator, compute_recovery_parts};
 
 const MAX_DATA_PART_COUNT: usize = 128;
 /// With fewer parts, a single spare part would add too many bytes.
@@ -105,11 +106,9 @@ impl WitnessPart {
     }
 }
 
-/// Builds the codec's tables, which takes about 20 ms on first use.
+/// Builds the codec's tables, which would otherwise delay the first witness.
 pub fn initialize_coding_tables() {
-    let recovery = reed_solomon_simd::encode(1, 1, [[0; 64]]).expect("the layout is supported");
-    let no_data: [(usize, &[u8]); 0] = [];
-    reed_solomon_simd::decode(1, 1, no_data, [(0, &recovery[0])]).expect("one part suffices");
+    compute_recovery_parts(&[[0; 64]], 1).expect("the layout is supported");
 }
 
 /// Returns all parts of `witness`, which must not be empty and must match `manifest.layout`.
@@ -117,23 +116,21 @@ pub fn encode_witness(
     spec: &ChainSpec,
     network_key: &SecretKey,
     manifest: Manifest,
-    mut witness: Vec<u8>,
+    witness: Vec<u8>,
 ) -> Vec<Arc<WitnessPart>> {
     let layout = manifest.layout;
     let (data_part_count, part_bytes) =
         (usize::from(layout.data_part_count), layout.count_part_bytes());
-    witness.resize(data_part_count * part_bytes, 0);
     let witness = Bytes::from(witness);
-    let mut parts: Vec<Bytes> =
-        witness.chunks(part_bytes).map(|part| witness.slice_ref(part)).collect();
-    let mut append_recovery_parts = || -> Result<(), reed_solomon_simd::Error> {
-        let mut encoder =
-            ReedSolomonEncoder::new(data_part_count, layout.count_recovery_parts(), part_bytes)?;
-        parts.iter().try_for_each(|part| encoder.add_original_shard(part))?;
-        parts.extend(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice));
-        Ok(())
-    };
-    append_recovery_parts().expect("the codec supports every layout");
+    let full_parts = witness.chunks_exact(part_bytes);
+    // Padding only the remainder avoids a reallocation of the whole witness.
+    let mut remainder = full_parts.remainder().to_vec();
+    remainder.resize((data_part_count - full_parts.len()) * part_bytes, 0);
+    let mut parts: Vec<Bytes> = full_parts.map(|part| witness.slice_ref(part)).collect();
+    parts.extend(remainder.chunks(part_bytes).map(Bytes::copy_from_slice));
+    let recovery_parts = compute_recovery_parts(&parts, layout.count_recovery_parts())
+        .expect("the codec supports every layout");
+    parts.extend(recovery_parts.into_iter().map(Bytes::from));
 
     let trie = Trie::from_leaves(parts.iter().map(hash_part).collect());
     let parts_root = trie.root();
@@ -155,27 +152,50 @@ pub fn encode_witness(
 pub fn decode_witness(layout: PartLayout, parts: &BTreeMap<u16, Bytes>) -> Option<Vec<u8>> {
     let (data_part_count, part_bytes) =
         (usize::from(layout.data_part_count), layout.count_part_bytes());
-    let mut decoder;
-    let mut restored = None;
-    if parts.range(..layout.data_part_count).count() < data_part_count {
-        decoder =
-            ReedSolomonDecoder::new(data_part_count, layout.count_recovery_parts(), part_bytes)
-                .ok()?;
-        for (&index, bytes) in parts {
-            match usize::from(index).checked_sub(data_part_count) {
-                None => decoder.add_original_shard(index.into(), bytes).ok()?,
-                Some(recovery_index) => decoder.add_recovery_shard(recovery_index, bytes).ok()?,
-            }
-        }
-        restored = Some(decoder.decode().ok()?);
+    // Data parts have the lowest indexes, so all of them are selected.
+    let selected = parts.iter().take(data_part_count);
+    let selected = Vec::from_iter(selected.map(|(&index, bytes)| (index.into(), &bytes[..])));
+    let is_valid = |&(index, bytes): &(usize, &[u8])| {
+        index < layout.count_parts() && bytes.len() == part_bytes
+    };
+    if selected.len() < data_part_count || !selected.iter().all(is_valid) {
+        return None;
     }
+    let interpolator = Interpolator::new(&selected);
     let mut witness = Vec::with_capacity(data_part_count * part_bytes);
     for index in 0..layout.data_part_count {
-        witness.extend_from_slice(match parts.get(&index) {
-            Some(bytes) => bytes,
-            None => restored.as_ref()?.restored_original(index.into())?,
-        });
+        match parts.get(&index) {
+            Some(bytes) => witness.extend_from_slice(bytes),
+            None => interpolator.append_data_part(index.into(), &mut witness),
+        }
     }
     witness.truncate(layout.witness_bytes as usize);
     Some(witness)
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::{TestLedger, derive_network_key};
+    use basalt_types::ValidatorId;
+
+    use super::*;
+
+    #[test]
+    fn decodes_from_data_part_count_parts_but_not_from_fewer() {
+        let (ledger, key) = (TestLedger::default(), derive_network_key(ValidatorId(0)));
+        for (witness_bytes, data_part_count) in [(1, 1), (128, 2), (65, 5), (40_001, 7)] {
+            let witness = Vec::from_iter((0..witness_bytes).map(|index| (index % 251) as u8 + 1));
+            let layout = PartLayout { witness_bytes, data_part_count };
+            let manifest = Manifest { height: Height(1), shard: ShardId(0), seat_count: 4, layout };
+            let parts = encode_witness(ledger.spec(), &key, manifest, witness.clone());
+            assert!(parts.iter().all(|part| part.verify_bytes()));
+            let mut parts =
+                BTreeMap::from_iter(parts.iter().map(|part| (part.index, part.bytes.clone())));
+            while parts.len() >= data_part_count.into() {
+                assert_eq!(decode_witness(layout, &parts).as_ref(), Some(&witness), "{layout:?}");
+                parts.pop_first();
+            }
+            assert_eq!(decode_witness(layout, &parts), None);
+        }
+    }
 }

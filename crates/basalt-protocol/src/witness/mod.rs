@@ -4,6 +4,7 @@ mod aggregator;
 mod coding;
 mod distribution;
 mod endorser;
+mod erasure;
 mod planner;
 mod producer;
 mod redundancy;

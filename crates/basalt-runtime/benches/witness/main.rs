@@ -13,7 +13,7 @@ use basalt_runtime::benchmarking::{
 };
 use basalt_runtime::{Account, ShardState, validate_witness};
 use basalt_trie::{LeafHasher, Trie, compute_root};
-use basalt_types::ed25519::{SignatureClaim, has_ifma, verify_batch};
+use basalt_types::ed25519::{has_ifma, verify_batch};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{Hash, HashDomain, ShardId};
 use borsh::BorshSerialize;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use basalt_trie::compute_root;
 use basalt_types::ed25519::SignatureClaim;
-use basalt_types::{AccountId, Amount, Chunk, ChunkPointer, CurrencyId, Operation, Outcome, ShardId};
+use basalt_types::{
+    AccountId, Amount, Chunk, ChunkPointer, CurrencyId, Operation, Outcome, ShardId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
