@@ -9,7 +9,9 @@ const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AmountError {
-    #[error("expected an unsigned decimal amount without a currency symbol, such as 1234.50")]
+    #[error(
+        "expected an unsigned decimal amount without a currency symbol or exponent, such as 1234.50"
+    )]
     Malformed,
     #[error(
         "{separator:?} may be a decimal mark or a thousands separator; write the amount without \

@@ -136,7 +136,7 @@ impl CsvReader {
             return Ok(false);
         }
         // The parser's own start position precedes any skipped empty lines.
-        let line_feed_count = self.record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
+        let line_feed_count = memchr::memchr_iter(b'\n', self.record.as_slice()).count();
         let line = self.records.position().line() - line_feed_count as u64;
         if self.records.get_ref().is_at_end {
             return Err(CsvError::UnclosedQuote { line }).with_path(&self.row.path);
@@ -253,6 +253,9 @@ impl Read for LineFeedReader {
         while output_length == 0 && !self.is_at_end && !buffer.is_empty() {
             let input_length = self.input.read(buffer)?;
             self.is_at_end = input_length == 0;
+            if !self.follows_carriage_return && !buffer[..input_length].contains(&b'\r') {
+                return Ok(input_length);
+            }
             for index in 0..input_length {
                 let byte = buffer[index];
                 if byte != b'\n' || !self.follows_carriage_return {

@@ -1,6 +1,7 @@
 //! The error of genesis assembly.
 
 use basalt_chain::sizing::{MAX_YEARLY_RISK, SizingError};
+use basalt_runtime::WitnessLimitError;
 use basalt_types::{Amount, GenesisError, PublicKey};
 
 /// Inputs from which no valid genesis follows.
@@ -11,6 +12,8 @@ pub enum PlanError {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Sizing(#[from] SizingError),
+    #[error(transparent)]
+    WitnessLimit(#[from] WitnessLimitError),
     #[error(
         "fault_threshold is {fault_threshold}, expected a share of stake above 0 and at most 1/3"
     )]

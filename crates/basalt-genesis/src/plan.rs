@@ -71,6 +71,7 @@ impl GenesisPlan {
         };
         self.committee.apply_to(&mut genesis)?;
         genesis.validate()?;
+        basalt_runtime::validate_witness_limit(&genesis)?;
         Ok(genesis)
     }
 

@@ -5,9 +5,11 @@ use std::{net::Ipv6Addr, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use basalt_config::Home;
 use basalt_files::{KeySeed, create_directory, read_genesis, write_json};
+use basalt_genesis::Host;
 use basalt_runtime::FrozenState;
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::{ChainSpec, ShardId};
+use unicode_normalization::UnicodeNormalization;
 
 /// Name of the file that describes a network to its clients.
 pub const NETWORK_FILE_NAME: &str = "network.json";
@@ -55,13 +57,12 @@ pub fn install_snapshot(store: &Store, shard: ShardId, state: &FrozenState) -> R
 }
 
 /// Records that the validator has never voted, which lets it vote without first learning the head
-/// from a quorum. Returns `false` and changes nothing if an intact vote record exists.
-pub fn write_empty_vote_record(store: &Store) -> Result<bool> {
-    let is_missing = store.votes().load()?.is_none();
-    if is_missing {
+/// from a quorum. Changes nothing if an intact vote record exists.
+pub fn write_empty_vote_record(store: &Store) -> Result<()> {
+    if store.votes().load()?.is_none() {
         store.votes().write_synced(&[])?;
     }
-    Ok(is_missing)
+    Ok(())
 }
 
 /// Checks a DNS name or IP address, and returns it as it appears in `host:port`.
@@ -77,8 +78,33 @@ pub fn parse_host(text: &str) -> Result<String> {
     Ok(text.to_ascii_lowercase())
 }
 
-/// Checks a region name.
-pub fn parse_region(text: &str) -> Result<String> {
+/// Returns a region name in Unicode NFC. Fails if it differs from one of `earlier_hosts` only in
+/// letter case, because replica placement would treat the two spellings as two failure domains.
+pub fn parse_region<'a>(
+    text: &str,
+    earlier_hosts: impl IntoIterator<Item = &'a Host>,
+) -> Result<String> {
     ensure!(!text.is_empty(), "expected a region name");
-    Ok(text.to_owned())
+    let name: String = text.nfc().collect();
+    let lowercase_name = name.to_lowercase();
+    for Host { region, .. } in earlier_hosts {
+        ensure!(
+            *region == name || region.to_lowercase() != lowercase_name,
+            "an earlier row spells this region {region:?}"
+        );
+    }
+    Ok(name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn normalizes_region_and_rejects_different_letter_case() {
+        let hosts = [Host { name: "node0".into(), region: "S\u{e3}o Paulo".into() }];
+        assert_eq!(parse_region("Sa\u{303}o Paulo", &hosts).unwrap(), hosts[0].region);
+        let message = parse_region("são paulo", &hosts).unwrap_err().to_string();
+        assert_eq!(message, "an earlier row spells this region \"São Paulo\"");
+    }
 }

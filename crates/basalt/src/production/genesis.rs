@@ -13,6 +13,7 @@ use basalt_genesis::{
 };
 use basalt_types::{Amount, ChainSpec, CurrencyId, Parameters, PublicKey, ShardId, ValidatorId};
 use clap::{Args, Subcommand};
+use rayon::prelude::*;
 
 use super::{
     bundle::Bundle,
@@ -86,11 +87,12 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
         opening_state: OpeningState::new(Box::new(users), currencies, registrar_key, shard_count)?,
     };
     let mut genesis = arguments.chain.build_genesis(&mut plan)?;
-    for (shard, entry) in (0..).map(ShardId).zip(&mut genesis.shards) {
+    genesis.shards.par_iter_mut().zip(0..shard_count).try_for_each(|(entry, index)| {
+        let shard = ShardId(index);
         let state = plan.opening_state.build_shard(shard).freeze();
         entry.state_root = state.summary().state_root;
-        bundle.write_snapshot(shard, &state)?;
-    }
+        bundle.write_snapshot(shard, &state)
+    })?;
 
     let spec = ChainSpec::new(genesis)?;
     let create_node = |id: ValidatorId| {
@@ -116,7 +118,7 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
 
 fn read_validators(path: &Path) -> Result<(Vec<Descriptor>, Vec<ValidatorPlan>)> {
     let mut reader = CsvReader::open(path, &["descriptor", "stake", "region"], &[])?;
-    let (mut descriptors, mut validators) = (Vec::<Descriptor>::new(), Vec::new());
+    let (mut descriptors, mut validators) = (Vec::<Descriptor>::new(), Vec::<ValidatorPlan>::new());
     while let Some(row) = reader.read_row()? {
         let descriptor =
             row.parse_with("descriptor", |name| Descriptor::read(&path.with_file_name(name)))?;
@@ -130,12 +132,14 @@ fn read_validators(path: &Path) -> Result<(Vec<Descriptor>, Vec<ValidatorPlan>)>
             return Err(row.build_error("descriptor", cause).into());
         }
         let (name, _) = split_address(&descriptor.peer_address)?;
+        let earlier_hosts = validators.iter().map(|validator| &validator.host);
+        let region = row.parse_with("region", |text| parse_region(text, earlier_hosts))?;
         validators.push(ValidatorPlan {
             consensus_key: descriptor.consensus_key,
             possession_proof: descriptor.possession_proof,
             network_key: descriptor.network_key,
             stake: row.parse::<NonZeroU64>("stake")?.get(),
-            host: Host { name, region: row.parse_with("region", parse_region)? },
+            host: Host { name, region },
         });
         descriptors.push(descriptor);
     }

@@ -6,9 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use basalt_files::{CsvReader, CsvRow, parse_amount};
 use basalt_genesis::{CurrencyPlan, UserAccounts};
 use basalt_runtime::Account;
-use basalt_types::{
-    AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, ParseError, PublicKey,
-};
+use basalt_types::{AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, PublicKey};
 use rayon::prelude::*;
 
 /// Reads a CSV file with the columns `code`, `decimals`, `supply` and `treasury_key`.
@@ -58,6 +56,11 @@ impl OpeningBalances {
         while let Some(row) = reader.read_row()? {
             rows.push(parse_row(row, currencies)?);
         }
+        ensure!(
+            !rows.is_empty(),
+            "{} lists no account; omit --balances for a genesis without user accounts",
+            path.display()
+        );
         rows.par_sort_unstable_by_key(|row| (row.account, row.currency, row.line));
         check_rows(&rows).with_context(|| path.display().to_string())?;
         Ok(Self { rows })
@@ -90,8 +93,13 @@ fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<BalanceRow> {
 }
 
 /// Parses an account number, or an account id with check digits.
-fn parse_account(text: &str) -> Result<AccountId, ParseError> {
-    text.parse().map(AccountId).or_else(|_| text.parse())
+fn parse_account(text: &str) -> Result<AccountId> {
+    if text.starts_with(char::is_alphabetic) {
+        return Ok(text.parse()?);
+    }
+    text.parse()
+        .map(AccountId)
+        .context("expected an account number of digits only, or an account id")
 }
 
 fn check_rows(sorted_rows: &[BalanceRow]) -> Result<()> {
@@ -143,20 +151,44 @@ mod tests {
 
     use super::*;
 
-    /// Checks rows given as account number, key seed (0 for a key of small order) and currency.
-    fn check_fields(fields: &[(u64, u8, u8)]) -> Result<(), String> {
+    /// Creates rows given as account number, key seed (0 for a key of small order) and currency.
+    fn create_rows(fields: &[(u64, u8, u8)]) -> Vec<BalanceRow> {
         let create_row = |(&(account, seed, currency), line)| BalanceRow {
             account: AccountId(account),
             currency: CurrencyId(currency),
-            amount: Amount(1),
+            amount: Amount(line),
             public_key: match seed {
                 0 => PublicKey([0; 32]),
                 _ => SecretKey::from_seed(&[seed; 32]).get_public_key(),
             },
             line,
         };
-        let rows: Vec<_> = fields.iter().zip(2..).map(create_row).collect();
-        check_rows(&rows).map_err(|error| error.to_string())
+        fields.iter().zip(2..).map(create_row).collect()
+    }
+
+    fn check_fields(fields: &[(u64, u8, u8)]) -> Result<(), String> {
+        check_rows(&create_rows(fields)).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn creates_each_account_from_its_own_rows_for_all_currency_combinations() {
+        for combination in 0..7u32.pow(3) {
+            let get_mask = |account: u8| combination / 7u32.pow(account.into()) % 7 + 1;
+            let list_fields = |account: u8| {
+                let currencies =
+                    (0..3).filter(move |currency| get_mask(account) >> currency & 1 == 1);
+                currencies.map(move |currency| (account.into(), account + 1, currency))
+            };
+            let fields: Vec<_> = (0..3).flat_map(list_fields).collect();
+            let balances = OpeningBalances { rows: create_rows(&fields) };
+            for rows in balances.rows.chunk_by(|left, right| left.account == right.account) {
+                let expected = Account::new(
+                    rows[0].public_key,
+                    rows.iter().map(|row| (row.currency, row.amount)),
+                );
+                assert_eq!(balances.create_account(rows[0].account), expected, "{fields:?}");
+            }
+        }
     }
 
     #[test]

@@ -10,7 +10,9 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use basalt_config::{DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock};
 use basalt_files::{KeySeed, create_directory, remove_synced, write_atomically, write_json};
-use basalt_types::ChainSpec;
+use basalt_protocol::Voter;
+use basalt_types::{ChainSpec, Height, encoding::encode};
+use borsh::BorshDeserialize;
 use clap::Subcommand;
 
 use super::{
@@ -45,7 +47,7 @@ pub enum ValidatorCommand {
         rejoin: bool,
     },
     /// Last resort after over a third of stake lost its vote records: declare that this validator
-    /// has never voted. Finalized transfers can be lost
+    /// has not voted above its last stored block. Finalized transfers can be lost
     UnsafeResetVotes {
         /// The stopped validator's home
         #[arg(long)]
@@ -122,6 +124,8 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
     options.write_config(config)
 }
 
+/// Writes a record without votes for the height after the stored head. An empty record would not
+/// suffice: the validator's acknowledgements on the chain would reveal it as a rollback.
 fn reset_votes(home: &Home) -> Result<()> {
     let loaded_home = home.load(&[])?;
     let NodeRole::Validator { id, .. } = loaded_home.role else {
@@ -129,10 +133,16 @@ fn reset_votes(home: &Home) -> Result<()> {
     };
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let store = open_store(home, &ChainSpec::new(loaded_home.genesis)?, &[])?;
+    let head_height = store.blocks().get_last_key().unwrap_or_default();
+    // The protocol's record is (height, voter, entry certificate, lock). An empty one has height 0.
+    let read_height = |record: Vec<u8>| Height::deserialize(&mut &record[..]).unwrap_or_default();
     ensure!(
-        write_empty_vote_record(&store)?,
-        "validator {id} has an intact vote record, which was left unchanged"
+        store.votes().load()?.map(read_height) < Some(head_height),
+        "validator {id} has an intact vote record for its head height {head_height}, which was left unchanged"
     );
-    print_line!("Wrote an empty vote record for validator {id}");
+    let record = (head_height.next(), Voter::default(), None::<()>, None::<()>);
+    store.blocks().sync()?;
+    store.votes().write_synced(&encode(&record))?;
+    print_line!("Validator {id} will vote as if it had signed nothing after block {head_height}");
     Ok(())
 }

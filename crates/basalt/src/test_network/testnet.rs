@@ -145,7 +145,8 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
         if hosts.iter().any(|host| host.name == name) {
             return Err(row.build_error("host", "an earlier row has the same host").into());
         }
-        hosts.push(Host { name, region: row.parse_with("region", parse_region)? });
+        let region = row.parse_with("region", |text| parse_region(text, &hosts))?;
+        hosts.push(Host { name, region });
     }
     ensure!(!hosts.is_empty(), "{} lists no host", path.display());
     Ok(hosts)

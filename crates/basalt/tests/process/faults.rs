@@ -1,21 +1,23 @@
 //! Killed and restarted nodes cost time, and never change a balance.
 
-use std::{cell::Cell, fs};
+use std::{cell::Cell, fs, time::UNIX_EPOCH};
 
-use basalt_api::TransactionState;
+use basalt_api::{HeadQuery, TransactionQuery, TransactionState};
 use basalt_chain::Duties;
+use basalt_client::NodeClient;
 use basalt_types::{Block, Height, Round, ShardId, ValidatorId};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
-use crate::harness::{ChainFollower, Ledger, Network, NetworkOptions, wait_for_value};
+use crate::harness::{ChainFollower, Ledger, Network, NetworkOptions, wait_for_value, wait_until};
 
 const SOURCE_SHARD: ShardId = ShardId(0);
 /// A kill can come too late for its height, in which case it is repeated at a later one.
 const MAX_KILL_ATTEMPT_COUNT: i64 = 10;
 
-/// Submits a transfer from [`SOURCE_SHARD`] and kills the validator that `select_victim` picks for
-/// the next height, until `has_effect` holds for the block of that height. Asserts that each transfer
-/// is applied once while the victim is down. Returns that height and the last debit height.
+/// Gives the next chunk producer of [`SOURCE_SHARD`] a transfer and kills the validator that
+/// `select_victim` picks for that height. Repeats until the transfer arrives before the height starts
+/// and `has_effect` holds for its block. Asserts that each transfer is credited while the victim is
+/// down, and only once. Returns that height and the last debit height.
 async fn kill_validator_on_duty(
     network: &mut Network,
     select_victim: impl Fn(&Duties) -> Option<ValidatorId>,
@@ -30,6 +32,12 @@ async fn kill_validator_on_duty(
             select_victim(&chain.get_next_duties())
         })
         .await;
+        let producer = chain.get_next_duties().get_chunk_producer(SOURCE_SHARD);
+        ledger
+            .select_node(producer.as_index())
+            .post_transaction(&transfer, TransactionQuery::default())
+            .await;
+        let accepted_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         network.kill_nodes([victim.as_index()]);
 
         let ledger = &network.ledger;
@@ -42,7 +50,7 @@ async fn kill_validator_on_duty(
         let changes =
             network.ledger.select_node(victim.as_index()).get_balance_changes([0, 1]).await;
         assert_eq!(changes, [-transfer_count, transfer_count]);
-        if has_effect(&block, victim) {
+        if accepted_ms < block.header.timestamp_ms && has_effect(&block, victim) {
             return (block.header.height, status.debit_height.unwrap());
         }
     }
@@ -55,7 +63,8 @@ fn omits_source_chunk(block: &Block, _victim: ValidatorId) -> bool {
 
 #[tokio::test]
 async fn finalizes_transfer_after_block_producer_is_killed() {
-    let mut network = Network::start(NetworkOptions::default()).await;
+    let init_arguments = "--block-interval-ms 2000";
+    let mut network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let select_proposer = |duties: &Duties| Some(duties.get_proposer(Round(0)));
     let has_substitute = |block: &Block, victim| block.header.proposer != victim;
     let (fault_height, debit_height) =
@@ -65,7 +74,8 @@ async fn finalizes_transfer_after_block_producer_is_killed() {
 
 #[tokio::test]
 async fn finalizes_transfer_after_chunk_producer_is_killed() {
-    let mut network = Network::start(NetworkOptions::default()).await;
+    let init_arguments = "--block-interval-ms 2000";
+    let mut network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let select_producer = |duties: &Duties| Some(duties.get_chunk_producer(SOURCE_SHARD));
     let (fault_height, debit_height) =
         kill_validator_on_duty(&mut network, select_producer, omits_source_chunk).await;
@@ -75,7 +85,7 @@ async fn finalizes_transfer_after_chunk_producer_is_killed() {
 #[tokio::test]
 async fn omits_chunk_short_of_quorum_and_applies_its_transfer_later_once() {
     // A committee of 3 seats needs all of them, while consensus survives the loss of any validator.
-    let init_arguments = "--seats 3 --unsafe-committees";
+    let init_arguments = "--seats 3 --unsafe-committees --block-interval-ms 2000";
     let mut network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let select_member = |duties: &Duties| {
         let has_other_duty = |id: &ValidatorId| {
@@ -88,10 +98,16 @@ async fn omits_chunk_short_of_quorum_and_applies_its_transfer_later_once() {
     let (fault_height, debit_height) =
         kill_validator_on_duty(&mut network, select_member, omits_source_chunk).await;
     assert!(debit_height > fault_height);
+    let metrics = try_join_all(network.ledger.nodes.iter().map(NodeClient::get_metrics))
+        .await
+        .unwrap()
+        .concat();
+    let series = r#"basalt_omitted_chunks_total{cause="no_quorum"} "#;
+    assert!(metrics.lines().filter_map(|line| line.strip_prefix(series)).any(|count| count != "0"));
 }
 
 #[tokio::test]
-async fn keeps_every_balance_after_all_nodes_are_killed() {
+async fn keeps_every_balance_after_all_nodes_are_killed_or_stopped() {
     let mut network =
         Network::start(NetworkOptions { account_count: 20, ..Default::default() }).await;
     join_all((0..20).map(|from| network.ledger.send_transfer(from, (from + 1) % 20, from + 1)))
@@ -104,7 +120,12 @@ async fn keeps_every_balance_after_all_nodes_are_killed() {
     expected[0] = 19;
     assert_eq!(network.ledger.get_balance_changes(0..20).await, expected);
     network.ledger.send_transfer(0, 1, 19).await;
-    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [0, 18]);
+
+    network.stop_all_nodes().await;
+    network.start_nodes(network.list_node_indexes()).await;
+
+    expected[..2].copy_from_slice(&[0, 18]);
+    assert_eq!(network.ledger.get_balance_changes(0..20).await, expected);
     network.workspace.run_command("audit --network net/network.json");
 }
 
@@ -153,14 +174,30 @@ async fn resumes_after_vote_reset_when_over_a_third_of_stake_loses_its_disks() {
     let victims: Vec<usize> = victims.into_iter().map(ValidatorId::as_index).collect();
     network.kill_nodes(victims.clone());
     for &victim in &victims {
+        fs::remove_dir_all(network.workspace.resolve_path(&network.get_home(victim)).join("data"))
+            .unwrap();
+        network.spawn_node(victim);
+    }
+    wait_until("the chain has halted and all validators have its head", async || {
+        let statuses = network.ledger.nodes.iter().map(NodeClient::get_node_status);
+        let Ok(statuses) = try_join_all(statuses).await else { return false };
+        assert!(victims.iter().all(|&victim| !statuses[victim].is_ready));
+        let height = statuses[0].head_height;
+        let query = HeadQuery { min_height: Some(height.next()), timeout_ms: Some(3000) };
+        statuses.iter().all(|status| status.head_height == height)
+            && !network.ledger.nodes[0].get_head(query).await.is_ok_and(|head| head.height > height)
+    })
+    .await;
+
+    network.stop_all_nodes().await;
+    for &victim in &victims {
         let home = network.get_home(victim);
         let command =
             format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
-        network.workspace.assert_failure(&command, "has an intact vote record");
-        fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();
         network.workspace.run_command(&command);
+        network.workspace.assert_failure(&command, "has an intact vote record");
     }
-    network.start_nodes(victims).await;
+    network.start_nodes(network.list_node_indexes()).await;
 
     network.ledger.send_transfer(0, 1, 7).await;
     assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-12, 12]);

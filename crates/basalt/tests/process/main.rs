@@ -2,10 +2,12 @@
 //!
 //! They form one test binary so that [`harness`] can bound the number of concurrent networks.
 
+mod audit;
 mod faults;
 mod harness;
 mod load;
 mod localnet;
 mod production;
+mod shutdown;
 mod testnet;
 mod transfers;

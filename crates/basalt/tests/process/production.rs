@@ -1,8 +1,9 @@
 //! Set-up with generated keys: `validator`, `genesis` and `observer`.
 
-use std::fs;
+use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt};
 
 use basalt_api::TransactionState;
+use basalt_config::Home;
 use basalt_files::{KeySeed, read_json, write_json};
 use basalt_types::{AccountId, Operation, SecretKey, ShardId};
 use serde_json::{Value, json};
@@ -144,6 +145,34 @@ fn writes_empty_vote_record_only_at_first_join_of_generated_keys() {
 }
 
 #[test]
+fn generates_distinct_private_keys_and_binds_api_to_loopback() {
+    let mut keys = BTreeSet::new();
+    // Both ceremonies run the same commands, so derived keys would repeat.
+    for ceremony in [Ceremony::new(7100), Ceremony::new(7100)] {
+        let workspace = &ceremony.workspace;
+        workspace.run_command(&ceremony.format_create_command());
+        workspace.run_command("validator join --home v0 --bundle bundle");
+        workspace.run_command("observer init --home gateway --bundle bundle");
+        assert_eq!(
+            Ledger::open(&workspace.resolve_path("bundle/network.json")).file.test_accounts,
+            None
+        );
+        for path in ["v0/keys/consensus.key", "v0/keys/network.key", "gateway/keys/network.key"] {
+            let permissions = fs::metadata(workspace.resolve_path(path)).unwrap().permissions();
+            assert_eq!(permissions.mode() & 0o777, 0o600, "{path}");
+            assert!(keys.insert(workspace.read_file(path)), "{path} repeats another key");
+        }
+        for home in ["v0", "gateway"] {
+            let config = Home::new(workspace.resolve_path(home)).read_config().unwrap();
+            assert!(config.api.listen_address.ip().is_loopback(), "{home}");
+        }
+        let key_path = workspace.resolve_path("v0/keys/consensus.key");
+        fs::set_permissions(key_path, fs::Permissions::from_mode(0o640)).unwrap();
+        workspace.assert_failure("node --home v0", "chmod");
+    }
+}
+
+#[test]
 fn rejects_descriptor_with_another_validators_possession_proof() {
     let ceremony = Ceremony::new(7100);
     let get_path = |id| ceremony.workspace.resolve_path(&format!("v{id}/descriptor.json"));
@@ -155,6 +184,13 @@ fn rejects_descriptor_with_another_validators_possession_proof() {
         "line 3: column descriptor has the value \"v1/descriptor.json\": possession_proof";
     ceremony.workspace.assert_failure(&ceremony.format_create_command(), expected);
     assert!(!ceremony.workspace.resolve_path("bundle").exists());
+}
+
+#[test]
+fn rejects_balances_file_without_accounts() {
+    let ceremony = Ceremony::new(7100);
+    ceremony.workspace.write_file("balances.csv", "account,public_key,currency,amount\n");
+    ceremony.workspace.assert_failure(&ceremony.format_create_command(), "lists no account");
 }
 
 #[test]

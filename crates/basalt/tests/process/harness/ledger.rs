@@ -13,7 +13,7 @@ use std::{
 
 use basalt_api::{
     AccountQuery, AccountResponse, HeadQuery, ProofVerifier, SubmitRequest, TransactionJson,
-    TransactionQuery, TransactionState, TransactionStatus, WaitStage,
+    TransactionQuery, TransactionResponse, TransactionState, TransactionStatus, WaitStage,
 };
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::{NetworkFile, TestAccounts};
@@ -105,13 +105,20 @@ impl Ledger {
         self.sign_operation(AccountId(from), &key, create_transfer(to, amount)).await
     }
 
+    /// Submits `signed` until a node accepts it, and returns that node's unverified response.
+    pub async fn post_transaction(
+        &self,
+        signed: &SignedTransaction,
+        query: TransactionQuery,
+    ) -> TransactionResponse {
+        let transaction = TransactionJson::from_signed(&self.spec, signed);
+        let request = SubmitRequest { chain_id: *self.spec.chain_id(), transaction };
+        let submit = async |node: &NodeClient| node.submit_transaction(&request, query).await;
+        self.call_any_node("the transaction is accepted", submit).await
+    }
+
     /// Submits `signed` until it is final, and returns its proved status.
     pub async fn submit_transaction(&self, signed: &SignedTransaction) -> TransactionStatus {
-        let chain_id = *self.spec.chain_id();
-        let request = SubmitRequest {
-            chain_id,
-            transaction: TransactionJson::from_signed(&self.spec, signed),
-        };
         let query = TransactionQuery {
             min_height: None,
             wait: Some(WaitStage::Credit),
@@ -119,14 +126,12 @@ impl Ledger {
             proof: Some(true),
         };
         let response = wait_for_value("the transaction is final", async || {
-            let submit = async |node: &NodeClient| node.submit_transaction(&request, query).await;
-            let response = self.call_any_node("the transaction is accepted", submit).await;
+            let response = self.post_transaction(signed, query).await;
             response.status.state.is_final().then_some(response)
         })
         .await;
-        self.verifier
-            .verify_transaction(&signed.transaction.compute_id(&chain_id), &response)
-            .unwrap();
+        let id = signed.transaction.compute_id(self.spec.chain_id());
+        self.verifier.verify_transaction(&id, &response).unwrap();
         response.status
     }
 

@@ -104,6 +104,12 @@ impl Network {
         self.processes.remove(&node_index).unwrap().terminate().await;
     }
 
+    /// Like [`Self::stop_node`], for all running nodes at once.
+    pub async fn stop_all_nodes(&mut self) {
+        let processes = std::mem::take(&mut self.processes).into_values();
+        futures::future::join_all(processes.map(Process::terminate)).await;
+    }
+
     /// Sends SIGKILL to all of `node_indexes`, then waits for them to exit.
     pub fn kill_nodes(&mut self, node_indexes: impl IntoIterator<Item = usize>) {
         let remove_process = |node_index| self.processes.remove(&node_index).unwrap();

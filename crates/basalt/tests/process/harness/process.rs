@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use super::{wait_for_value, wait_until};
 
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_basalt");
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The working directory of a test's commands. It is kept, with all logs, if the test fails.
@@ -38,7 +39,7 @@ impl Workspace {
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_basalt"));
+        let mut command = Command::new(EXECUTABLE);
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)
@@ -65,9 +66,22 @@ impl Workspace {
 
     /// Starts a command whose output is appended to `<log_name>.log`.
     pub fn spawn_command(&self, log_name: &str, arguments: &str) -> Process {
+        self.spawn_with_log(log_name, self.create_command(arguments))
+    }
+
+    /// Like [`Self::spawn_command`], but a write beyond [`Process::limit_file_size`] returns an
+    /// error, as on a full disk, instead of killing the process with SIGXFSZ.
+    #[cfg(target_os = "linux")]
+    pub fn spawn_ignoring_file_size_signal(&self, log_name: &str, arguments: &str) -> Process {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, EXECUTABLE]);
+        command.args(arguments.split_whitespace()).current_dir(&self.directory);
+        self.spawn_with_log(log_name, command)
+    }
+
+    fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {
         let log_path = self.resolve_path(&format!("{log_name}.log"));
         let log = File::options().create(true).append(true).open(&log_path).unwrap();
-        let mut command = self.create_command(arguments);
         command.stdout(log.try_clone().unwrap()).stderr(log);
         Process { child: command.spawn().unwrap(), log_path }
     }
@@ -91,6 +105,14 @@ pub struct Process {
 impl Process {
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Makes every later write beyond offset `max_bytes` of any file fail.
+    #[cfg(target_os = "linux")]
+    pub fn limit_file_size(&self, max_bytes: u64) {
+        use rustix::process::{Resource, Rlimit, prlimit};
+        let limit = Rlimit { current: Some(max_bytes), maximum: Some(max_bytes) };
+        prlimit(Some(Pid::from_child(&self.child)), Resource::Fsize, limit).unwrap();
     }
 
     pub fn read_output(&self) -> String {

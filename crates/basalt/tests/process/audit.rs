@@ -1,0 +1,97 @@
+//! `basalt audit` and `basalt snapshot` against running nodes.
+
+use std::fs;
+
+use axum::http::Uri;
+use basalt_client::build_http_client;
+use basalt_files::{NetworkFile, NetworkNode};
+use basalt_types::ShardId;
+use serde_json::Value;
+use tokio::net::TcpListener;
+
+use crate::harness::{Network, NetworkOptions, wait_until};
+
+/// Starts a proxy of `node` that flips a bit of every chunk.
+async fn start_tampering_proxy(node: &NetworkNode) -> NetworkNode {
+    let (http_client, upstream_url) = (build_http_client().unwrap(), node.api_url.clone());
+    let router = axum::Router::new().fallback(move |uri: Uri| async move {
+        let request = http_client.get(format!("{upstream_url}{uri}"));
+        let response = request.header("accept", "application/octet-stream").send().await.unwrap();
+        let (status, mut body) = (response.status(), response.bytes().await.unwrap().to_vec());
+        if status.is_success() && uri.path().contains("/chunks/") {
+            let index = body.len() - 16;
+            body[index] ^= 1;
+        }
+        (status, body)
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    NetworkNode { api_url, ..node.clone() }
+}
+
+fn run_audit(network: &Network, arguments: &str) -> Value {
+    serde_json::from_str(&network.workspace.run_command(&format!("audit --json {arguments}")))
+        .unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn audit_passes_only_if_some_node_serves_untampered_chunks() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let status = network.ledger.send_transfer(0, 1, 25).await;
+    let report = run_audit(&network, "--network net/network.json");
+    assert_eq!([&report["from_height"], &report["transaction_count"]], [0, 1]);
+    assert!(report["to_height"].as_u64() >= status.credit_height.map(|height| height.0));
+
+    let honest = network.ledger.file.nodes[0].clone();
+    let proxy = start_tampering_proxy(&honest).await;
+    for (name, nodes) in
+        [("tampered.json", vec![proxy.clone()]), ("mixed.json", vec![proxy, honest])]
+    {
+        let file = NetworkFile { nodes, ..network.ledger.file.clone() };
+        file.write(&network.workspace.resolve_path(name)).unwrap();
+    }
+    network.workspace.assert_failure("audit --network tampered.json", "does not match the hash");
+    assert_eq!(run_audit(&network, "--network mixed.json")["transaction_count"], 1);
+}
+
+#[tokio::test]
+async fn restores_a_shard_whose_replicas_all_lost_their_disks() {
+    let options =
+        NetworkOptions { validator_count: 16, shard_count: 4, ..NetworkOptions::default() };
+    let mut network = Network::start(options).await;
+    let replicas = network.ledger.spec.get_replicas(ShardId(1)).iter().map(|id| id.as_index());
+    let replicas: Vec<_> = replicas.collect();
+
+    // Account 1 receives one transfer in the snapshot and one in the backup's later chunks. It then
+    // sends one that only endorsers will have.
+    network.ledger.send_transfer(0, 1, 100).await;
+    let arguments = "snapshot export --network net/network.json --dir backup --follow";
+    let mut exporter = network.workspace.spawn_command("export", arguments);
+    exporter.wait_for_output("exported shards 0,1,2,3").await;
+    let credit_height = network.ledger.send_transfer(2, 1, 20).await.credit_height.unwrap();
+    wait_until("the backup has the credit", async || {
+        let manifest: Value = network.workspace.read_file("backup/manifest.json").parse().unwrap();
+        manifest["last_height"].as_u64() >= Some(credit_height.0)
+    })
+    .await;
+    drop(exporter);
+    network.ledger.send_transfer(1, 3, 4).await;
+
+    let restore = "snapshot restore --dir backup --home";
+    network
+        .workspace
+        .assert_failure(&format!("{restore} {}", network.get_home(replicas[0])), "in use");
+    network.kill_nodes(replicas.clone());
+    for &replica in &replicas {
+        fs::remove_dir_all(network.workspace.resolve_path(&network.get_home(replica)).join("data"))
+            .unwrap();
+    }
+    network.workspace.run_command("snapshot verify --dir backup --genesis net/genesis.json");
+    network.workspace.run_command(&format!("{restore} {}", network.get_home(replicas[0])));
+    network.start_nodes(replicas).await;
+
+    network.ledger.send_transfer(4, 1, 1000).await;
+    assert_eq!(network.ledger.get_balance_changes(0..5).await, [-100, 1116, -20, 4, -1000]);
+    run_audit(&network, "--network net/network.json --snapshot backup");
+}

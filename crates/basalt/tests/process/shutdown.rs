@@ -1,0 +1,41 @@
+//! A node stops cleanly on SIGTERM and on a storage failure.
+
+use basalt_api::EventsQuery;
+use basalt_types::ShardId;
+
+use crate::harness::{Network, NetworkOptions};
+
+#[tokio::test]
+async fn exits_successfully_on_sigterm_despite_open_event_stream() {
+    let mut network = Network::start(NetworkOptions::default()).await;
+    network.ledger.select_node(0).wait_for_blocks(1).await;
+    let query = EventsQuery { shard: Some(ShardId(0)), ..EventsQuery::default() };
+    let _events = network.ledger.nodes[0].stream_events(query).await.unwrap();
+
+    network.stop_node(0).await;
+
+    let log = network.workspace.read_file("node-0.log");
+    assert!(log.contains("node stopped") && !log.contains("ERROR"), "{log}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn exits_with_error_on_failed_write_and_recovers_after_restart() {
+    let mut network = Network::start(NetworkOptions::default()).await;
+    network.ledger.send_transfer(0, 1, 5).await;
+    network.stop_node(0).await;
+    let arguments = format!("node --home {} --set log.filter=error", network.get_home(0));
+    let mut node = network.workspace.spawn_ignoring_file_size_signal("failing", &arguments);
+    assert_eq!(network.ledger.select_node(0).get_balance_changes([0, 1]).await, [-5, 5]);
+
+    // The limit also applies to the node's output, and leaves room for the error message.
+    node.limit_file_size(4096);
+    let (status, _) = tokio::join!(node.wait_for_exit(), network.ledger.send_transfer(0, 1, 7));
+
+    let output = node.read_output();
+    assert_eq!(status.code(), Some(1), "{output}");
+    assert!(output.contains("storage failed") && output.contains("File too large"), "{output}");
+    network.start_nodes([0]).await;
+    assert_eq!(network.ledger.select_node(0).get_balance_changes([0, 1]).await, [-12, 12]);
+    network.workspace.run_command("audit --network net/network.json");
+}
