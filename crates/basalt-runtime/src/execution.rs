@@ -14,6 +14,7 @@ use basalt_types::{
     ShardId, ShardSummary, SignedTransaction, Transaction,
 };
 
+use crate::hashing::{hash_transactions, hash_values};
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, find_leaf_index};
 use crate::receipts::OutgoingReceipts;
 use crate::{
@@ -173,9 +174,12 @@ pub(crate) fn apply_chunk(
         signature_claims: Vec::with_capacity(input.transactions.len()),
     };
     let applied_ages = executor.apply_incoming()?;
-    let outcomes = (0..input.transactions.len())
-        .map(|index| executor.apply_transaction(index))
-        .collect::<Result<Vec<_>, _>>()?;
+    let transactions = input.transactions.iter().map(|signed| &signed.transaction);
+    let transaction_hashes = hash_transactions(input.spec, transactions);
+    let mut outcomes = Vec::with_capacity(transaction_hashes.len());
+    for (index, &digest) in transaction_hashes.iter().enumerate() {
+        outcomes.push(executor.apply_transaction(index, digest)?);
+    }
     let Executor { account_count, signature_claims, .. } = executor;
 
     let state_root = if state.leaves.is_empty() {
@@ -184,16 +188,15 @@ pub(crate) fn apply_chunk(
         compute_state_root(account_count, &state.compute_leaf_hashes(), &state.proof)
             .expect("a proof keeps its shape when leaves change or are appended")
     };
-    let transaction_hashes: Vec<Hash> = signature_claims.iter().map(|claim| claim.digest).collect();
-    let outcome_leaves = outcomes.iter().zip(&transaction_hashes);
-    let outcome_leaves = outcome_leaves.map(|(outcome, hash)| outcome.compute_leaf_hash(hash));
+    let outcome_leaves =
+        hash_values(HashDomain::TransactionOutcome, transaction_hashes.iter().zip(&outcomes));
     let outgoing = OutgoingReceipts::new(
         input.spec,
         input.height,
         input.shard,
         input.transactions,
         &outcomes,
-        |index| transaction_hashes[index],
+        &transaction_hashes,
     );
     // The tuple has the encoding of a `ChunkBody`, without a copy of the borrowed lists.
     let body = (input.incoming, input.transactions, &outcomes);
@@ -206,7 +209,7 @@ pub(crate) fn apply_chunk(
         account_count,
         body_hash: Hash::from_value(HashDomain::ChunkBody, &body),
         transaction_count: outcomes.len() as u32,
-        outcomes_root: Trie::from_leaves(outcome_leaves.collect()).root(),
+        outcomes_root: Trie::from_leaves(outcome_leaves).root(),
         receipts_root: outgoing.root(),
         credit_counts: outgoing.count_credits(),
         credit_demands: input.credit_demands.to_vec(),
@@ -260,12 +263,11 @@ impl Executor<'_> {
         add_amount().ok_or(ExecutionError::Credit { credit })
     }
 
-    fn apply_transaction(&mut self, index: usize) -> Result<Outcome, ExecutionError> {
+    fn apply_transaction(&mut self, index: usize, digest: Hash) -> Result<Outcome, ExecutionError> {
         let SignedTransaction { ref transaction, signature } = self.input.transactions[index];
         let (sender_position, public_key) = self
             .authorize_transaction(transaction)
             .map_err(|error| ExecutionError::Transaction { index, error })?;
-        let digest = transaction.compute_hash(self.input.spec.chain_id());
         self.signature_claims.push(SignatureClaim { public_key, digest, signature });
         match transaction.operation {
             Operation::Transfer { to, .. } if !self.input.has_recipient(index, to) => {

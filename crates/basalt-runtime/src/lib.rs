@@ -17,6 +17,7 @@ pub mod benchmarking;
 mod builder;
 mod execution;
 mod grants;
+mod hashing;
 mod header_rules;
 mod ledger;
 mod nonces;

@@ -6,6 +6,8 @@ use basalt_types::{
     ReceiptDelivery, ShardId, SignedTransaction, Transaction,
 };
 
+use crate::hashing::{hash_transactions, hash_values};
+
 /// A batch that its source chunk did not emit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -18,11 +20,7 @@ pub enum BatchError {
 
 /// Returns the `details_hash` of the batch that consists of `transfers`.
 pub fn compute_details_hash(spec: &ChainSpec, transfers: &[Transaction]) -> Hash {
-    hash_details(transfers.iter().map(|transfer| transfer.compute_hash(spec.chain_id())))
-}
-
-fn hash_details(transaction_hashes: impl Iterator<Item = Hash>) -> Hash {
-    Hash::from_value(HashDomain::ReceiptDetails, &transaction_hashes.collect::<Vec<_>>())
+    Hash::from_value(HashDomain::ReceiptDetails, &hash_transactions(spec, transfers.iter()))
 }
 
 /// Sums `transfers` by recipient and currency.
@@ -46,21 +44,13 @@ fn sum_credits<'a>(transfers: impl ExactSizeIterator<Item = &'a Transaction>) ->
     credits
 }
 
-/// Checks that `proof` leads from `batch` to `receipts_root`.
-pub(crate) fn verify_batch_proof(
-    spec: &ChainSpec,
-    batch: &ReceiptBatch,
-    proof: &[Hash],
-    receipts_root: &Hash,
+/// Checks that the proof of batch `id`, which yields `actual`, leads to the `expected` root.
+pub(crate) fn validate_receipts_root(
+    id: BatchId,
+    actual: Hash,
+    expected: Hash,
 ) -> Result<(), BatchError> {
-    let id = batch.id;
-    let leaf = (id.destination.0.into(), batch.compute_hash());
-    let actual = compute_root(spec.shard_count().into(), &[leaf], proof)
-        .map_err(|error| BatchError::Proof { id, error })?;
-    if actual != *receipts_root {
-        return Err(BatchError::ReceiptsRoot { id, actual, expected: *receipts_root });
-    }
-    Ok(())
+    if actual == expected { Ok(()) } else { Err(BatchError::ReceiptsRoot { id, actual, expected }) }
 }
 
 /// A delivery that is proved against its source chunk's `receipts_root`.
@@ -83,7 +73,10 @@ impl VerifiedBatch {
             credits: sum_credits(delivery.transfers.iter()),
             details_hash: compute_details_hash(spec, &delivery.transfers),
         };
-        verify_batch_proof(spec, &batch, &delivery.proof, receipts_root)?;
+        let (id, leaf) = (batch.id, (batch.id.destination.0.into(), batch.compute_hash()));
+        let actual = compute_root(spec.shard_count().into(), &[leaf], &delivery.proof)
+            .map_err(|error| BatchError::Proof { id, error })?;
+        validate_receipts_root(id, actual, *receipts_root)?;
         Ok(Self { batch, delivery, receipts_root: *receipts_root })
     }
 
@@ -105,8 +98,10 @@ impl VerifiedBatch {
 
 /// The batches that one chunk emits, and the trie over them.
 pub(crate) struct OutgoingReceipts {
-    /// Each batch with the indexes of its transactions in the chunk, in destination order.
-    batches: Vec<(ReceiptBatch, Vec<usize>)>,
+    /// In destination order.
+    batches: Vec<ReceiptBatch>,
+    /// For each destination, the indexes of its transfers in the chunk.
+    transfer_indexes: Vec<Vec<usize>>,
     trie: Trie,
 }
 
@@ -118,38 +113,48 @@ impl OutgoingReceipts {
         source: ShardId,
         transactions: &[SignedTransaction],
         outcomes: &[Outcome],
-        get_transaction_hash: impl Fn(usize) -> Hash,
+        transaction_hashes: &[Hash],
     ) -> Self {
-        let mut transfers = Vec::with_capacity(transactions.len());
+        let shard_count = usize::from(spec.shard_count());
+        let create_list = |_| Vec::with_capacity(2 * transactions.len() / shard_count);
+        let mut transfer_indexes = Vec::from_iter((0..shard_count).map(create_list));
         for (index, (signed, outcome)) in transactions.iter().zip(outcomes).enumerate() {
             if let Operation::Transfer { to, .. } = signed.transaction.operation
                 && *outcome == Outcome::Applied
                 && spec.get_shard(to) != source
             {
-                transfers.push((spec.get_shard(to), index));
+                transfer_indexes[spec.get_shard(to).as_index()].push(index);
             }
         }
-        transfers.sort_by_key(|&(destination, _)| destination);
-        let mut leaves = vec![Hash::default(); spec.shard_count().into()];
-        let mut batches = Vec::with_capacity(leaves.len().min(transfers.len()));
-        for group in transfers.chunk_by(|left, right| left.0 == right.0) {
-            let destination = group[0].0;
-            let indexes: Vec<usize> = group.iter().map(|&(_, index)| index).collect();
-            let batch = ReceiptBatch {
+        let groups = spec.iter_shards().zip(&transfer_indexes);
+        let groups = Vec::from_iter(groups.filter(|(_, indexes)| !indexes.is_empty()));
+        let details = groups.iter().map(|(_, indexes)| {
+            Vec::from_iter(indexes.iter().map(|&index| &transaction_hashes[index]))
+        });
+        let details_hashes = hash_values(HashDomain::ReceiptDetails, details);
+        let mut batches = Vec::with_capacity(groups.len());
+        for ((destination, indexes), details_hash) in groups.into_iter().zip(details_hashes) {
+            let credits =
+                sum_credits(indexes.iter().map(|&index| &transactions[index].transaction));
+            batches.push(ReceiptBatch {
                 id: BatchId { height, source, destination },
-                credits: sum_credits(indexes.iter().map(|&index| &transactions[index].transaction)),
-                details_hash: hash_details(indexes.iter().copied().map(&get_transaction_hash)),
-            };
-            leaves[destination.as_index()] = batch.compute_hash();
-            batches.push((batch, indexes));
+                credits,
+                details_hash,
+            });
         }
-        Self { batches, trie: Trie::from_leaves(leaves) }
+        let mut leaves = vec![Hash::default(); shard_count];
+        for (batch, hash) in
+            batches.iter().zip(hash_values(HashDomain::ReceiptBatch, batches.iter()))
+        {
+            leaves[batch.id.destination.as_index()] = hash;
+        }
+        Self { batches, transfer_indexes, trie: Trie::from_leaves(leaves) }
     }
 
     fn from_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> Self {
-        Self::new(spec, header.height, header.shard, &body.transactions, &body.outcomes, |index| {
-            body.transactions[index].transaction.compute_hash(spec.chain_id())
-        })
+        let hashes =
+            hash_transactions(spec, body.transactions.iter().map(|signed| &signed.transaction));
+        Self::new(spec, header.height, header.shard, &body.transactions, &body.outcomes, &hashes)
     }
 
     /// The header's `receipts_root`.
@@ -160,7 +165,7 @@ impl OutgoingReceipts {
     /// Returns the header's `credit_counts`. A count saturates at a value above every grant.
     pub fn count_credits(&self) -> Vec<u16> {
         let mut credit_counts = vec![0; self.trie.leaf_count() as usize];
-        for (batch, _) in &self.batches {
+        for batch in &self.batches {
             let credit_count = u16::try_from(batch.credits.len()).unwrap_or(u16::MAX);
             credit_counts[batch.id.destination.as_index()] = credit_count;
         }
@@ -170,9 +175,12 @@ impl OutgoingReceipts {
     /// Returns the delivery of each batch. `transactions` are those of the chunk.
     pub fn build_deliveries(&self, transactions: &[SignedTransaction]) -> Vec<ReceiptDelivery> {
         let copy_transfer = |&index: &usize| transactions[index].transaction.clone();
-        let deliveries = self.batches.iter().map(|(batch, indexes)| ReceiptDelivery {
+        let deliveries = self.batches.iter().map(|batch| ReceiptDelivery {
             id: batch.id,
-            transfers: indexes.iter().map(copy_transfer).collect(),
+            transfers: self.transfer_indexes[batch.id.destination.as_index()]
+                .iter()
+                .map(copy_transfer)
+                .collect(),
             proof: self.trie.prove(&[batch.id.destination.0.into()]),
         });
         deliveries.collect()
@@ -186,5 +194,5 @@ pub fn derive_deliveries(spec: &ChainSpec, chunk: &Chunk) -> Vec<ReceiptDelivery
 
 /// Returns the batches that `chunk` emits, in destination order.
 pub fn derive_batches(spec: &ChainSpec, chunk: &Chunk) -> Vec<ReceiptBatch> {
-    OutgoingReceipts::from_chunk(spec, chunk).batches.into_iter().map(|(batch, _)| batch).collect()
+    OutgoingReceipts::from_chunk(spec, chunk).batches
 }

@@ -6,19 +6,20 @@
 
 use std::io;
 
-use basalt_trie::{ProofError, compute_root, count_path_hashes};
+use basalt_trie::{ProofError, compute_path_roots, compute_root, count_path_hashes};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
-    SignedTransaction,
+    AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, HashDomain, Height, ReceiptBatch,
+    ShardId, SignedTransaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::verify_leaves;
 use crate::execution::{ChunkInput, apply_chunk};
+use crate::hashing::hash_values;
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
-use crate::receipts::verify_batch_proof;
+use crate::receipts::validate_receipts_root;
 use crate::signatures::verify_signatures;
 use crate::witness_size::HASH_BYTES;
 use crate::{
@@ -186,7 +187,7 @@ pub fn validate_previewed_witness(
     ledger.find_summary(shard)?;
     let demands = spec.iter_shards().map(|_| read_varint(&mut reader.remaining));
     let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
-    let incoming = reader.read_incoming(&ledger.get_inbox(shard))?;
+    let incoming = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
     let Varint(transaction_count) = reader.read()?;
     let transactions: Vec<SignedTransaction> = reader.read_list(transaction_count as usize)?;
 
@@ -207,7 +208,7 @@ struct WitnessReader<'a> {
     remaining: &'a [u8],
 }
 
-impl WitnessReader<'_> {
+impl<'a> WitnessReader<'a> {
     #[inline]
     fn read<T: BorshDeserialize>(&mut self) -> io::Result<T> {
         T::deserialize(&mut self.remaining)
@@ -223,10 +224,22 @@ impl WitnessReader<'_> {
         Ok(elements)
     }
 
+    /// Borrows the next `hash_count` hashes.
+    fn read_hashes(&mut self, hash_count: usize) -> io::Result<&'a [[u8; HASH_BYTES]]> {
+        let bytes = self.remaining.split_off(..hash_count * HASH_BYTES);
+        Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.as_chunks().0)
+    }
+
     /// Reads the incoming batches and verifies them against `inbox`.
-    fn read_incoming(&mut self, inbox: &[InboxEntry]) -> Result<Vec<ReceiptBatch>, WitnessError> {
+    fn read_incoming(
+        &mut self,
+        shard: ShardId,
+        inbox: &[InboxEntry],
+    ) -> Result<Vec<ReceiptBatch>, WitnessError> {
         let Varint(batch_count) = self.read()?;
         let mut incoming = Vec::with_capacity(inbox.len());
+        let (mut paths, mut entries) = (Vec::new(), Vec::new());
+        let path_hash_count = count_receipt_proof_hashes(self.spec, shard);
         let mut min_index = 0;
         for _ in 0..batch_count {
             let Varint(index) = self.read()?;
@@ -234,7 +247,15 @@ impl WitnessReader<'_> {
             let entry =
                 entry.ok_or(WitnessError::InboxIndex { index, batch_count: inbox.len() })?;
             incoming.push(self.read_batch(entry)?);
+            paths.push(self.read_hashes(path_hash_count)?);
+            entries.push(entry);
             min_index = index + 1;
+        }
+        let leaves = hash_values(HashDomain::ReceiptBatch, incoming.iter());
+        let roots =
+            compute_path_roots(self.spec.shard_count().into(), shard.0.into(), &leaves, &paths);
+        for (entry, root) in entries.into_iter().zip(roots) {
+            validate_receipts_root(entry.id, root, entry.receipts_root)?;
         }
         find_inbox_indexes(self.spec, inbox, &incoming)?;
         Ok(incoming)
@@ -248,11 +269,7 @@ impl WitnessReader<'_> {
             currency,
             amount,
         });
-        let batch =
-            ReceiptBatch { id: entry.id, credits: credits.collect(), details_hash: self.read()? };
-        let proof = self.read_list(count_receipt_proof_hashes(self.spec, shard))?;
-        verify_batch_proof(self.spec, &batch, &proof, &entry.receipts_root)?;
-        Ok(batch)
+        Ok(ReceiptBatch { id: entry.id, credits: credits.collect(), details_hash: self.read()? })
     }
 
     /// Reads the leaves that `input` touches, takes all remaining hashes but the last as their

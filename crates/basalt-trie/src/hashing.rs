@@ -1,46 +1,19 @@
 //! Standard BLAKE3 of many short inputs at once, with one input per SIMD lane.
 
 use basalt_types::Hash;
-use blake3::{BLOCK_LEN, IncrementCounter, platform::Platform};
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, platform::Platform};
+
+use crate::lanes::{CHUNK_END, CHUNK_START, KEYED_HASH, LANE_COUNT, LaneInput, ROOT, hash_lanes};
 
 /// The BLAKE3 key of inner nodes.
 pub const NODE_KEY: [u8; 32] = *b"basalt merkle trie inner node v1";
 
-// The initialization vector and domain flags of the BLAKE3 specification.
-const IV: [u32; 8] = [
-    0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
-];
-const CHUNK_START: u8 = 1;
-const CHUNK_END: u8 = 2;
-const ROOT: u8 = 8;
-const KEYED_HASH: u8 = 16;
-
 /// Number of inputs per `hash_many` call: a multiple of every SIMD width.
 const GROUP_SIZE: usize = 64;
-
-fn hash_inputs<const N: usize>(
-    inputs: &[[u8; N]],
-    key: &[u32; 8],
-    flags: u8,
-    outputs: &mut Vec<[u8; 32]>,
-) {
-    let platform = Platform::detect();
-    outputs.resize(inputs.len(), [0; 32]);
-    for (inputs, outputs) in inputs.chunks(GROUP_SIZE).zip(outputs.chunks_mut(GROUP_SIZE)) {
-        let mut references = [&inputs[0]; GROUP_SIZE];
-        references.iter_mut().zip(inputs).for_each(|(reference, input)| *reference = input);
-        platform.hash_many(
-            &references[..inputs.len()],
-            key,
-            0,
-            IncrementCounter::No,
-            flags,
-            CHUNK_START,
-            CHUNK_END | ROOT,
-            outputs.as_flattened_mut(),
-        );
-    }
-}
+/// A [`LeafHasher`] hashes its buffered inputs once they have this size, which fits the L1 cache.
+const FLUSH_BYTES: usize = 16 << 10;
+/// Fewer inputs than this are faster to hash one at a time.
+const MIN_USED_LANE_COUNT: usize = 4;
 
 /// Replaces the contents of `parents` with the inner node of each concatenated pair of `children`.
 pub fn hash_nodes(children: &[[u8; 64]], parents: &mut Vec<[u8; 32]>) {
@@ -51,60 +24,111 @@ pub fn hash_nodes(children: &[[u8; 64]], parents: &mut Vec<[u8; 32]>) {
         return;
     }
     let key = std::array::from_fn(|index| u32::from_le_bytes(NODE_KEY.as_chunks().0[index]));
-    hash_inputs(children, &key, KEYED_HASH, parents);
+    let platform = Platform::detect();
+    parents.resize(children.len(), [0; 32]);
+    for (inputs, outputs) in children.chunks(GROUP_SIZE).zip(parents.chunks_mut(GROUP_SIZE)) {
+        let mut references = [&inputs[0]; GROUP_SIZE];
+        references.iter_mut().zip(inputs).for_each(|(reference, input)| *reference = input);
+        platform.hash_many(
+            &references[..inputs.len()],
+            &key,
+            0,
+            IncrementCounter::No,
+            KEYED_HASH,
+            CHUNK_START,
+            CHUNK_END | ROOT,
+            outputs.as_flattened_mut(),
+        );
+    }
 }
 
-/// Computes the unkeyed BLAKE3 hashes of inputs padded with zeros to a multiple of 64 bytes.
-///
-/// Inputs must be self-delimiting, so that padding cannot make two of them equal.
+/// An input in the buffer of a [`LeafHasher`].
+#[derive(Debug)]
+struct PendingInput {
+    start: usize,
+    byte_count: usize,
+    block_count: usize,
+    hash_index: usize,
+}
+
+/// Computes the unkeyed BLAKE3 hashes of many short inputs.
 #[derive(Debug)]
 pub struct LeafHasher {
-    input: Vec<u8>,
-    block_counts: Vec<usize>,
-    single_blocks: Vec<[u8; BLOCK_LEN]>,
-    double_blocks: Vec<[u8; 2 * BLOCK_LEN]>,
-    long_input_hashes: Vec<[u8; 32]>,
+    /// The pending inputs, each padded with zeros to whole blocks.
+    buffer: Vec<u8>,
+    pending: Vec<PendingInput>,
+    hashes: Vec<Hash>,
 }
 
 impl LeafHasher {
     /// Creates a hasher with capacity for `input_count` short inputs.
     pub fn with_capacity(input_count: usize) -> Self {
         Self {
-            input: Vec::with_capacity(2 * BLOCK_LEN),
-            block_counts: Vec::with_capacity(input_count),
-            single_blocks: Vec::with_capacity(input_count),
-            double_blocks: Vec::new(),
-            long_input_hashes: Vec::new(),
+            buffer: Vec::with_capacity((3 * BLOCK_LEN * input_count).min(FLUSH_BYTES + CHUNK_LEN)),
+            pending: Vec::with_capacity(input_count.min(FLUSH_BYTES / BLOCK_LEN)),
+            hashes: Vec::with_capacity(input_count),
         }
     }
 
-    /// Adds the input that `write_input` appends to an empty buffer.
+    /// Adds the input that `write_input` appends to its argument, padded with zeros to a multiple
+    /// of 64 bytes. Inputs must be self-delimiting, so that padding cannot make two of them equal.
     #[inline]
     pub fn push(&mut self, write_input: impl FnOnce(&mut Vec<u8>)) {
-        self.input.clear();
-        write_input(&mut self.input);
-        let block_count = self.input.len().div_ceil(BLOCK_LEN);
-        self.input.extend_from_slice(&[0; BLOCK_LEN]);
-        let padded = &self.input[..block_count * BLOCK_LEN];
-        self.block_counts.push(block_count);
-        match block_count {
-            1 => self.single_blocks.push(padded.as_chunks().0[0]),
-            2 => self.double_blocks.push(padded.as_chunks().0[0]),
-            _ => self.long_input_hashes.push(blake3::hash(padded).into()),
+        let start = self.buffer.len();
+        write_input(&mut self.buffer);
+        self.finish_input(start, (self.buffer.len() - start).next_multiple_of(BLOCK_LEN));
+    }
+
+    /// Adds the input that `write_input` appends to its argument.
+    #[inline]
+    pub fn push_unpadded(&mut self, write_input: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.buffer.len();
+        write_input(&mut self.buffer);
+        self.finish_input(start, self.buffer.len() - start);
+    }
+
+    #[inline]
+    fn finish_input(&mut self, start: usize, byte_count: usize) {
+        let block_count = byte_count.div_ceil(BLOCK_LEN).max(1);
+        self.buffer.extend_from_slice(&[0; BLOCK_LEN]);
+        self.buffer.truncate(start + block_count * BLOCK_LEN);
+        let hash_index = self.hashes.len();
+        self.pending.push(PendingInput { start, byte_count, block_count, hash_index });
+        self.hashes.push(Hash::default());
+        if self.buffer.len() >= FLUSH_BYTES {
+            self.hash_pending_inputs();
         }
+    }
+
+    fn hash_pending_inputs(&mut self) {
+        // A group takes as long as its longest input, so similar lengths are grouped.
+        self.pending.sort_unstable_by_key(|input| input.block_count);
+        let mut grouped_count = self.pending.partition_point(|input| input.byte_count <= CHUNK_LEN);
+        if grouped_count % LANE_COUNT < MIN_USED_LANE_COUNT {
+            grouped_count -= grouped_count % LANE_COUNT;
+        }
+        for group in self.pending[..grouped_count].chunks(LANE_COUNT) {
+            let mut lanes = [LaneInput::default(); LANE_COUNT];
+            for (lane, input) in lanes.iter_mut().zip(group) {
+                let blocks = &self.buffer[input.start..].as_chunks().0[..input.block_count];
+                *lane = LaneInput { blocks, byte_count: input.byte_count };
+            }
+            for (input, hash) in group.iter().zip(&hash_lanes(&lanes)) {
+                self.hashes[input.hash_index] = Hash(*hash);
+            }
+        }
+        for input in &self.pending[grouped_count..] {
+            let bytes = &self.buffer[input.start..][..input.byte_count];
+            self.hashes[input.hash_index] = Hash(blake3::hash(bytes).into());
+        }
+        self.pending.clear();
+        self.buffer.clear();
     }
 
     /// Returns the hashes in the order of the inputs.
-    pub fn finalize(self) -> Vec<Hash> {
-        let (mut singles, mut doubles) = (Vec::new(), Vec::new());
-        hash_inputs(&self.single_blocks, &IV, 0, &mut singles);
-        hash_inputs(&self.double_blocks, &IV, 0, &mut doubles);
-        let mut groups = [self.long_input_hashes.iter(), singles.iter(), doubles.iter()];
-        let take_hash = |&block_count: &usize| {
-            let group = &mut groups[if block_count > 2 { 0 } else { block_count }];
-            Hash(*group.next().expect("each input has a hash in the group of its block_count"))
-        };
-        self.block_counts.iter().map(take_hash).collect()
+    pub fn finalize(mut self) -> Vec<Hash> {
+        self.hash_pending_inputs();
+        self.hashes
     }
 }
 
@@ -122,6 +146,20 @@ mod tests {
             let expected: Vec<[u8; 32]> =
                 children.iter().map(|pair| blake3::keyed_hash(&NODE_KEY, pair).into()).collect();
             prop_assert_eq!(parents, expected);
+        }
+
+        #[test]
+        fn hashes_unpadded_inputs_like_plain_blake3(
+            bytes in vec(any::<u8>(), 1200),
+            lengths in vec(prop_oneof![0..130_usize, 0..1100_usize, 1023..1026_usize], 0..100),
+        ) {
+            let mut hasher = LeafHasher::with_capacity(0);
+            let mut expected = Vec::new();
+            for (start, length) in lengths.into_iter().enumerate() {
+                hasher.push_unpadded(|buffer| buffer.extend(&bytes[start..][..length]));
+                expected.push(Hash(blake3::hash(&bytes[start..][..length]).into()));
+            }
+            prop_assert_eq!(hasher.finalize(), expected);
         }
 
         #[test]

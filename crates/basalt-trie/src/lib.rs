@@ -9,12 +9,13 @@
 //! level 0 upward and by ascending index within a level. Each set has exactly one valid proof.
 
 mod hashing;
+mod lanes;
 mod proof;
 mod trie;
 
 pub use hashing::{LeafHasher, NODE_KEY, hash_nodes};
 pub use proof::{
-    ProofError, ProofSizeCounter, compute_root, compute_update, count_max_proof_hashes,
-    count_path_hashes,
+    ProofError, ProofSizeCounter, compute_path_roots, compute_root, compute_update,
+    count_max_proof_hashes, count_path_hashes,
 };
 pub use trie::{Trie, TrieUpdate};

@@ -109,14 +109,48 @@ fn evaluate_proof(
     }
 }
 
+/// Returns the root that each of `leaves` implies at `index` in its own trie of `leaf_count` leaves.
+/// This is [`compute_root`] for many single paths, with one path per SIMD lane.
+///
+/// # Panics
+/// Unless `paths` has one proof of [`count_path_hashes`] hashes for each leaf.
+pub fn compute_path_roots(
+    leaf_count: u32,
+    index: u32,
+    leaves: &[Hash],
+    paths: &[&[[u8; 32]]],
+) -> Vec<Hash> {
+    let hash_count = count_path_hashes(leaf_count, index);
+    let is_valid = paths.len() == leaves.len() && paths.iter().all(|path| path.len() == hash_count);
+    assert!(is_valid, "paths must have {hash_count} hashes for each leaf");
+    let mut nodes = Vec::from_iter(leaves.iter().map(|leaf| leaf.0));
+    let mut pairs = vec![[[0; 32]; 2]; leaves.len()];
+    let mut position = 0;
+    for level in 0..compute_depth(leaf_count) {
+        let (side, has_sibling) =
+            ((index >> level) as usize & 1, has_sibling(leaf_count, index, level));
+        for ((pair, node), path) in pairs.iter_mut().zip(&nodes).zip(paths) {
+            pair[side] = *node;
+            pair[side ^ 1] = if has_sibling { path[position] } else { [0; 32] };
+        }
+        position += usize::from(has_sibling);
+        hash_nodes(pairs.as_flattened().as_flattened().as_chunks().0, &mut nodes);
+    }
+    nodes.into_iter().map(Hash).collect()
+}
+
+/// Returns whether the ancestor at `level` of the leaf at `index` has a sibling.
+fn has_sibling(leaf_count: u32, index: u32, level: u32) -> bool {
+    ((index >> level) ^ 1) << level < leaf_count
+}
+
 fn compute_depth(leaf_count: u32) -> u32 {
     u64::from(leaf_count).next_power_of_two().ilog2()
 }
 
 /// Returns the length of the proof for the single leaf at `index`.
 pub fn count_path_hashes(leaf_count: u32, index: u32) -> usize {
-    let has_sibling = |level: &u32| ((index >> level) ^ 1) << level < leaf_count;
-    (0..compute_depth(leaf_count)).filter(has_sibling).count()
+    (0..compute_depth(leaf_count)).filter(|&level| has_sibling(leaf_count, index, level)).count()
 }
 
 /// Returns an upper bound on the length of a proof for at most `proved_count` leaves.

@@ -1,7 +1,7 @@
 //! Roots, proofs and updates, compared with a plain BLAKE3 implementation.
 
 use basalt_trie::{
-    NODE_KEY, ProofError, ProofSizeCounter, Trie, compute_root, compute_update,
+    NODE_KEY, ProofError, ProofSizeCounter, Trie, compute_path_roots, compute_root, compute_update,
     count_max_proof_hashes, count_path_hashes,
 };
 use basalt_types::Hash;
@@ -93,6 +93,21 @@ proptest! {
         let mut expected: Vec<Hash> = (0..new_count).map(build_leaf).collect();
         changes.iter().for_each(|&(index, hash)| expected[index as usize] = hash);
         prop_assert_eq!(trie, Trie::from_leaves(expected));
+    }
+
+    #[test]
+    fn computes_the_roots_of_many_paths((leaf_count, indexes) in generate_selection()) {
+        let tries = [0, 1, 2].map(|start| {
+            Trie::from_leaves((start..start + leaf_count).map(build_leaf).collect())
+        });
+        for index in indexes.into_iter().chain([leaf_count - 1]) {
+            let leaves = [0, 1, 2].map(|start| build_leaf(start + index));
+            let prove = |trie: &Trie| Vec::from_iter(trie.prove(&[index]).iter().map(|hash| hash.0));
+            let paths = tries.each_ref().map(prove);
+            let paths = paths.each_ref().map(Vec::as_slice);
+            let expected = tries.each_ref().map(Trie::root);
+            prop_assert_eq!(compute_path_roots(leaf_count, index, &leaves, &paths), expected);
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use basalt_runtime::{
     BuiltChunk, LedgerState, MAX_CREDIT_DELAY_BLOCKS, ShardState, VerifiedTransaction,
     derive_batches, derive_deliveries,
 };
+use basalt_trie::Trie;
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
     AccountId, Amount, CurrencyId, DeclineReason, Height, Operation, Outcome, Parameters,
@@ -111,6 +112,9 @@ proptest! {
             let mut audited_states = fixture.states.clone();
             for BuiltChunk { chunk, deliveries, .. } in &chunks {
                 assert_eq!(chunk.header.body_hash, chunk.body.compute_hash());
+let results = chunk.body.transactions.iter().zip(&chunk.body.outcomes);
+let outcome_leaves = results.map(|(signed, outcome)| outcome.compute_leaf_hash(&signed.transaction.compute_hash(fixture.spec().chain_id())));
+assert_eq!(chunk.header.outcomes_root, Trie::from_leaves(outcome_leaves.collect()).root());
                 assert_eq!(&derive_deliveries(fixture.spec(), chunk), deliveries);
                 let state = &mut audited_states[chunk.header.shard.as_index()];
                 state.commit(state.audit_chunk(&fixture.context, chunk)?);
