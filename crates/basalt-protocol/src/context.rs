@@ -15,11 +15,11 @@ use basalt_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::peers::PeerRecords;
 use crate::{
     Action, Completion, Event, HeightMessage, HeightStep, Job, Lane, Message, Node, NodeSetup, Now,
     Priority, ProtocolConfig, Role,
 };
+use crate::{peers::PeerRecords, quota::Quotas};
 
 /// Number of finalized blocks kept in memory.
 const RECENT_BLOCK_COUNT: usize = 16;
@@ -73,6 +73,7 @@ pub(crate) struct Context {
     pub recent_blocks: VecDeque<RecentBlock>,
     pub rng: ChaCha8Rng,
     pub peers: PeerRecords,
+    pub quotas: Quotas,
     pub actions: Vec<Action>,
     /// Messages to dispatch before the current input is complete.
     pub local_messages: VecDeque<(PeerId, Message)>,
@@ -102,6 +103,7 @@ impl Context {
             recent_blocks: VecDeque::new(),
             rng: ChaCha8Rng::from_seed(setup.random_seed),
             peers: PeerRecords::default(),
+            quotas: Quotas::default(),
             actions: Vec::new(),
             local_messages: VecDeque::new(),
             next_deadline: now.monotonic,

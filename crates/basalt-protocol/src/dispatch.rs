@@ -1,7 +1,9 @@
 //! Routes each input to the component that handles it.
 
+use std::sync::Arc;
+
 use basalt_mempool::AdmissionError;
-use basalt_types::{Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
 
 use crate::{
     Action, HeightMessage, Input, Message, Node, Standing, context::Context, replica::Replica,
@@ -199,7 +201,7 @@ impl Node {
             }
             HeightMessage::CandidateRequest { block_hash } => {
                 if let Some(block) = current.consensus.find_block(&block_hash) {
-                    context.send_at_height([from], HeightMessage::Candidate(block));
+                    send_candidate(context, from, block);
                 }
             }
             HeightMessage::Candidate(block) => current.consensus.handle_candidate(context, block),
@@ -215,14 +217,20 @@ fn answer_lagging_peer(
     message: &HeightMessage,
 ) {
     let recent = context.recent_blocks.iter().find(|recent| recent.duties.height() == height);
-    let answer = match (message, recent) {
+    match (message, recent) {
         (HeightMessage::CandidateRequest { .. }, Some(recent)) => {
-            Message::AtHeight(height, HeightMessage::Candidate(recent.finalized.block.clone()))
+            send_candidate(context, from, recent.finalized.block.clone())
         }
         (HeightMessage::Vote(signed), _) if signed.vote.kind == basalt_types::VoteKind::Timeout => {
-            Message::Head(context.head.height())
+            context.send([from], Message::Head(context.head.height()))
         }
-        _ => return,
-    };
-    context.send([from], answer);
+        _ => {}
+    }
+}
+
+fn send_candidate(context: &mut Context, requester: ValidatorId, block: Arc<Block>) {
+    if context.admit_request(requester.into(), 1) {
+        let answer = Message::AtHeight(block.header.height, HeightMessage::Candidate(block));
+        context.send_answer(requester.into(), answer);
+    }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
-use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, Statement};
+use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, Statement};
 
 use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
 use crate::recovery::{ReadBarrier, Recovery};
@@ -27,7 +27,10 @@ pub(crate) struct CurrentHeight {
     pub assembler: Assembler,
     pub acknowledgements: AcknowledgementPool,
     pub consensus: Consensus,
-    has_acknowledged_parent: bool,
+    /// This validator's acknowledgement of the parent block, once it is signed.
+    own_acknowledgement: Option<SignatureShare>,
+    /// The round and its number of timeout votes when that was last sent.
+    acknowledged_at: Option<(Round, u32)>,
 }
 
 impl CurrentHeight {
@@ -50,7 +53,8 @@ impl CurrentHeight {
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementPool::new(context),
             consensus: Consensus::new(context, record),
-            has_acknowledged_parent: false,
+            own_acknowledgement: None,
+            acknowledged_at: None,
         }
     }
 
@@ -205,6 +209,9 @@ impl Node {
         let context = &mut self.context;
         context.next_deadline = context.now + context.scale_ms(MAX_POLL_INTERVAL_MS);
         self.recovery.poll(context, self.write_ahead.record());
+        if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
+            self.write_ahead.invalidate_log();
+        }
         self.replicas.values_mut().for_each(|replica| replica.poll(context));
         if context.validator_id().is_some() {
             self.poll_duties();
@@ -256,22 +263,27 @@ impl Node {
         self.acknowledge_head();
     }
 
+    /// Sends the acknowledgement to the proposers of this round and the next, and again with each
+    /// new round and timeout vote, so that the block that ends a halt records who is absent.
     fn acknowledge_head(&mut self) {
+        let round = self.current.consensus.round();
+        let position = Some((round, self.current.consensus.count_timeout_votes()));
         let (context, height) = (&self.context, self.context.head.height());
         let is_durable =
             |replica: &Replica| replica.follower.durable_height >= Some(height.saturating_sub(1));
-        if self.current.has_acknowledged_parent || !self.replicas.values().all(is_durable) {
+        if self.current.acknowledged_at == position || !self.replicas.values().all(is_durable) {
             return;
         }
-        self.current.has_acknowledged_parent = true;
+        self.current.acknowledged_at = position;
         // An acknowledgement on the chain above the vote record then proves a rollback.
         if self.write_ahead.record().height < height {
             self.write_ahead.store_record(VoteRecord { height, ..VoteRecord::default() });
         }
-        let share = context
-            .identity()
-            .sign_statement(Statement::Acknowledgement { block_hash: context.head.hash() });
-        let proposers = [Round(0), Round(1)].map(|round| context.head.duties().get_proposer(round));
+        let statement = Statement::Acknowledgement { block_hash: context.head.hash() };
+        let sign = || context.identity().sign_statement(statement);
+        let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
+        let proposers =
+            [round, round.next()].map(|round| context.head.duties().get_proposer(round));
         self.write_ahead.send_after_sync(
             context,
             proposers.to_vec(),

@@ -39,19 +39,25 @@ impl Server {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, from: PeerId, request: Request) {
+        let item_count = match &request {
+            Request::Chunks { pointers, .. } => pointers.len(),
+            Request::Receipts(ids) => ids.len(),
+            Request::AppliedReceipts { heights, .. } => heights.len(),
+            Request::ChunkHeaders { newest, floor, .. } => {
+                newest.height.count_blocks_since(*floor).min(MAX_REQUEST_ITEMS as u64) as usize
+            }
+            _ => 1,
+        };
+        if item_count > MAX_REQUEST_ITEMS || !context.admit_request(from, item_count) {
+            return;
+        }
         if let Request::Blocks { first_height, .. } = request
             && self.serve_blocks_from_memory(context, from, first_height)
         {
             return;
         }
-        let item_count = match &request {
-            Request::Chunks { pointers, .. } => pointers.len(),
-            Request::Receipts(ids) => ids.len(),
-            Request::AppliedReceipts { heights, .. } => heights.len(),
-            _ => 1,
-        };
         let queued_count = self.queued_counts.entry(from).or_default();
-        if *queued_count == MAX_REQUESTS_PER_PEER || item_count > MAX_REQUEST_ITEMS {
+        if *queued_count == MAX_REQUESTS_PER_PEER {
             return;
         }
         *queued_count += 1;
@@ -60,7 +66,7 @@ impl Server {
         context.spawn_job(Lane::Serving, "serve_request", work, move |node, answer| {
             node.server.queued_counts.entry(from).and_modify(|count| *count -= 1);
             if let Some(message) = answer {
-                node.context.send([from], message);
+                node.context.send_answer(from, message);
             }
         });
     }
@@ -87,7 +93,7 @@ impl Server {
                 .range(start_index..)
                 .map(|recent| recent.finalized.clone())
                 .collect();
-            context.send([from], Message::Blocks(blocks));
+            context.send_answer(from, Message::Blocks(blocks));
         }
         true
     }

@@ -15,6 +15,8 @@ use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 
 /// With this many unwritten blocks, the node stops advancing its head.
 const MAX_PENDING_BLOCKS: usize = 256;
+/// Replaces the record of an outdated vote log. It does not decode, so the log counts as corrupt.
+const OUTDATED_MARKER: &[u8] = b"outdated";
 
 /// What a validator has signed at its latest height.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -64,12 +66,20 @@ pub(crate) fn load_head(
 struct Batch {
     blocks: Vec<FinalizedBlock>,
     checkpoints: Vec<Arc<ChainHead>>,
+    invalidates_log: bool,
     record: Option<VoteRecord>,
     messages: Vec<(Vec<ValidatorId>, Message)>,
 }
 
 impl Batch {
+    fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.messages.is_empty() && !self.invalidates_log
+    }
+
     fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
+        if self.invalidates_log {
+            store.votes().write_synced(OUTDATED_MARKER)?;
+        }
         for finalized in &self.blocks {
             store.blocks().put(finalized.block.header.height, finalized)?;
         }
@@ -115,6 +125,12 @@ impl WriteAhead {
         self.record = record;
     }
 
+    /// Keeps later processes from resuming from the log. The peers that revealed its rollback hold
+    /// their evidence only in memory.
+    pub fn invalidate_log(&mut self) {
+        self.pending.invalidates_log = true;
+    }
+
     /// Sends `message` once everything stored so far is on disk.
     pub fn send_after_sync(
         &mut self,
@@ -126,7 +142,7 @@ impl WriteAhead {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.is_writing || (self.pending.blocks.is_empty() && self.pending.messages.is_empty()) {
+        if self.is_writing || self.pending.is_empty() {
             return;
         }
         self.is_writing = true;

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 use std::process::ExitCode;
 
 use basalt_sim::{Counters, Scenario, Simulation};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use tracing::level_filters::LevelFilter;
 
@@ -23,6 +23,25 @@ struct Arguments {
     /// `info` prints the scenario, faults and blocks, `debug` adds events, `trace` adds messages.
     #[arg(long, default_value_t = LevelFilter::OFF)]
     log: LevelFilter,
+    /// Runs only the seeds of the range that have this kind of faulty minority.
+    #[arg(long)]
+    only: Option<Minority>,
+}
+
+/// The validators that are still faulty during the progress check.
+#[derive(Clone, Copy, ValueEnum)]
+enum Minority {
+    Stopped,
+    Byzantine,
+}
+
+impl Minority {
+    fn occurs_in(self, scenario: &Scenario) -> bool {
+        match self {
+            Self::Stopped => scenario.lasting_fault.is_some(),
+            Self::Byzantine => !scenario.adversary.validators.is_empty(),
+        }
+    }
 }
 
 fn run_seed(seed: u64) -> Counters {
@@ -35,26 +54,28 @@ fn run_seed(seed: u64) -> Counters {
             Err(violation) => Err(format!("at {:.3?}: {violation}", simulation.now())),
         }
     });
-    result.unwrap_or_else(|_| Err("with a panic".into())).unwrap_or_else(|reason| {
-        println!("seed {seed} failed {reason}");
-        let mut counters = Counters::default();
-        counters.add("seeds.failed", 1);
-        counters
-    })
+    let result = result.unwrap_or_else(|_| Err("with a panic".into()));
+    let result = result.inspect_err(|reason| println!("seed {seed} failed {reason}"));
+    let name = if result.is_ok() { "seeds.passed" } else { "seeds.failed" };
+    let mut counters = result.unwrap_or_default();
+    counters.add(name, 1);
+    counters
 }
 
 fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
-    let Arguments { seed, count, threads, log } = Arguments::parse();
+    let Arguments { seed, count, threads, log, only } = Arguments::parse();
     let subscriber = tracing_subscriber::fmt().with_max_level(log).with_ansi(false);
     subscriber.without_time().with_target(false).init();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
-    let seeds = (seed..seed.saturating_add(count)).par_bridge();
+    let is_selected =
+        |&seed: &u64| only.is_none_or(|only| only.occurs_in(&Scenario::from_seed(seed)));
+    let seeds = (seed..seed.saturating_add(count)).par_bridge().filter(is_selected);
     let totals = seeds.map(run_seed).reduce(Counters::default, |mut totals, counters| {
         totals.merge(&counters);
         totals
     });
     totals.iter().for_each(|(name, total)| println!("{name:36} {total:>14}"));
-    let failure_count = totals.get("seeds.failed");
-    println!("{} of {count} seeds passed", count - failure_count);
+    let [pass_count, failure_count] = ["seeds.passed", "seeds.failed"].map(|name| totals.get(name));
+    println!("{pass_count} of {} seeds passed", pass_count + failure_count);
     Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

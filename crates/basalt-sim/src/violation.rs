@@ -14,7 +14,7 @@ pub enum Violation {
     ConflictingBlock { node: PeerId, height: Height, hash: Hash },
     #[error("P1: block {height} has signed_stake {signed_stake} of total_stake {total_stake}")]
     MissingPrecommits { height: Height, signed_stake: u64, total_stake: u64 },
-    #[error("P1: no node has sent the body of the chunk of shard {shard} at height {height}")]
+    #[error("P1: no honest endorser has stored the chunk of shard {shard} at height {height}")]
     UnavailableChunk { shard: ShardId, height: Height },
     #[error("P1: node {node} lost the chunk of shard {shard} that it endorsed at height {height}")]
     LostEndorsedChunk { node: PeerId, shard: ShardId, height: Height },

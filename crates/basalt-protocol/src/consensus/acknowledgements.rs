@@ -38,6 +38,14 @@ impl AcknowledgementPool {
         self.latest.clone()
     }
 
+    /// Returns whether a quorum has arrived but is not aggregated yet.
+    pub fn is_quorum_pending(&self, context: &Context) -> bool {
+        let quorum_stake = context.spec.quorum_stake();
+        let lacks_quorum =
+            |latest: &Acknowledgements| latest.sum_timely_stake(&context.spec) < quorum_stake;
+        self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
+    }
+
     pub fn handle_share(&mut self, context: &Context, from: ValidatorId, share: SignatureShare) {
         if !self.tally.add_share(from, share, context.spec.get_validator(from).stake) {
             return;

@@ -26,6 +26,8 @@ pub(super) struct Candidates {
     /// `None` marks a block that does not extend the head.
     blocks: BTreeMap<Hash, Option<Candidate>>,
     fetches: BTreeMap<Hash, Retry>,
+    /// For a block with a certificate, a validator that reported it as its lock.
+    holders: BTreeMap<Hash, ValidatorId>,
 }
 
 impl Candidates {
@@ -79,7 +81,12 @@ impl Candidates {
         }
     }
 
-    /// Asks the signers of `certificate` for its block, if that is missing.
+    pub fn record_holder(&mut self, certificate: &VoteCertificate, holder: ValidatorId) {
+        self.holders.extend(certificate.vote.kind.get_block_hash().zip(Some(holder)));
+    }
+
+    /// Asks for the block of `certificate`, if that is missing: first its holder, which is known to
+    /// be running, then the signers.
     pub fn fetch_block(&mut self, context: &mut Context, certificate: &VoteCertificate) {
         if let Some(block_hash) = certificate.vote.kind.get_block_hash()
             && !self.blocks.contains_key(&block_hash)
@@ -91,7 +98,8 @@ impl Candidates {
         {
             let signers =
                 certificate.aggregate.signers.iter().map(|index| ValidatorId(index as u16));
-            let peer = context.choose_peer(signers, attempt_index);
+            let holder = self.holders.remove(&block_hash);
+            let peer = holder.or_else(|| context.choose_peer(signers, attempt_index));
             context.send_at_height(peer, HeightMessage::CandidateRequest { block_hash });
         }
     }

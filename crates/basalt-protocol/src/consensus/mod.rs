@@ -12,7 +12,10 @@
 //! - Timeout votes go to the next round's collectors, then repeatedly to every validator. A
 //!   validator in a later round answers with its certificate. Rounds thus advance only with a
 //!   quorum, and timeouts do not grow during a halt.
-//! - On entering a round, a validator sends its lock to the proposer, which replaces gossip.
+//! - A validator sends its lock to a round's proposer with its timeout vote of the round before,
+//!   and again on entering the round, which replaces gossip.
+//! - Timeouts grow with each round that had a proposal, even a late one. A round without one says
+//!   little about the network's delay, so only every fourth round adds to them as well.
 
 mod acknowledgements;
 mod assembler;
@@ -44,8 +47,10 @@ pub use voter::Voter;
 const PROPOSAL_TIMEOUT_MS: u32 = 400;
 /// Additional time for a round that has a proposal.
 const VOTING_TIMEOUT_MS: u32 = 900;
-/// Growth of each timeout per round.
+/// The unit by which timeouts grow.
 const TIMEOUT_STEP_MS: u32 = 250;
+/// Number of rounds after which timeouts grow even without a proposal.
+const ROUNDS_PER_TIMEOUT_STEP: u32 = 4;
 const MAX_TIMEOUT_STEPS: u32 = 6;
 /// Interval between repetitions of a timeout vote, before backoff.
 const TIMEOUT_REPEAT_MS: u32 = 700;
@@ -82,6 +87,8 @@ pub(crate) struct Consensus {
     round_state: RoundState,
     /// Rounds above 0 whose own proposer has sent a timeout vote.
     declined_rounds: BTreeSet<Round>,
+    /// Rounds through the current one from which a signed proposal has arrived.
+    proposed_rounds: BTreeSet<Round>,
     prevote_certificates: BTreeMap<Round, VoteCertificate>,
     commit_certificate: Option<VoteCertificate>,
     candidates: Candidates,
@@ -104,6 +111,7 @@ impl Consensus {
             prevote_certificates: BTreeMap::new(),
             commit_certificate: None,
             declined_rounds: BTreeSet::new(),
+            proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
         };
@@ -116,6 +124,11 @@ impl Consensus {
 
     pub fn round(&self) -> Round {
         self.voter.round()
+    }
+
+    /// Returns how often this validator has sent its timeout vote of the current round.
+    pub fn count_timeout_votes(&self) -> u32 {
+        self.round_state.timeout_retry.attempt_count
     }
 
     /// Returns the finalized block and the head after it, once both are known.
@@ -165,7 +178,12 @@ impl Consensus {
             return;
         }
         match context.spec.verify_certificate(&certificate) {
-            Ok(()) => self.accept_certificate(context, certificate),
+            Ok(()) => {
+                if certificate.vote.round < self.round() || self.count_timeout_votes() > 0 {
+                    self.candidates.record_holder(&certificate, from);
+                }
+                self.accept_certificate(context, certificate)
+            }
             Err(error) => context.ban_peer(from, error),
         }
     }
@@ -248,12 +266,15 @@ impl Consensus {
         }
         context.report_event(Event::RoundEntered { height: context.height(), round });
         self.round_state = RoundState::new(context, round, Some(certificate.clone()));
-        let lock_certificate = self.get_lock().map(|(certificate, _)| certificate);
-        for certificate in lock_certificate.into_iter().chain([certificate]) {
-            context.send_at_height(
-                [self.round_state.proposer],
-                HeightMessage::Certificate(certificate),
-            );
+        self.send_lock(context, round);
+        context
+            .send_at_height([self.round_state.proposer], HeightMessage::Certificate(certificate));
+    }
+
+    fn send_lock(&self, context: &mut Context, round: Round) {
+        if let Some((certificate, _)) = self.get_lock() {
+            let proposer = context.head.duties().get_proposer(round);
+            context.send_at_height([proposer], HeightMessage::Certificate(certificate));
         }
     }
 
@@ -287,19 +308,20 @@ impl Consensus {
     }
 
     fn count_timeout_steps(&self) -> u32 {
-        self.round().0.min(MAX_TIMEOUT_STEPS)
+        let proposal_count = self.proposed_rounds.range(..self.round()).count() as u32;
+        let step_count = 1 + proposal_count + self.round().0 / ROUNDS_PER_TIMEOUT_STEP;
+        step_count.min(self.round().0).min(MAX_TIMEOUT_STEPS)
     }
 
     /// Returns when the round's proposer stops waiting: for certificates in round 0, and for the
-    /// other validators' locks from round 2 on. Round 1 usually replaces a dead proposer, so it
-    /// does not wait.
+    /// locks of the slowest validators in later rounds. The first rounds do not wait for those,
+    /// because most locks arrive with the timeout votes.
     fn get_proposal_deadline(&self, context: &Context) -> Duration {
-        match self.count_timeout_steps().checked_sub(1) {
-            None => context.get_endorsement_deadline(),
-            Some(step_count) => {
-                self.round_state.entered_at + context.scale_ms(step_count * TIMEOUT_STEP_MS)
-            }
+        if self.round().0 == 0 {
+            return context.get_endorsement_deadline();
         }
+        let step_count = MAX_TIMEOUT_STEPS.min(self.round().0 / ROUNDS_PER_TIMEOUT_STEP);
+        self.round_state.entered_at + context.scale_ms(step_count * TIMEOUT_STEP_MS)
     }
 
     fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool) {
@@ -311,6 +333,7 @@ impl Consensus {
             && let Some(attempt_index) =
                 self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
         {
+            self.send_lock(context, self.round().next());
             let signed = self.sign_vote(context, VoteKind::Timeout);
             let recipients = match attempt_index {
                 0 => get_collectors(context, signed.vote),

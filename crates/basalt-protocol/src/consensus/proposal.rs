@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    Block, BlockBody, Signature, Statement, ValidatorId, VoteCertificate, VoteKind,
+    Block, BlockBody, ChainSpec, Signature, Statement, ValidatorId, VoteCertificate, VoteKind,
 };
 use rand::seq::SliceRandom;
 
@@ -34,8 +35,16 @@ impl Consensus {
         let round = proposal.round;
         let is_redundant =
             self.round_state.proposal.is_some() && (!should_relay || self.round_state.has_relayed);
-        if round < self.round() || (round == self.round() && is_redundant) {
+        let is_obsolete = round < self.round() && self.proposed_rounds.contains(&round);
+        if is_obsolete || (round == self.round() && is_redundant) {
             return;
+        }
+        // Relays multiply a proposal before they validate its block.
+        let (byte_count, limit) =
+            (count_encoded_bytes(&*proposal), compute_max_bytes(&context.spec));
+        if byte_count > limit {
+            return context
+                .ban_peer(from, format!("proposal of {byte_count} bytes, limit {limit}"));
         }
         let proposer = context.head.duties().get_proposer(round);
         let digest = proposal.compute_digest(context.spec.chain_id());
@@ -47,7 +56,14 @@ impl Consensus {
         for certificate in
             [&proposal.entry_certificate, &proposal.earlier_prevotes].into_iter().flatten()
         {
-            self.handle_certificate(context, proposer, certificate.clone());
+            // Otherwise any peer could replay a faulty proposer's invalid certificate, at the
+            // cost of a pairing on the event loop each time.
+            if !context.is_banned(proposer.into()) {
+                self.handle_certificate(context, proposer, certificate.clone());
+            }
+        }
+        if round <= self.round() {
+            self.proposed_rounds.insert(round);
         }
         if round != self.round() {
             return;
@@ -167,11 +183,28 @@ impl Consensus {
                 _ => {}
             }
         }
-        if may_wait && !is_complete && assembler.is_verifying() {
+        // Stopped validators keep their duties until blocks with acknowledgements record them.
+        let awaits_acknowledgements =
+            self.round().0 > 0 && acknowledgements.is_quorum_pending(context);
+        if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
         Some((Arc::new(build_block(context, assembler, acknowledgements)), None))
     }
+}
+
+/// Returns an upper bound on the encoded size of a valid proposal.
+fn compute_max_bytes(spec: &ChainSpec) -> usize {
+    /// Covers the fixed-size fields of a proposal, or those of one included chunk.
+    const FIXED_BYTES: usize = 1024;
+    /// A chunk header has two 16-bit varints and one 64-bit varint for each shard.
+    const SHARD_PAIR_BYTES: usize = 16;
+    /// Two for the certificates and two for the acknowledgements.
+    const BITMAP_COUNT: usize = 4;
+    let (shard_count, bitmap_bytes) =
+        (usize::from(spec.shard_count()), spec.validator_count().div_ceil(8));
+    let chunk_bytes = FIXED_BYTES + bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
+    FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * chunk_bytes
 }
 
 fn build_block(

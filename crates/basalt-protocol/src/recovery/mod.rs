@@ -67,6 +67,8 @@ pub(crate) struct Recovery {
     pub logged_height: Height,
     /// The node may have produced a chunk for an earlier height before it restarted.
     pub first_chunk_height: Height,
+    /// Whether the vote log is known to be outdated but is not yet marked as such on disk.
+    pub has_unrecorded_rollback: bool,
 }
 
 impl Recovery {
@@ -84,6 +86,7 @@ impl Recovery {
             latest_votes: BTreeMap::new(),
             logged_height: record.map_or(Height(0), |record| record.height),
             first_chunk_height: Height(0),
+            has_unrecorded_rollback: false,
         }
     }
 
@@ -194,7 +197,7 @@ impl Recovery {
     }
 
     fn report_rollback(&mut self, context: &mut Context) {
-        self.standing = Standing::Rejoining;
+        (self.standing, self.has_unrecorded_rollback) = (Standing::Rejoining, true);
         context.report_event(Event::RollbackDetected);
     }
 }

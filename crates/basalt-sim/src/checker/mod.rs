@@ -36,8 +36,8 @@ pub struct BlockRecord {
 pub(crate) struct Checker {
     genesis_head: Arc<ChainHead>,
     blocks: Vec<BlockRecord>,
-    /// Chunks that producers have sent and that are not finalized.
-    sent_chunks: BTreeMap<Hash, Arc<Chunk>>,
+    /// Chunks that are not finalized, from honest endorsers' disks and the adversary's messages.
+    pending_chunks: BTreeMap<Hash, Arc<Chunk>>,
     /// The last checked height of each view of each running process.
     view_heights: BTreeMap<(PeerId, ShardId), Height>,
     pub model: Model,
@@ -49,7 +49,7 @@ impl Checker {
         Self {
             genesis_head: Arc::new(ChainHead::from_genesis(chain.spec.clone())),
             blocks: Vec::new(),
-            sent_chunks: BTreeMap::new(),
+            pending_chunks: BTreeMap::new(),
             view_heights: BTreeMap::new(),
             model: Model::new(chain),
             signatures: SignatureLog::new(&chain.spec),
@@ -76,12 +76,18 @@ impl Checker {
 
     pub fn record_chunks(&mut self, message: &Message) {
         let Message::Chunks(chunks) = message else { return };
-        for chunk in chunks {
-            if chunk.header.height > self.head().height()
-                && chunk.body.compute_hash() == chunk.header.body_hash
-            {
-                self.sent_chunks.insert(chunk.header.compute_hash(), chunk.clone());
-            }
+        chunks.iter().for_each(|chunk| self.record_chunk(chunk.clone()));
+    }
+
+    pub fn has_chunk(&self, chunk_hash: &Hash) -> bool {
+        self.pending_chunks.contains_key(chunk_hash)
+    }
+
+    pub fn record_chunk(&mut self, chunk: Arc<Chunk>) {
+        if chunk.header.height > self.head().height()
+            && chunk.body.compute_hash() == chunk.header.body_hash
+        {
+            self.pending_chunks.insert(chunk.header.compute_hash(), chunk);
         }
     }
 
@@ -123,7 +129,7 @@ impl Checker {
         let mut chunks = Vec::new();
         for chunk in included {
             self.check_endorsements(chunk)?;
-            let body = self.sent_chunks.remove(&chunk.header.compute_hash());
+            let body = self.pending_chunks.remove(&chunk.header.compute_hash());
             chunks.push(
                 body.ok_or(Violation::UnavailableChunk { shard: chunk.header.shard, height })?,
             );

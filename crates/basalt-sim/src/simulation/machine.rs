@@ -189,14 +189,12 @@ impl Simulation {
     fn perform_action(&mut self, node: PeerId, action: Action) -> Result<(), Violation> {
         match action {
             Action::Send { recipients, message, expires_at } => {
-                self.checker.record_chunks(&message);
                 if let Message::AtHeight(
                     height,
                     HeightMessage::Endorsement { shard, chunk_hash: hash, .. },
                 ) = message
                 {
-                    self.machines[node.as_index()].last_endorsement =
-                        Some((shard, ChunkPointer { height, hash }));
+                    self.record_endorsement(node, shard, ChunkPointer { height, hash })?;
                 }
                 let envelope = Envelope { from: node, recipients, message };
                 if self.is_honest(node) {
@@ -221,6 +219,21 @@ impl Simulation {
             }
             Action::ReadBarrier { request, height } => self.finish_read(node, request, height)?,
             Action::Report(event) => self.handle_report(node, event)?,
+        }
+        Ok(())
+    }
+
+    fn record_endorsement(
+        &mut self,
+        node: PeerId,
+        shard: ShardId,
+        pointer: ChunkPointer,
+    ) -> Result<(), Violation> {
+        self.machines[node.as_index()].last_endorsement = Some((shard, pointer));
+        if self.is_honest(node) && !self.checker.has_chunk(&pointer.hash) {
+            let stored = self.get_process(node).store.endorsed_chunks().get(&(shard, pointer));
+            let violation = Violation::LostEndorsedChunk { node, shard, height: pointer.height };
+            self.checker.record_chunk(stored.ok().flatten().ok_or(violation)?.into());
         }
         Ok(())
     }
@@ -261,11 +274,7 @@ impl Simulation {
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),
-            Event::RoundEntered { height, round } => {
-                self.counters.add("node.round_entered", 1);
-                let highest = self.highest_rounds.entry(height).or_default();
-                *highest = round.max(*highest);
-            }
+            Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
             _ => {}
         }
         Ok(())

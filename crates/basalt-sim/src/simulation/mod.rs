@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_protocol::{Message, NodeStatus};
-use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId, Round};
+use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -53,7 +53,6 @@ pub struct Simulation {
     machines: Vec<Machine>,
     active_faults: BTreeMap<u64, Fault>,
     faults_end: Duration,
-    highest_rounds: BTreeMap<Height, Round>,
     adversary: Adversary,
     interceptor: Option<Interceptor>,
     clients: Clients,
@@ -74,7 +73,6 @@ impl Simulation {
             machines: scenario.iter_nodes().map(|id| Machine::new(&scenario, &chain, id)).collect(),
             active_faults: BTreeMap::new(),
             faults_end: Duration::ZERO,
-            highest_rounds: BTreeMap::new(),
             adversary: Adversary::new(&scenario, &chain),
             interceptor: None,
             clients: Clients::new(&scenario, &chain),

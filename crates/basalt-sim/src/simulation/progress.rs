@@ -4,20 +4,22 @@ use std::time::Duration;
 
 use basalt_protocol::Standing;
 use basalt_store::{ShardStore, Store};
-use basalt_types::{Height, PeerId, Round, ValidatorId};
+use basalt_types::{Height, PeerId};
 
 use super::Simulation;
-use crate::Violation;
 use crate::genesis::MAX_SEGMENT_RECORDS;
+use crate::{BlockRecord, Violation};
 
 /// Time from the end of the last fault until blocks must be on schedule again.
 const FINALITY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Block counts and the times within which they must then be reached. A block on schedule is up to
-/// 600 ms later than its parent if it waits for the endorsement timeout.
-const BLOCK_DEADLINES: [(usize, Duration); 2] =
-    [(5, Duration::from_millis(5600)), (10, Duration::from_secs(11))];
-/// Time for the chain to record stopped validators as absent, while they are drawn as proposers.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Block counts, the times within which they must then be reached, and the extensions of those.
+const BLOCK_DEADLINES: [(usize, Duration, Duration); 2] = [
+    (5, Duration::from_millis(5500), OMISSION_DELAY),
+    (10, Duration::from_secs(11), Duration::ZERO),
+];
+/// Extends the first deadline for a block that lacks a chunk. That block has waited for the 600 ms
+/// endorsement timeout, so it exceeds 500 ms of jitter even on schedule.
+const OMISSION_DELAY: Duration = Duration::from_millis(100);
 /// Further time until every honest node must have recovered completely.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same with Byzantine validators, which never stop and may waste each of their turns.
@@ -50,7 +52,7 @@ impl Simulation {
         let mut timeout = BYZANTINE_RECOVERY_TIMEOUT;
         if self.scenario.adversary.validators.is_empty() {
             timeout = RECOVERY_TIMEOUT;
-            self.check_finality(fault_height)?;
+            self.check_block_rate()?;
         }
         while let Some(&fault_id) = self.active_faults.keys().next() {
             self.end_fault(fault_id)?;
@@ -68,36 +70,15 @@ impl Simulation {
         Ok(())
     }
 
-    /// Until stopped validators are recorded as absent, each round may draw one as its proposer, so
-    /// no fixed timeout holds. Such a run is counted, and checked again once they are absent.
-    fn check_finality(&mut self, fault_height: Height) -> Result<(), Violation> {
-        let Err(violation) = self.check_block_rate() else { return Ok(()) };
-        let nodes = self.scenario.lasting_fault.iter().flat_map(|fault| &fault.nodes);
-        let stopped: Vec<_> = nodes.map(|node| ValidatorId(node.0)).collect();
-        let drew_stopped_proposer = |parent_height: u64| {
-            let parent = self.checker.find_head(Height(parent_height)).expect("it is finalized");
-            let last_round =
-                self.highest_rounds.get(&parent.height().next()).map_or(0, |round| round.0);
-            (0..=last_round)
-                .any(|round| stopped.contains(&parent.duties().get_proposer(Round(round))))
-        };
-        if !matches!(violation, Violation::NoProgress { .. })
-            || !(fault_height.0..=self.head().height().0).any(drew_stopped_proposer)
-        {
-            return Err(violation);
-        }
-        self.counters.add("chain.delayed_by_stopped_proposers", 1);
-        self.run_until(ABSENCE_TIMEOUT, |state| {
-            !stopped.iter().any(|&id| state.head().duties().is_present(id))
-        })?;
-        self.check_block_rate()
-    }
-
     fn check_block_rate(&mut self) -> Result<(), Violation> {
         let (start, first_count) = (self.now, self.blocks().len());
-        for (expected_count, window) in BLOCK_DEADLINES {
-            self.run_for(start + window - self.now)?;
-            let block_count = self.blocks().len() - first_count;
+        for (expected_count, window, omission_delay) in BLOCK_DEADLINES {
+            self.run_for(start + window + omission_delay - self.now)?;
+            let is_timely = |record: &&BlockRecord| {
+                record.finalized_at <= start + window
+                    || record.chunks.len() < self.scenario.shard_count.into()
+            };
+            let block_count = self.blocks()[first_count..].iter().filter(is_timely).count();
             if block_count < expected_count {
                 let reason =
                     format!("{block_count} blocks were finalized in the following {window:?}");

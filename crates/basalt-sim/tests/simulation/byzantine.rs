@@ -71,7 +71,7 @@ fn twelve_seats_let_the_adversary_mint_and_the_checker_reports_it() {
 #[test]
 fn default_committees_stop_the_same_adversary() -> TestResult {
     let mut simulation = start_capture_attempt(Behavior::Mint, None);
-    finalize_blocks(&mut simulation, 1500)?;
+    finalize_blocks(&mut simulation, CAPTURE_BLOCKS)?;
     assert_eq!(simulation.counters().get(Behavior::Mint.into()), 0);
     Ok(())
 }

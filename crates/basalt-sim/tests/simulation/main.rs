@@ -3,6 +3,7 @@
 mod byzantine;
 mod congestion;
 mod delivery;
+mod flooding;
 mod mutation;
 mod recovery;
 mod seeds;

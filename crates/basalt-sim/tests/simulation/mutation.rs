@@ -4,9 +4,9 @@ use std::mem::discriminant;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::Message;
+use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Outage, Scenario, mutate_message};
-use basalt_types::{PeerId, ValidatorId};
+use basalt_types::{PeerId, Signature, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -28,6 +28,13 @@ fn is_kind_selected(seed: u64, message: &Message) -> bool {
     hasher.finish().is_multiple_of(6)
 }
 
+fn find_part_signature(message: &Message) -> Option<Signature> {
+    match message {
+        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => Some(part.signature),
+        _ => None,
+    }
+}
+
 /// Returns the number of mutated messages that the target received.
 fn run_with_mutations(seed: u64) -> Result<u64, basalt_sim::Violation> {
     let mut scenario = Scenario::new(seed, 5, 2);
@@ -39,15 +46,22 @@ fn run_with_mutations(seed: u64) -> Result<u64, basalt_sim::Violation> {
     let (spec, mut rng) = (simulation.head().spec().clone(), ChaCha8Rng::seed_from_u64(seed));
     let mutation_count = Rc::new(Cell::new(0));
     let shared_count = mutation_count.clone();
+    let mut forged_signatures = Vec::new();
     simulation.set_interceptor(Some(Box::new(move |from, to, message| {
-        // Other nodes must not see the parts that were mutated in an honest producer's name.
-        if from == TARGET && find_manifest(message).is_some() {
+        // Only this test can sign in an honest producer's name. Every other part that the target
+        // relays is delivered.
+        let part_signature = find_part_signature(message);
+        if from == TARGET
+            && part_signature.is_some_and(|signature| forged_signatures.contains(&signature))
+        {
             return Vec::new();
         }
         let mut messages = vec![(Duration::from_millis(3), message.clone())];
         while to == TARGET && is_kind_selected(seed, message) && rng.random_bool(0.8) {
             let mut mutated = message.clone();
             mutate_message(&mut rng, &spec, ValidatorId(from.0), &mut mutated);
+            let signature = find_part_signature(&mutated);
+            forged_signatures.extend(signature.filter(|_| signature != part_signature));
             messages.push((Duration::from_millis(rng.random_range(0..4)), mutated));
             shared_count.update(|count| count + 1);
         }

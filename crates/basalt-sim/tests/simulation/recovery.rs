@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message, Standing};
-use basalt_sim::{FaultKind, Outage, Scenario};
+use basalt_sim::{FaultKind, Interceptor, Outage, Scenario};
 use basalt_types::{PeerId, Round, ShardId, ValidatorId};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
@@ -176,11 +176,7 @@ fn proposer_that_loses_its_disk_does_not_sign_its_round_again() -> TestResult {
         let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
         let proposer = PeerId::from(simulation.head().duties().get_proposer(Round(0)));
         simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
-        // The round never ends, and its collectors hold the proposer's prevote.
-        simulation.set_interceptor(build_filter(move |from, _, message| {
-            let is_vote = matches!(message, Message::AtHeight(_, HeightMessage::Vote(_)));
-            (from == proposer || !is_vote).then_some(Duration::ZERO)
-        }));
+        simulation.set_interceptor(drop_votes_except_from(proposer));
         simulation.run_for(3 * SECOND)?;
         simulation.inject_fault(FaultKind::Outage(outage), [proposer], SECOND);
         simulation.run_for(20 * SECOND)?;
@@ -206,4 +202,60 @@ fn false_head_replies_cannot_exclude_a_restarted_validator() -> TestResult {
     simulation.run_until_recovered()?;
     assert_eq!(simulation.get_status(NODE).map(|status| status.standing), Some(Standing::Voting));
     Ok(())
+}
+
+#[test]
+fn detected_rollback_is_remembered_after_every_node_restarts() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let proposer = PeerId::from(simulation.head().duties().get_proposer(Round(0)));
+    simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
+    simulation.set_interceptor(drop_votes_except_from(proposer));
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [proposer], SECOND);
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(simulation.counters().get("node.rollback_detected"), 1);
+
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), (0..7).map(PeerId), SECOND);
+    simulation.run_for(20 * SECOND)?;
+    let standing = simulation.get_status(proposer).map(|status| status.standing);
+    assert_eq!(standing, Some(Standing::Rejoining));
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
+}
+
+/// The round then never ends, and its collectors hold the prevote of `voter`.
+fn drop_votes_except_from(voter: PeerId) -> Option<Interceptor> {
+    build_filter(move |from, _, message| {
+        let is_vote = matches!(message, Message::AtHeight(_, HeightMessage::Vote(_)));
+        (from == voter || !is_vote).then_some(Duration::ZERO)
+    })
+}
+
+#[test]
+fn rounds_without_a_proposal_are_short_and_the_next_block_has_acknowledgements() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    simulation.set_interceptor(build_filter(|_, _, message| match message {
+        Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) if proposal.round.0 < 4 => {
+            None
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    let start = simulation.now();
+    let record = &finalize_blocks(&mut simulation, 1)?[0];
+    assert_eq!(record.finalized.commit.round, Round(4));
+    assert!(record.finalized.block.body.acknowledgements.is_some());
+    assert!(record.finalized_at - start < 5 * SECOND, "{:?}", record.finalized_at - start);
+    Ok(())
+}
+
+#[test]
+fn blocks_continue_while_every_disk_is_slower_than_the_proposal_timeout() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    simulation.inject_fault(
+        FaultKind::SlowDisk { latency: SECOND },
+        (0..7).map(PeerId),
+        600 * SECOND,
+    );
+    let height = simulation.head().height().saturating_add(10);
+    simulation.run_until(100 * SECOND, |state| state.head().height() >= height)
 }
