@@ -1,7 +1,44 @@
 //! SDK and light client of the Basalt ledger.
+//!
+//! [`Client`] trusts only the genesis. It fails over between nodes, verifies their answers, and
+//! signs a payment again only with a proof that the earlier signature can never execute.
+//! [`NodeClient`] is the plain HTTP API of one node.
+//!
+//! ```no_run
+//! # use basalt_client::{Client, ClientError, ClientOptions, Sender};
+//! # use basalt_types::*;
+//! # async fn pay_invoice(spec: ChainSpec, secret_key: SecretKey) -> Result<(), ClientError> {
+//! let urls = ["https://a.example", "https://b.example", "https://c.example"];
+//! let client = Client::new(spec.into(), urls, ClientOptions::default())?;
+//! let sender = Sender::new(AccountId(1), secret_key);
+//! let transfer = Operation::Transfer {
+//!     to: AccountId(2),
+//!     currency: CurrencyId(0),
+//!     amount: Amount(1250),
+//!     reference: "invoice 17".parse().unwrap(),
+//! };
+//! let receipt = client.execute_operation(&sender, transfer).await?;
+//! println!("credited at height {:?}", receipt.status.credit_height);
+//! # Ok(())
+//! # }
+//! ```
 
+mod batch;
+mod client;
+mod error;
 mod node_client;
 mod node_error;
+mod node_pool;
+mod sender;
+mod submission;
+mod tracker;
+mod verification;
 
+pub use batch::{BatchEntry, BatchJournal};
+pub use client::{Client, ClientOptions};
+pub use error::{ClientError, Rejection};
 pub use node_client::{NodeClient, StreamEvent, build_http_client};
 pub use node_error::NodeError;
+pub use node_pool::Endpoint;
+pub use sender::{Attempt, Sender};
+pub use tracker::Receipt;

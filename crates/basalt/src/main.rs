@@ -26,6 +26,8 @@ enum Command {
     /// Export, verify and restore backups
     #[command(subcommand)]
     Snapshot(basalt_audit::SnapshotCommand),
+    #[command(flatten)]
+    Wallet(Box<basalt_wallet::WalletCommand>),
     /// Send open-loop load to a test network, and measure and check the results
     Load(basalt_load::LoadArguments),
     /// Process the reports of `basalt load`
@@ -53,6 +55,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Audit(arguments) => block_on(basalt_audit::run_audit(arguments))??,
         Command::Snapshot(command) => block_on(basalt_audit::run_snapshot(command))??,
+        Command::Wallet(command) => return Ok(block_on(command.run())?),
         Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,
         Command::Report(command) => basalt_load::run_report(command)?,
         Command::Localnet(command) => command.run()?,

@@ -11,3 +11,4 @@ mod production;
 mod shutdown;
 mod testnet;
 mod transfers;
+mod wallet;

@@ -1,0 +1,82 @@
+"""The genesis: the only input that a client trusts."""
+
+import json
+import re
+import struct
+from pathlib import Path
+from typing import Any, Self
+
+from .encoding import Domain, compute_hash, encode_list, encode_string, encode_varint
+from .transactions import parse_account_id
+
+GENESIS_VERSION = 1
+
+
+class Genesis:
+    """The definition of a chain."""
+
+    def __init__(self, document: dict[str, Any]) -> None:
+        if document["version"] != GENESIS_VERSION:
+            raise ValueError(f"version is {document['version']}, expected {GENESIS_VERSION}")
+        self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
+        self.shard_count = len(document["shards"])
+        self.block_interval_ms: int = document["parameters"]["block_interval_ms"]
+        self.max_expiry_blocks: int = document["parameters"]["max_expiry_blocks"]
+        self.currency_codes: list[str] = [entry["code"] for entry in document["currencies"]]
+        self.stakes: list[int] = [entry["stake"] for entry in document["validators"]]
+        self.consensus_keys = [
+            bytes.fromhex(entry["consensus_key"]) for entry in document["validators"]
+        ]
+        self._decimals = {entry["code"]: entry["decimals"] for entry in document["currencies"]}
+
+    @classmethod
+    def from_file(cls, path: str | Path) -> Self:
+        return cls(json.loads(Path(path).read_bytes()))
+
+    def parse_amount(self, text: str, currency: str) -> int:
+        """Convert major units such as `12.50` to minor units, without rounding."""
+        if currency not in self._decimals:
+            raise ValueError(f"currency is {currency!r}, expected one of {self.currency_codes}")
+        decimals = self._decimals[currency]
+        integer, _, fraction = text.partition(".")
+        if not re.fullmatch(r"[0-9]+(\.[0-9]+)?", text) or len(fraction) > decimals:
+            raise ValueError(f"amount is {text!r}, expected digits and at most {decimals} decimals")
+        return int(integer + fraction.ljust(decimals, "0"))
+
+
+def _encode_genesis(document: dict[str, Any]) -> bytes:
+    parameters = document["parameters"]
+    sizes = [
+        struct.pack("<HH", size["seat_count"], size["quorum"])
+        for size in document["committee_sizes"]
+    ]
+    currencies = [
+        encode_string(currency["code"])
+        + bytes([currency["decimals"]])
+        + encode_varint(int(currency["supply"]))
+        + encode_varint(parse_account_id(currency["treasury"]))
+        for currency in document["currencies"]
+    ]
+    shards = [
+        bytes.fromhex(shard["state_root"]) + struct.pack("<I", shard["account_count"])
+        for shard in document["shards"]
+    ]
+    validators = [
+        bytes.fromhex(entry["consensus_key"] + entry["possession_proof"] + entry["network_key"])
+        + struct.pack("<Q", entry["stake"])
+        + encode_string(entry["region"])
+        + encode_list([encode_varint(shard) for shard in entry["shards"]])
+        for entry in document["validators"]
+    ]
+    return (
+        struct.pack("<H", document["version"])
+        + encode_string(document["name"])
+        + struct.pack("<II", parameters["block_interval_ms"], parameters["endorsement_timeout_ms"])
+        + struct.pack("<II", parameters["max_expiry_blocks"], parameters["max_witness_bytes"])
+        + struct.pack("<IH", parameters["min_applied_credits"], parameters["max_batch_credits"])
+        + encode_list(sizes)
+        + encode_list(currencies)
+        + encode_varint(parse_account_id(document["first_registrar_account"]))
+        + encode_list(shards)
+        + encode_list(validators)
+    )

@@ -1,0 +1,83 @@
+"""Runs the client and the example program against real nodes."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from basalt_ledger import (
+    Client,
+    NotAcceptedError,
+    RejectedError,
+    RotateKey,
+    SigningKey,
+    Transfer,
+    format_account_id,
+)
+
+PACKAGE_DIRECTORY = Path(__file__).parents[1]
+OPENING_BALANCE = 1_000_000_000
+
+
+@pytest.fixture(scope="module")
+def client(localnet):
+    with Client.from_network_file(localnet.network_file) as client:
+        yield client
+
+
+def derive_sender(localnet, number):
+    account_id = format_account_id(number)
+    seed = localnet.network["test_accounts"]["seed"]
+    return account_id, SigningKey.from_test_seed(seed, account_id)
+
+
+def get_received_amount(client, account_id):
+    return client.get_account(account_id).balances["USD"] - OPENING_BALANCE
+
+
+def test_resubmission_pays_once_across_shards(localnet, client):
+    recipient = format_account_id(901)
+    attempt = client.prepare_attempt(*derive_sender(localnet, 900), Transfer(recipient, "USD", 25))
+    receipt = client.submit_attempt(attempt)
+    assert receipt.credit_height > receipt.debit_height
+    assert client.submit_attempt(attempt) == receipt
+    assert get_received_amount(client, recipient) == 25
+    assert client.get_account(recipient, receipt.debit_height).balances["USD"] == OPENING_BALANCE
+
+
+def test_proves_unopened_account_and_decline(localnet, client):
+    recipient = format_account_id(10**7)
+    assert client.get_account(recipient) is None
+    attempt = client.prepare_attempt(*derive_sender(localnet, 902), Transfer(recipient, "USD", 1))
+    with pytest.raises(RejectedError, match="unknown_recipient"):
+        client.submit_attempt(attempt)
+
+
+def test_proves_expiry(localnet, client):
+    transfer = Transfer(format_account_id(903), "USD", 1)
+    attempt = client.prepare_attempt(*derive_sender(localnet, 904), transfer, expiry_blocks=0)
+    with pytest.raises(NotAcceptedError):
+        client.submit_attempt(attempt)
+
+
+def test_example_pays_once_after_it_is_killed(localnet, client, tmp_path):
+    (sender, key), recipient = derive_sender(localnet, 906), format_account_id(907)
+    (tmp_path / "key").write_text("11" * 32)
+    rotation = RotateKey(SigningKey.from_file(tmp_path / "key").public_key)
+    client.submit_attempt(client.prepare_attempt(sender, key, rotation))
+    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(400))
+    (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
+    command = [sys.executable, PACKAGE_DIRECTORY / "examples/payout.py", "rows.csv", "--key=key"]
+    command += ["--journal=journal", "--sender", sender, "--network", localnet.network_file]
+    options = {"cwd": tmp_path, "env": {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}}
+
+    with subprocess.Popen(command, **options) as process:
+        while get_received_amount(client, recipient) == 0:
+            assert process.poll() is None
+        process.kill()
+    for _ in range(2):
+        assert subprocess.check_output(command, text=True, **options).count("credited") == 400
+    with Client.from_network_file(localnet.network_file) as fresh_client:
+        assert get_received_amount(fresh_client, recipient) == 800

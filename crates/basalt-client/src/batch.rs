@@ -1,0 +1,305 @@
+//! Many operations of one sender, each executed at most once across crashes.
+//!
+//! Outcomes come from the sender's chunks, so verification costs one commit per block instead of
+//! one proof per transaction. The responses to submissions only schedule resubmissions.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    error::Error,
+    io,
+};
+
+use basalt_api::{BatchItem, ReadQuery, TransactionState};
+use basalt_types::{Height, Operation, SignedTransaction, TransactionId};
+use rayon::prelude::*;
+use tokio::time::Instant;
+
+use crate::{
+    Attempt, Client, ClientError, NodeError, Receipt, Rejection, Sender,
+    node_pool::Failover,
+    submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
+    tracker::Tracker,
+};
+
+/// Maximum number of signed transactions that have not executed. Further entries wait unsigned.
+const MAX_PENDING_TRANSACTIONS: usize = 16_384;
+const TRANSACTIONS_PER_REQUEST: usize = 2048;
+
+type Interruption = Box<dyn Error + Send + Sync>;
+
+/// One operation of a batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchEntry {
+    /// An operation without any attempt that may have executed.
+    New(Operation),
+    /// The latest journaled attempt of an operation, if the journal has no receipt after it.
+    Attempted(Attempt),
+}
+
+impl BatchEntry {
+    fn get_operation(&self) -> &Operation {
+        match self {
+            Self::New(operation) => operation,
+            Self::Attempted(attempt) => &attempt.transaction.operation,
+        }
+    }
+}
+
+/// The durable record from which an interrupted batch resumes. Indexes refer to its entries.
+pub trait BatchJournal {
+    /// Stores `attempts` durably. None of them is submitted before this returns.
+    fn record_attempts(&mut self, attempts: &[(usize, Attempt)]) -> io::Result<()>;
+
+    /// Stores the final outcome of the latest attempt of each entry. Losing these is safe.
+    fn record_receipts(&mut self, receipts: &[(usize, Receipt)]) -> io::Result<()>;
+}
+
+impl Client {
+    /// Executes independent operations in any order, and returns a receipt for each entry.
+    ///
+    /// A receipt's state is final, or `Unknown` if no node retains the history of a resumed
+    /// attempt. After an error, call this again with the entries that follow from `journal`.
+    pub async fn execute_batch(
+        &self,
+        sender: &Sender,
+        entries: &[BatchEntry],
+        journal: &mut impl BatchJournal,
+    ) -> Result<Vec<Receipt>, ClientError> {
+        let account = sender.account();
+        for entry in entries {
+            self.validate_operation(account, entry.get_operation())?;
+            if matches!(entry, BatchEntry::Attempted(attempt) if attempt.transaction.from != account)
+            {
+                let cause = format!("an attempt has another sender than {account}");
+                return Err(Rejection::InvalidOperation(cause).into());
+            }
+        }
+        let run = BatchRun {
+            client: self,
+            sender,
+            entries,
+            journal,
+            tracker: Tracker::new(account, Height(0)),
+            unsigned: VecDeque::new(),
+            pending: HashMap::new(),
+            entry_indexes: HashMap::new(),
+            attempt_counts: vec![0; entries.len()],
+            receipts: vec![None; entries.len()],
+            progressed_at: Instant::now(),
+            last_error: None,
+        };
+        run.execute_entries().await.map_err(ClientError::BatchInterrupted)
+    }
+}
+
+struct PendingTransaction {
+    signed: SignedTransaction,
+    /// The height from which the next submission is due.
+    due_height: Height,
+    /// The index of the node that claimed to accept the last submission.
+    accepted_by: Option<usize>,
+}
+
+struct BatchRun<'a, J> {
+    client: &'a Client,
+    sender: &'a Sender,
+    entries: &'a [BatchEntry],
+    journal: &'a mut J,
+    tracker: Tracker,
+    unsigned: VecDeque<usize>,
+    pending: HashMap<TransactionId, PendingTransaction>,
+    entry_indexes: HashMap<TransactionId, usize>,
+    attempt_counts: Vec<u8>,
+    receipts: Vec<Option<Receipt>>,
+    progressed_at: Instant,
+    last_error: Option<NodeError>,
+}
+
+impl<J: BatchJournal> BatchRun<'_, J> {
+    async fn execute_entries(mut self) -> Result<Vec<Receipt>, Interruption> {
+        self.resume_attempts().await?;
+        while !(self.unsigned.is_empty() && self.tracker.is_idle()) {
+            let timeout = self.client.options.transaction_timeout;
+            if self.progressed_at.elapsed() > timeout {
+                let cause = self.last_error.map_or("none".to_owned(), |error| error.to_string());
+                return Err(format!("no progress for {timeout:?}; last node error: {cause}").into());
+            }
+            self.start_attempts().await?;
+            self.submit_due_transactions().await;
+            let height = self.client.wait_for_height(self.tracker.height().next()).await?;
+            let result = self.tracker.advance_to(self.client, height).await;
+            self.collect_receipts().await?;
+            result?;
+        }
+        Ok(self.receipts.into_iter().map(|receipt| receipt.expect("every entry ended")).collect())
+    }
+
+    /// Brings the tracker to the head, which resolves or resumes the attempts of an earlier run.
+    async fn resume_attempts(&mut self) -> Result<(), Interruption> {
+        let (client, account) = (self.client, self.sender.account());
+        let head_height = client.get_head_height().await?;
+        let mut attempts = Vec::new();
+        for (index, entry) in self.entries.iter().enumerate() {
+            match entry {
+                BatchEntry::New(_) => self.unsigned.push_back(index),
+                BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
+            }
+        }
+        let heights = attempts.iter().map(|(_, attempt)| attempt.created_after);
+        self.tracker = Tracker::new(account, heights.fold(head_height, Height::min));
+        self.track_attempts(attempts.clone()).await?;
+        let result = self.tracker.advance_to(client, head_height).await;
+        self.collect_receipts().await?;
+        let Err(history_error) = result else { return Ok(()) };
+
+        let state = client.get_sender_account(self.sender).await?;
+        let mut receipts = Vec::new();
+        for (_, attempt) in attempts {
+            let id = attempt.transaction.compute_id(client.spec.chain_id());
+            if id.expiry_height > state.height {
+                return Err(history_error.into());
+            }
+            let is_unused = attempt.has_expired_unused(&state);
+            let state =
+                if is_unused { TransactionState::Expired } else { TransactionState::Unknown };
+            if self.entry_indexes.contains_key(&id) {
+                receipts.push(Receipt::from_state(id, state));
+            }
+        }
+        self.tracker = Tracker::new(account, head_height);
+        self.apply_receipts(receipts).await
+    }
+
+    async fn start_attempts(&mut self) -> Result<(), Interruption> {
+        let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.pending.len());
+        let mut indexes: Vec<usize> =
+            self.unsigned.drain(..capacity.min(self.unsigned.len())).collect();
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        // A destination that is out of capacity then leaves one gap in the used nonces, not many.
+        indexes.sort_by_key(|&index| match self.entries[index].get_operation() {
+            Operation::Transfer { to, .. } => Some(self.client.spec.get_shard(*to)),
+            _ => None,
+        });
+        let operations = indexes.iter().map(|&index| self.entries[index].get_operation().clone());
+        let attempts = self.client.prepare_attempts(self.sender, operations.collect()).await?;
+        let attempts: Vec<_> = indexes.into_iter().zip(attempts).collect();
+        self.journal.record_attempts(&attempts)?;
+        self.track_attempts(attempts).await
+    }
+
+    async fn track_attempts(
+        &mut self,
+        attempts: Vec<(usize, Attempt)>,
+    ) -> Result<(), Interruption> {
+        let (chain_id, secret_key) = (*self.client.spec.chain_id(), self.sender.secret_key.clone());
+        let sign_attempt = move |(index, Attempt { transaction, .. })| {
+            (index, transaction.compute_id(&chain_id), transaction.sign(&chain_id, &secret_key))
+        };
+        let sign_attempts = move || attempts.into_par_iter().map(sign_attempt).collect::<Vec<_>>();
+        for (index, id, signed) in tokio::task::spawn_blocking(sign_attempts).await? {
+            self.tracker.add_transaction(id, Some(signed.transaction.nonce));
+            self.entry_indexes.insert(id, index);
+            self.attempt_counts[index] += 1;
+            let pending = PendingTransaction { signed, due_height: Height(0), accepted_by: None };
+            self.pending.insert(id, pending);
+        }
+        Ok(())
+    }
+
+    async fn submit_due_transactions(&mut self) {
+        let (client, height) = (self.client, self.tracker.height());
+        let mut due: Vec<_> =
+            self.pending.iter_mut().filter(|(_, pending)| pending.due_height <= height).collect();
+        due.sort_unstable_by_key(|(_, pending)| pending.signed.transaction.nonce);
+        // The node that accepted an overdue transaction may have dropped it.
+        for node_index in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
+            client.pool.demote_node(node_index, None);
+        }
+        let (ids, transactions): (Vec<_>, Vec<_>) =
+            due.into_iter().map(|(&id, pending)| (id, pending.signed.clone())).unzip();
+
+        let shard = client.spec.get_shard(self.sender.account());
+        let deadline = Instant::now() + client.get_block_interval();
+        let mut failover = Failover::new(&client.pool, Some(shard), deadline);
+        let query = ReadQuery { min_height: Some(height) };
+        let mut start = 0;
+        while start < ids.len() {
+            let range = start..ids.len().min(start + TRANSACTIONS_PER_REQUEST);
+            let (node, chain_id) = (failover.get_node(), client.spec.chain_id());
+            match node.submit_batch(chain_id, &transactions[range.clone()], query).await {
+                Ok(response) => {
+                    start = range.end;
+                    self.schedule_resubmissions(
+                        &ids[range],
+                        response.results,
+                        failover.node_index(),
+                    );
+                }
+                Err(error) => {
+                    if !failover.switch_node(self.last_error.insert(error)).await {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    fn schedule_resubmissions(
+        &mut self,
+        ids: &[TransactionId],
+        results: Vec<BatchItem>,
+        node_index: usize,
+    ) {
+        let interval_ms = self.client.spec.parameters().block_interval_ms;
+        if results.iter().any(|item| item.error.is_some()) {
+            self.client.pool.demote_node(node_index, None);
+        }
+        for (id, item) in ids.iter().zip(results) {
+            let retry_after_ms = item.error.as_ref().and_then(|problem| problem.retry_after_ms);
+            let delay_blocks = retry_after_ms.map_or(RESUBMISSION_BLOCKS, |delay_ms| {
+                delay_ms.div_ceil(interval_ms).min(RESUBMISSION_BLOCKS)
+            });
+            let pending = self.pending.get_mut(id).expect("a submitted transaction is pending");
+            pending.due_height = self.tracker.height().saturating_add(delay_blocks.into());
+            match item.error {
+                Some(problem) => self.last_error = Some(NodeError::Problem(problem)),
+                None => pending.accepted_by = Some(node_index),
+            }
+        }
+    }
+
+    async fn collect_receipts(&mut self) -> Result<(), Interruption> {
+        let receipts = self.tracker.take_receipts();
+        self.apply_receipts(receipts).await
+    }
+
+    async fn apply_receipts(&mut self, receipts: Vec<Receipt>) -> Result<(), Interruption> {
+        let mut final_receipts = Vec::new();
+        for receipt in receipts {
+            let state = receipt.status.state;
+            self.pending.remove(&receipt.id);
+            if state.is_executed() {
+                self.progressed_at = Instant::now();
+            }
+            if state == TransactionState::Debited {
+                continue;
+            }
+            let index = self.entry_indexes.remove(&receipt.id).expect("an attempt ends once");
+            self.receipts[index] = Some(receipt);
+            if state.is_final() {
+                final_receipts.push((index, receipt));
+            }
+            if state == TransactionState::Expired && self.attempt_counts[index] < MAX_ATTEMPT_COUNT
+            {
+                self.sender.invalidate_nonces().await;
+                self.unsigned.push_back(index);
+            }
+        }
+        if !final_receipts.is_empty() {
+            self.journal.record_receipts(&final_receipts)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! Errors of [`crate::Client`], classified by what they imply for a payment.
+
+use basalt_api::Disposition;
+use basalt_types::{AccountId, DeclineReason, Height, PublicKey, TransactionId};
+
+use crate::{Attempt, NodeError};
+
+/// The failure of a [`crate::Client`] call. No variant rests on a node's unverified claim.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ClientError {
+    /// The operation had no effect, and repeating it unchanged is expected to fail again.
+    #[error("rejected: {0}")]
+    Rejected(Rejection),
+    /// Every signed attempt is proved never to execute. Repeating the operation is safe.
+    #[error("not accepted: transaction {id} can never execute; last node response: {last_error}")]
+    NotAccepted { id: TransactionId, last_error: Box<NodeError> },
+    /// The transaction may have executed. Do not repeat the operation: pass `attempt` to
+    /// [`crate::Client::submit_attempt`] until it returns a receipt.
+    #[error("the outcome of transaction {id} is unknown; last node response: {last_error}")]
+    Unknown { id: TransactionId, attempt: Box<Attempt>, last_error: Box<NodeError> },
+    /// No node gave a valid answer to a read. The call submitted nothing that may still execute.
+    #[error("no node gave a valid answer; {api_url}: {last_error}")]
+    Unavailable { api_url: String, last_error: Box<NodeError> },
+    /// A batch stopped early. Its journal has every attempt that may have executed.
+    #[error("the batch was interrupted: {0}")]
+    BatchInterrupted(Box<dyn std::error::Error + Send + Sync>),
+    /// The arguments of [`crate::Client::new`] are unusable.
+    #[error("invalid client configuration: {0}")]
+    Configuration(String),
+}
+
+/// The cause of [`ClientError::Rejected`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Rejection {
+    #[error("transaction {id} was declined at height {height}: {reason:?}")]
+    Declined { id: TransactionId, height: Height, reason: DeclineReason },
+    #[error("account {account} has not been opened")]
+    UnknownSender { account: AccountId },
+    #[error("the signing key has public key {public_key}, but account {account} has {expected}")]
+    WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
+    #[error("account {account} has no unused nonce above its highest used one")]
+    NoncesExhausted { account: AccountId },
+    #[error("invalid operation: {0}")]
+    InvalidOperation(String),
+}
+
+impl From<Rejection> for ClientError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+impl ClientError {
+    /// Classifies the error. Repeating the operation is safe unless this is `Unknown`.
+    pub fn get_disposition(&self) -> Disposition {
+        match self {
+            Self::Rejected(_) | Self::Configuration(_) => Disposition::Rejected,
+            Self::NotAccepted { .. } | Self::Unavailable { .. } => Disposition::NotAccepted,
+            Self::Unknown { .. } | Self::BatchInterrupted(_) => Disposition::Unknown,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+use std::{io, sync::Arc};
+
+use basalt_api::{Disposition, ErrorCode, TransactionState};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, Receipt};
+use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
+use basalt_types::AccountId;
+
+use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER, create_sender};
+
+struct MockJournal {
+    is_full: bool,
+}
+
+impl BatchJournal for MockJournal {
+    fn record_attempts(&mut self, _: &[(usize, Attempt)]) -> io::Result<()> {
+        if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn record_receipts(&mut self, _: &[(usize, Receipt)]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+async fn execute_batch(client: Client, entries: Vec<BatchEntry>) -> Vec<TransactionState> {
+    let task = tokio::spawn(async move {
+        client.execute_batch(&create_sender(), &entries, &mut MockJournal { is_full: false }).await
+    });
+    task.await.unwrap().unwrap().iter().map(|receipt| receipt.status.state).collect()
+}
+
+/// Returns the attempts of a run that paid 1 and crashed before it submitted the payment of 10.
+async fn simulate_crashed_run(network: &Arc<MockNetwork>) -> Vec<BatchEntry> {
+    let client = network.create_client(&[Honest]).await;
+    let operations = [1, 10].map(|amount| build_transfer(RECIPIENT, amount)).into();
+    let attempts = client.prepare_attempts(&create_sender(), operations).await.unwrap();
+    let signed =
+        attempts[0].transaction.clone().sign(client.spec().chain_id(), &derive_account_key(SENDER));
+    network.chain.lock().add_transaction(signed).unwrap();
+    attempts.into_iter().map(BatchEntry::Attempted).collect()
+}
+
+#[tokio::test]
+async fn pays_equal_entries_once_each_despite_one_faulty_node() {
+    for behavior in [Honest, Drops, HidesTransactions, Refuses(ErrorCode::Congested), Stale] {
+        let network = MockNetwork::new();
+        let entries = vec![BatchEntry::New(build_transfer(RECIPIENT, 1)); 100];
+        let states = execute_batch(network.create_client(&[behavior, Honest]).await, entries).await;
+        assert_eq!(states, [TransactionState::Credited; 100], "{behavior:?}");
+        assert_eq!(network.get_received_amount(), 100, "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn returns_receipts_in_entry_order() {
+    use TransactionState::{Credited, Declined};
+    let transfers = [(5, OPENING_BALANCE.0 + 1), (6, 1), (1000, 1), (5, 1)];
+    let entries =
+        transfers.map(|(to, amount)| BatchEntry::New(build_transfer(AccountId(to), amount)));
+    let states =
+        execute_batch(MockNetwork::new().create_client(&[Honest]).await, entries.into()).await;
+    assert_eq!(states, [Declined, Credited, Declined, Credited]);
+}
+
+#[tokio::test]
+async fn resumes_at_any_height_before_or_after_expiry() {
+    for block_count in (0..10).chain([40]) {
+        let network = MockNetwork::new();
+        let entries = simulate_crashed_run(&network).await;
+        network.chain.lock().finalize_blocks(block_count);
+        let client = network.create_client(&[HidesTransactions, Honest]).await;
+        assert_eq!(execute_batch(client, entries).await, [TransactionState::Credited; 2]);
+        assert_eq!(network.get_received_amount(), 11, "block_count={block_count}");
+    }
+}
+
+#[tokio::test]
+async fn without_history_repeats_only_attempts_with_an_unused_nonce() {
+    let network = MockNetwork::new();
+    let entries = simulate_crashed_run(&network).await;
+    network.chain.lock().finalize_blocks(20);
+    let client = network.create_client(&[Pruned]).await;
+    let states = execute_batch(client, entries).await;
+    assert_eq!(states, [TransactionState::Unknown, TransactionState::Credited]);
+    assert_eq!(network.get_received_amount(), 11);
+}
+
+#[tokio::test]
+async fn stops_signing_after_the_attempt_limit() {
+    let client = MockNetwork::new().create_client(&[Drops]).await;
+    let states = execute_batch(client, vec![BatchEntry::New(build_transfer(RECIPIENT, 1))]).await;
+    assert_eq!(states, [TransactionState::Expired]);
+}
+
+#[tokio::test]
+async fn submits_nothing_if_the_journal_cannot_be_written() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    let entries = [BatchEntry::New(build_transfer(RECIPIENT, 1))];
+    let result =
+        client.execute_batch(&create_sender(), &entries, &mut MockJournal { is_full: true }).await;
+    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+    assert!(network.submissions.lock().is_empty());
+}

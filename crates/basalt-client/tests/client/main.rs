@@ -1,0 +1,8 @@
+//! Tests of the SDK against mock nodes that fail and lie. They run the real state transition.
+
+mod batches;
+mod mock_chain;
+mod mock_node;
+mod reads;
+mod submissions;
+mod vectors;

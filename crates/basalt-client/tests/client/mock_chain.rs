@@ -1,0 +1,229 @@
+//! A chain with real state, proofs and commits that advances on demand.
+
+use basalt_api::{
+    AccountProof, AccountResponse, ChunkProof, Encoded, ErrorCode, HeadResponse, OperationJson,
+    ShardProof, TransactionProof, TransactionResponse, TransactionState, TransactionStatus,
+};
+use basalt_runtime::{
+    VerifiedTransaction, build_shards_trie,
+    testing::{TestConfig, TestLedger, derive_consensus_key},
+};
+use basalt_trie::Trie;
+use basalt_types::{bls::ShareSigner, *};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct MockChain {
+    pub ledger: TestLedger,
+    pub heights: Vec<FinalizedHeight>,
+    pub mempool: Vec<Arc<VerifiedTransaction>>,
+    /// Number of validators, out of 4, that sign the following blocks.
+    pub signer_count: u16,
+}
+
+#[derive(Clone)]
+pub struct FinalizedHeight {
+    pub block: FinalizedBlock,
+    pub chunks: Vec<Chunk>,
+}
+
+impl FinalizedHeight {
+    fn prove_chunk(&self, shard: ShardId) -> ChunkProof {
+        let summaries: Vec<_> =
+            self.chunks.iter().map(|chunk| chunk.header.compute_summary()).collect();
+        let proof = ShardProof {
+            header: Encoded(self.block.block.header.clone()),
+            commit: Encoded(self.block.commit.clone()),
+            summary: Encoded(summaries[shard.as_index()]),
+            path: build_shards_trie(&summaries).prove(&[shard.0.into()]),
+        };
+        ChunkProof {
+            shard: proof,
+            chunk_header: Encoded(self.chunks[shard.as_index()].header.clone()),
+        }
+    }
+}
+
+impl MockChain {
+    /// Creates a chain of 2 shards and 22 accounts at height 1.
+    pub fn new() -> Self {
+        let parameters = Parameters { max_expiry_blocks: 16, ..Parameters::default() };
+        let config = TestConfig {
+            shard_count: 2,
+            accounts_per_shard: 11,
+            parameters,
+            ..TestConfig::default()
+        };
+        let ledger = TestLedger::new(&config);
+        let mut chain = Self { ledger, heights: Vec::new(), mempool: Vec::new(), signer_count: 3 };
+        chain.finalize_blocks(1);
+        chain
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.heights.len() as u64)
+    }
+
+    pub fn finalize_blocks(&mut self, block_count: u64) {
+        for _ in 0..block_count {
+            self.finalize_block();
+        }
+    }
+
+    fn finalize_block(&mut self) {
+        let (height, parent_hash) = (self.height().next(), self.ledger.context.parent_hash);
+        let built_chunks = self.ledger.advance(&std::mem::take(&mut self.mempool));
+        let chunks: Vec<Chunk> = built_chunks.into_iter().map(|built| built.chunk).collect();
+        let include_chunk = |chunk: &Chunk| IncludedChunk {
+            header: chunk.header.clone(),
+            seat_count: 4,
+            endorsements: AggregateSignature {
+                signers: Bitmap::default(),
+                signature: BlsSignature([0; 48]),
+            },
+            witness_bytes: 0,
+            certified_after_ms: 0,
+        };
+        let body =
+            BlockBody { chunks: chunks.iter().map(include_chunk).collect(), ..Default::default() };
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            epoch: 0,
+            height,
+            parent_hash,
+            timestamp_ms: height.0 * 1000,
+            proposer: ValidatorId(0),
+            body_hash: body.compute_hash(),
+            shards_root: build_shards_trie(self.ledger.ledger().shards()).root(),
+            chain_state_hash: Hash::default(),
+        };
+        self.ledger.context.parent_hash = header.compute_hash();
+        let commit = self.sign_commit(&header);
+        let block = FinalizedBlock { block: Arc::new(Block { header, body }), commit };
+        self.heights.push(FinalizedHeight { block, chunks });
+    }
+
+    fn sign_commit(&self, header: &BlockHeader) -> Commit {
+        let (spec, round) = (self.ledger.spec(), Round(0));
+        let vote =
+            Vote { height: header.height, round, kind: VoteKind::Precommit(header.compute_hash()) };
+        let digest = Statement::Vote(vote).compute_digest(spec.chain_id());
+        let sign_share = |id| derive_consensus_key(ValidatorId(id)).sign_share(&digest);
+        let shares: Vec<_> = (0..self.signer_count).map(sign_share).collect();
+        let signers = Bitmap::from_indexes(spec.validator_count(), 0..shares.len());
+        let signature = spec.scheme().aggregate_shares(&shares).unwrap();
+        Commit { round, precommits: AggregateSignature { signers, signature } }
+    }
+
+    pub fn add_transaction(&mut self, signed: SignedTransaction) -> Result<(), ErrorCode> {
+        let spec = self.ledger.spec();
+        let Transaction { from, nonce, .. } = signed.transaction;
+        let hash = signed.transaction.compute_hash(spec.chain_id());
+        let authority = &self.ledger.get_account(from).authority;
+        let (public_key, max_expiry_blocks) =
+            (authority.public_key, spec.parameters().max_expiry_blocks);
+        if authority.nonces.validate(nonce, self.height().next(), max_expiry_blocks).is_err() {
+            return Err(ErrorCode::NonceUsed);
+        }
+        if !public_key.verify(&hash, &signed.signature) {
+            return Err(ErrorCode::InvalidSignature);
+        }
+        self.mempool.push(Arc::new(VerifiedTransaction { signed, hash, public_key }));
+        Ok(())
+    }
+
+    pub fn get_head(&self) -> HeadResponse {
+        let FinalizedHeader { header, commit } =
+            self.heights.last().unwrap().block.to_finalized_header();
+        HeadResponse {
+            chain_id: *self.ledger.spec().chain_id(),
+            height: header.height,
+            hash: header.compute_hash(),
+            timestamp_ms: header.timestamp_ms,
+            header: Encoded(header),
+            commit: Encoded(commit),
+        }
+    }
+
+    pub fn get_account(&self, id: AccountId) -> Option<AccountResponse> {
+        let spec = self.ledger.spec();
+        let shard = spec.get_shard(id);
+        let proof = self.ledger.states[shard.as_index()].prove_account(spec, id)?;
+        let response = AccountResponse::from_account(spec, id, self.height(), &proof.account);
+        let proof = AccountProof {
+            shard: self.prove_shard_of(id),
+            account: Encoded(proof.account),
+            path: proof.path,
+        };
+        Some(AccountResponse { proof: Some(proof), ..response })
+    }
+
+    pub fn prove_shard_of(&self, id: AccountId) -> ShardProof {
+        self.heights.last().unwrap().prove_chunk(self.ledger.spec().get_shard(id)).shard
+    }
+
+    pub fn get_transaction(&self, id: TransactionId) -> TransactionResponse {
+        let height = Some(self.height());
+        let Some(proof) = self.heights.iter().find_map(|at| self.prove_transaction(at, id)) else {
+            let is_expired = id.expiry_height <= self.height();
+            let state =
+                if is_expired { TransactionState::Expired } else { TransactionState::Pending };
+            return TransactionResponse {
+                id,
+                height,
+                status: state.into(),
+                operation: None,
+                proof: None,
+            };
+        };
+        let (spec, operation) = (self.ledger.spec(), &proof.transaction.0.operation);
+        let destination = self.find_destination(operation);
+        let is_local = destination == Some(spec.get_shard(id.from));
+        let credit = if is_local { Some(&proof.debit) } else { proof.credit.as_ref() };
+        let get_height = |proof: &ChunkProof| proof.chunk_header.0.height;
+        let status = TransactionStatus::from_outcome(
+            proof.outcome.0,
+            destination.is_some(),
+            get_height(&proof.debit),
+            credit.map(get_height),
+        );
+        let operation = Some(OperationJson::from_operation(spec, operation));
+        TransactionResponse { id, height, status, operation, proof: Some(proof) }
+    }
+
+    fn find_destination(&self, operation: &Operation) -> Option<ShardId> {
+        let Operation::Transfer { to, .. } = operation else { return None };
+        Some(self.ledger.spec().get_shard(*to))
+    }
+
+    fn prove_transaction(
+        &self,
+        at: &FinalizedHeight,
+        id: TransactionId,
+    ) -> Option<TransactionProof> {
+        let spec = self.ledger.spec();
+        let source = spec.get_shard(id.from);
+        let Chunk { header, body } = &at.chunks[source.as_index()];
+        let hashes =
+            body.transactions.iter().map(|signed| signed.transaction.compute_hash(spec.chain_id()));
+        let index = hashes.clone().position(|hash| hash == id.hash)?;
+        let leaves =
+            hashes.zip(&body.outcomes).map(|(hash, outcome)| outcome.compute_leaf_hash(&hash));
+        let (transaction, outcome) =
+            (body.transactions[index].transaction.clone(), body.outcomes[index]);
+        let destination = self.find_destination(&transaction.operation);
+        let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
+            let batch = BatchId { height: header.height, source, destination };
+            let mut proofs = self.heights.iter().map(|at| at.prove_chunk(destination));
+            proofs.find(|proof| proof.chunk_header.0.covers_batch(batch))
+        });
+        Some(TransactionProof {
+            debit: at.prove_chunk(source),
+            transaction: Encoded(transaction),
+            outcome: Encoded(outcome),
+            index: index as u32,
+            path: Trie::from_leaves(leaves.collect()).prove(&[index as u32]),
+            credit,
+        })
+    }
+}

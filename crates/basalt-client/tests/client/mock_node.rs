@@ -1,0 +1,249 @@
+//! HTTP servers with scripted faults in front of one [`MockChain`].
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{Path, Query, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use basalt_api::*;
+use basalt_client::{Client, ClientOptions, Sender};
+use basalt_runtime::testing::{OPENING_BALANCE, derive_account_key};
+use basalt_types::{
+    AccountId, Amount, Height, SignedTransaction, TransactionId,
+    encoding::{decode, encode},
+};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+
+use crate::mock_chain::MockChain;
+
+pub const SENDER: AccountId = AccountId(4);
+/// An account on another shard than [`SENDER`].
+pub const RECIPIENT: AccountId = AccountId(5);
+pub const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+pub fn create_sender() -> Sender {
+    Sender::new(SENDER, derive_account_key(SENDER))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Never responds to a submission, after executing it.
+    HangsAfterSubmission,
+    /// Answers reads with valid proofs of height 1.
+    Stale,
+    ForgesBalance,
+    /// Answers with the valid proof of another account.
+    SwapsAccount,
+    DeniesAccount,
+    ForgesHeight,
+    /// Drops submissions and proves their success with blocks that one validator signed.
+    ForgesSuccess,
+    /// Reports this error, but executes the submission.
+    RejectsFalsely(ErrorCode),
+    /// Like `RejectsFalsely(Expired)`, and serves its chunks without their transactions.
+    HidesTransactions,
+    /// Reports this error and drops the submission.
+    Refuses(ErrorCode),
+    /// Reports acceptance and drops the submission.
+    Drops,
+    /// Retains no block below height 20.
+    Pruned,
+}
+
+pub struct MockNetwork {
+    pub chain: Mutex<MockChain>,
+    pub submissions: Mutex<Vec<(Instant, SignedTransaction)>>,
+    /// The `min_height` of every account read.
+    pub min_heights: Mutex<Vec<Option<Height>>>,
+}
+
+impl MockNetwork {
+    pub fn new() -> Arc<Self> {
+        let (submissions, min_heights) = Default::default();
+        Arc::new(Self { chain: Mutex::new(MockChain::new()), submissions, min_heights })
+    }
+
+    /// Starts one node for each of `behaviors`, and returns a client that prefers the first.
+    pub async fn create_client(self: &Arc<Self>, behaviors: &[Behavior]) -> Client {
+        self.create_client_with(behaviors, ClientOptions::default()).await
+    }
+
+    pub async fn create_client_with(
+        self: &Arc<Self>,
+        behaviors: &[Behavior],
+        options: ClientOptions,
+    ) -> Client {
+        let mut api_urls = Vec::new();
+        for &behavior in behaviors {
+            let router = Router::new()
+                .route(routes::HEAD, get(get_head))
+                .route(routes::ACCOUNT, get(get_account))
+                .route(routes::BLOCK, get(get_block))
+                .route(routes::CHUNK, get(get_chunk))
+                .route(routes::TRANSACTION, get(get_transaction))
+                .route(routes::TRANSACTIONS, post(submit_transaction))
+                .route(routes::TRANSACTION_BATCH, post(submit_batch))
+                .with_state((self.clone(), behavior));
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            api_urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        let options =
+            ClientOptions { shuffle_endpoints: false, max_staleness: Duration::ZERO, ..options };
+        let spec = self.chain.lock().ledger.spec().clone();
+        Client::new(spec, api_urls.iter().map(String::as_str), options).unwrap()
+    }
+
+    /// Returns what [`RECIPIENT`] has received once every queued transfer is credited.
+    pub fn get_received_amount(&self) -> u64 {
+        let mut chain = self.chain.lock();
+        chain.finalize_blocks(2);
+        chain.ledger.get_balance(RECIPIENT).0 - OPENING_BALANCE.0
+    }
+
+    fn handle_submission(&self, behavior: Behavior, signed: SignedTransaction) -> Reply<()> {
+        self.submissions.lock().push((Instant::now(), signed.clone()));
+        let mut chain = self.chain.lock();
+        let code = match behavior {
+            Behavior::Drops | Behavior::ForgesSuccess => return Ok(()),
+            Behavior::Refuses(code) => return Err(MockError(code)),
+            Behavior::RejectsFalsely(code) => code,
+            Behavior::HidesTransactions => ErrorCode::Expired,
+            _ => return chain.add_transaction(signed).map_err(MockError),
+        };
+        let _ = chain.add_transaction(signed);
+        Err(MockError(code))
+    }
+}
+
+type Node = State<(Arc<MockNetwork>, Behavior)>;
+type Reply<T> = Result<T, MockError>;
+
+struct MockError(ErrorCode);
+
+impl IntoResponse for MockError {
+    fn into_response(self) -> Response {
+        let mut problem = Problem::new(self.0, "mock");
+        problem.retry_after_ms = problem.retryable.then_some(RETRY_AFTER.as_millis() as u32);
+        (StatusCode::from_u16(problem.status).unwrap(), Json(problem)).into_response()
+    }
+}
+
+async fn get_head(
+    State((network, behavior)): Node,
+    Query(query): Query<HeadQuery>,
+) -> Json<HeadResponse> {
+    if behavior == Behavior::Stale {
+        return Json(MockChain::new().get_head());
+    }
+    let mut chain = network.chain.lock();
+    let block_count = query.min_height.unwrap_or_default().count_blocks_since(chain.height());
+    chain.finalize_blocks(block_count);
+    let mut head = chain.get_head();
+    if behavior == Behavior::ForgesHeight {
+        (head.height, head.header.0.height) = (Height(u64::MAX), Height(u64::MAX));
+    }
+    Json(head)
+}
+
+async fn get_account(
+    State((network, behavior)): Node,
+    Path(id): Path<AccountId>,
+    Query(query): Query<AccountQuery>,
+) -> Result<Json<AccountResponse>, (StatusCode, Json<Problem>)> {
+    network.min_heights.lock().push(query.min_height);
+    let response = match behavior {
+        Behavior::Stale => MockChain::new().get_account(id),
+        Behavior::SwapsAccount => network.chain.lock().get_account(AccountId(id.0 + 2)),
+        Behavior::DeniesAccount if id == RECIPIENT => None,
+        _ => network.chain.lock().get_account(id),
+    };
+    let Some(mut response) = response else {
+        let chain = network.chain.lock();
+        let problem = Problem::new(ErrorCode::AccountNotFound, "mock").with_height(chain.height());
+        let proof = Some(chain.prove_shard_of(id).into());
+        return Err((StatusCode::NOT_FOUND, Json(Problem { proof, ..problem })));
+    };
+    if behavior == Behavior::ForgesBalance {
+        response.balances.insert("USD".to_owned(), Amount(1));
+    }
+    Ok(Json(response))
+}
+
+async fn get_block(State((network, behavior)): Node, Path(height): Path<usize>) -> Reply<Vec<u8>> {
+    if behavior == Behavior::Pruned && height < 20 {
+        return Err(MockError(ErrorCode::NotRetained));
+    }
+    Ok(encode(&network.chain.lock().heights[height - 1].block))
+}
+
+async fn get_chunk(
+    State((network, behavior)): Node,
+    Path((shard, height)): Path<(usize, usize)>,
+) -> Vec<u8> {
+    let mut chunk = network.chain.lock().heights[height - 1].chunks[shard].clone();
+    if behavior == Behavior::HidesTransactions {
+        chunk.body = Default::default();
+    }
+    encode(&chunk)
+}
+
+async fn get_transaction(
+    State((network, behavior)): Node,
+    Path(id): Path<TransactionId>,
+) -> Json<TransactionResponse> {
+    let response = network.chain.lock().get_transaction(id);
+    if behavior == Behavior::HidesTransactions {
+        let status = TransactionState::Expired.into();
+        return Json(TransactionResponse { status, operation: None, proof: None, ..response });
+    }
+    Json(response)
+}
+
+async fn submit_transaction(
+    State((network, behavior)): Node,
+    Json(request): Json<SubmitRequest>,
+) -> Reply<Json<TransactionResponse>> {
+    let signed = request.transaction.to_signed(network.chain.lock().ledger.spec()).unwrap();
+    let id = signed.transaction.compute_id(&request.chain_id);
+    let result = network.handle_submission(behavior, signed.clone());
+    network.chain.lock().finalize_blocks(2);
+    let response = network.chain.lock().get_transaction(id);
+    match behavior {
+        Behavior::HangsAfterSubmission => std::future::pending().await,
+        Behavior::ForgesSuccess => {
+            let mut fork = MockChain { signer_count: 1, ..network.chain.lock().clone() };
+            fork.add_transaction(signed).unwrap();
+            fork.finalize_blocks(2);
+            Ok(Json(fork.get_transaction(id)))
+        }
+        Behavior::Honest if response.status.state.is_executed() => Ok(Json(response)),
+        _ => result.map(|()| Json(response)),
+    }
+}
+
+async fn submit_batch(State((network, behavior)): Node, body: Bytes) -> Vec<u8> {
+    let BinaryBatch { chain_id, transactions } = decode(&body).unwrap();
+    let results = transactions.into_iter().map(|signed| {
+        let id = signed.transaction.compute_id(&chain_id);
+        let error = network.handle_submission(behavior, signed).err();
+        let state =
+            if error.is_some() { TransactionState::Refused } else { TransactionState::Accepted };
+        BatchItem {
+            id,
+            status: state.into(),
+            error: error.map(|error| Problem::new(error.0, "mock")),
+        }
+    });
+    encode(&BatchResponse { height: None, results: results.collect() })
+}

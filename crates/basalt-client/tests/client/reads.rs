@@ -1,0 +1,67 @@
+use std::time::Duration;
+
+use basalt_api::TransactionState;
+use basalt_client::{ClientError, ClientOptions};
+use basalt_runtime::testing::OPENING_BALANCE;
+use basalt_types::{AccountId, Height, TransactionId};
+
+use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER};
+
+/// Pays 7 to the recipient, which is credited at height 3.
+fn execute_transfer(network: &MockNetwork) -> TransactionId {
+    let mut chain = network.chain.lock();
+    let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, 7, 0);
+    chain.mempool.push(transfer.clone());
+    chain.finalize_blocks(2);
+    transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id())
+}
+
+#[tokio::test]
+async fn reads_current_balance_despite_one_lying_node() {
+    for behavior in [ForgesBalance, SwapsAccount, DeniesAccount, ForgesHeight, Stale] {
+        let network = MockNetwork::new();
+        let client = network.create_client(&[behavior, Honest]).await;
+        client.get_head_height().await.unwrap();
+        execute_transfer(&network);
+        let account = client.get_account(RECIPIENT).await.unwrap().unwrap();
+        assert_eq!(account.balances["USD"].0, OPENING_BALANCE.0 + 7, "{behavior:?}");
+        assert_eq!(client.get_verified_height(), Height(3), "{behavior:?}");
+        assert!(network.min_heights.lock().iter().all(|height| *height == Some(Height(3))));
+    }
+}
+
+#[tokio::test]
+async fn read_fails_if_every_node_lies() {
+    for behavior in [ForgesBalance, SwapsAccount, DeniesAccount, ForgesHeight] {
+        let options =
+            ClientOptions { read_timeout: Duration::from_millis(300), ..Default::default() };
+        let client = MockNetwork::new().create_client_with(&[behavior], options).await;
+        let result = client.get_account(RECIPIENT).await;
+        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{behavior:?}: {result:?}");
+        assert!(client.get_verified_height() <= Height(1));
+    }
+}
+
+#[tokio::test]
+async fn proves_that_an_account_does_not_exist() {
+    let client = MockNetwork::new().create_client(&[Honest]).await;
+    assert!(client.get_account(AccountId(21)).await.unwrap().is_some());
+    assert_eq!(client.get_account(AccountId(22)).await.unwrap(), None);
+    assert_eq!(client.get_account(AccountId(u64::MAX)).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn reports_expiry_only_with_the_complete_history() {
+    let network = MockNetwork::new();
+    let executed_id = execute_transfer(&network);
+    let absent_id = TransactionId { hash: Default::default(), ..executed_id };
+    let get_state = async |id| {
+        let client = network.create_client(&[HidesTransactions, Honest]).await;
+        client.get_transaction(id).await.unwrap().status.state
+    };
+    network.chain.lock().finalize_blocks(absent_id.expiry_height.0 - 4);
+    assert_eq!(get_state(absent_id).await, TransactionState::Pending);
+    network.chain.lock().finalize_blocks(1);
+    assert_eq!(get_state(absent_id).await, TransactionState::Expired);
+    assert_eq!(get_state(executed_id).await, TransactionState::Credited);
+}

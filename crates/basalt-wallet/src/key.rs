@@ -1,0 +1,42 @@
+//! `basalt key`.
+
+use std::path::PathBuf;
+
+use basalt_files::KeySeed;
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(Debug, Args)]
+pub struct KeyArguments {
+    #[command(subcommand)]
+    command: KeyCommand,
+}
+
+#[derive(Debug, Subcommand)]
+enum KeyCommand {
+    /// Create a private key file and print its public key
+    Generate {
+        /// The file to create; an existing file is never overwritten
+        file: PathBuf,
+    },
+    /// Print the public key of a key file
+    Show {
+        /// The key file
+        file: PathBuf,
+    },
+}
+
+pub fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
+    let seed = match arguments.command {
+        KeyCommand::Generate { file } => {
+            let seed = KeySeed::generate();
+            seed.create_file(&file)?;
+            seed
+        }
+        KeyCommand::Show { file } => KeySeed::read_file(&file)?,
+    };
+    let public_key = seed.to_secret_key().get_public_key();
+    Ok(Output::new(public_key.to_string(), &json!({ "public_key": public_key })))
+}

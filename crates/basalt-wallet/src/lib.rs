@@ -1,0 +1,67 @@
+//! The wallet subcommands of the `basalt` command line. `docs/wallet.md` describes them.
+
+mod account;
+mod key;
+mod output;
+mod payout;
+mod statement;
+mod status;
+mod transfer;
+mod wallet;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+
+/// A wallet subcommand.
+#[derive(Debug, Subcommand)]
+pub enum WalletCommand {
+    /// Generate a key file or show its public key
+    Key(WithFormat<key::KeyArguments>),
+    /// Open an account or rotate its key
+    Account(WithFormat<account::AccountArguments>),
+    /// Send money and wait until the credit is final
+    Transfer(WithFormat<transfer::TransferArguments>),
+    /// Show the verified balances of an account
+    Balance(WithFormat<account::BalanceArguments>),
+    /// List the debits and credits of an account
+    Statement(WithFormat<statement::StatementArguments>),
+    /// Show the status of a transaction or of the network
+    Status(WithFormat<status::StatusArguments>),
+    /// Pay every row of a CSV file once, however often the command is run
+    Payout(WithFormat<payout::PayoutArguments>),
+}
+
+/// The arguments of a subcommand with the output format.
+#[derive(Debug, Args)]
+pub struct WithFormat<T: Args> {
+    #[command(flatten)]
+    arguments: T,
+    /// Print the result or the error as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl<T: Args> WithFormat<T> {
+    async fn run_command(
+        self,
+        command: impl AsyncFnOnce(T) -> anyhow::Result<output::Output>,
+    ) -> ExitCode {
+        output::print_result(command(self.arguments).await, self.json)
+    }
+}
+
+impl WalletCommand {
+    /// Runs the subcommand, prints its result or error, and returns the exit status.
+    pub async fn run(self) -> ExitCode {
+        match self {
+            Self::Key(command) => command.run_command(async |key| key::run_key_command(key)).await,
+            Self::Account(command) => command.run_command(account::run_account_command).await,
+            Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
+            Self::Balance(command) => command.run_command(account::show_balance).await,
+            Self::Statement(command) => command.run_command(statement::show_statement).await,
+            Self::Status(command) => command.run_command(status::show_status).await,
+            Self::Payout(command) => command.run_command(payout::run_payout).await,
+        }
+    }
+}

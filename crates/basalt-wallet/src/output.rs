@@ -1,0 +1,177 @@
+//! Results, errors, exit statuses, and the escaping of text that other people wrote.
+
+use std::{
+    io::{self, ErrorKind, Write},
+    process::ExitCode,
+};
+
+use basalt_api::Disposition;
+use basalt_client::{ClientError, Rejection};
+use serde::Serialize;
+use serde_json::json;
+
+/// The exit status of a wallet command. Status 2 is a usage error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExitStatus {
+    Success = 0,
+    Failure = 1,
+    OutcomeUnknown = 3,
+}
+
+/// The result of a command in both formats.
+pub struct Output {
+    text: String,
+    json: String,
+    exit_status: ExitStatus,
+}
+
+impl Output {
+    pub fn new(text: String, value: &impl Serialize) -> Self {
+        let json = serde_json::to_string_pretty(value).expect("results have only string keys");
+        Self { text, json, exit_status: ExitStatus::Success }
+    }
+
+    pub fn with_exit_status(self, exit_status: ExitStatus) -> Self {
+        Self { exit_status, ..self }
+    }
+
+    fn from_error(error: &anyhow::Error) -> Self {
+        let client_error = error.downcast_ref::<ClientError>();
+        let disposition = client_error.map_or(Disposition::Rejected, ClientError::get_disposition);
+        let (id, decline_reason) = match client_error {
+            Some(ClientError::Rejected(Rejection::Declined { id, reason, .. })) => {
+                (Some(id), Some(reason))
+            }
+            Some(ClientError::Unknown { id, .. }) => (Some(id), None),
+            _ => (None, None),
+        };
+        let message = format!("{error:#}");
+        let value = json!({"error": {
+            "disposition": disposition,
+            "message": message,
+            "id": id,
+            "decline_reason": decline_reason,
+        }});
+        let mut output = Self::new(format!("error: {message}"), &value);
+        if disposition != Disposition::Unknown {
+            return output.with_exit_status(ExitStatus::Failure);
+        }
+        if let Some(id) = id {
+            output.text +=
+                &format!("\nSend it again only if this says expired: basalt status {id}");
+        }
+        output.with_exit_status(ExitStatus::OutcomeUnknown)
+    }
+}
+
+/// Prints `result` to standard output, or an error in text format to standard error.
+pub fn print_result(result: anyhow::Result<Output>, is_json: bool) -> ExitCode {
+    let is_error = result.is_err();
+    let output = result.unwrap_or_else(|error| Output::from_error(&error));
+    let write_result = match (is_json, is_error) {
+        (true, _) => writeln!(io::stdout(), "{}", output.json),
+        (false, false) => writeln!(io::stdout(), "{}", output.text.trim_end_matches('\n')),
+        (false, true) => writeln!(io::stderr(), "{}", output.text),
+    };
+    match write_result {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
+            print_progress(format_args!("error: cannot print the result: {error}"));
+            ExitCode::from(ExitStatus::OutcomeUnknown as u8)
+        }
+        _ => ExitCode::from(output.exit_status as u8),
+    }
+}
+
+/// Prints a line to standard error. A write error must not interrupt a payment, so it is ignored.
+pub fn print_progress(message: std::fmt::Arguments) {
+    let _ = writeln!(io::stderr(), "{message}");
+}
+
+/// Returns the JSON name of a unit variant.
+pub fn format_variant(variant: impl Serialize) -> String {
+    json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
+/// Replaces control characters, line separators and bidirectional overrides with `\u{..}`.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let changes_layout = matches!(
+            character,
+            '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+        );
+        if character.is_control() || changes_layout {
+            escaped.extend(character.escape_unicode());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Inserts an apostrophe wherever a spreadsheet could see the start of a formula. That includes
+/// the position after a semicolon, where some locales split the row regardless of quotes.
+fn escape_formulas(text: &str) -> String {
+    let escape_segment = |segment: &str| {
+        let content = segment.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        let is_formula = content.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        format!("{}{segment}", if is_formula { "'" } else { "" })
+    };
+    escape_controls(text).split_inclusive(';').map(escape_segment).collect()
+}
+
+/// Formats CSV in which no cell is a formula or holds a control character.
+pub fn format_csv<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> anyhow::Result<String> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(header)?;
+    for row in rows {
+        writer.write_record(row.map(|cell| escape_formulas(&cell)))?;
+    }
+    Ok(String::from_utf8(writer.into_inner()?)?)
+}
+
+/// Formats a table without control characters. All columns but the last are right-aligned.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> String {
+    let mut table = vec![header.map(str::to_uppercase)];
+    table.extend(rows.map(|row| row.map(|cell| escape_controls(&cell))));
+    let widths: [usize; N] =
+        std::array::from_fn(|column| table.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let format_row = |row: &[String; N]| {
+        let cells =
+            row[..N - 1].iter().zip(widths).map(|(cell, width)| format!("{cell:>width$}  "));
+        (cells.collect::<String>() + &row[N - 1]).trim_end().to_owned() + "\n"
+    };
+    table.iter().map(format_row).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_cells_cannot_start_a_formula() {
+        for (text, expected) in [
+            ("=SUM(A1)", "'=SUM(A1)"),
+            (" +1", "' +1"),
+            ("a;@b", "a;'@b"),
+            ("\t-1", "\\u{9}-1"),
+            ("invoice 7-a", "invoice 7-a"),
+        ] {
+            let csv = format_csv(["reference"], [[text.to_owned()]].into_iter()).unwrap();
+            assert_eq!(csv, format!("reference\n{expected}\n"));
+        }
+    }
+
+    #[test]
+    fn table_aligns_columns_and_escapes_terminal_sequences() {
+        let rows = [["5".to_owned(), "\u{1b}[2J\u{202e}é".to_owned()]];
+        let expected = "AMOUNT  REFERENCE\n     5  \\u{1b}[2J\\u{202e}é\n";
+        assert_eq!(format_table(["amount", "reference"], rows.into_iter()), expected);
+    }
+}

@@ -1,0 +1,277 @@
+//! `basalt payout`: pays every row of a CSV file at most once, across crashes and reruns.
+
+mod input;
+mod journal;
+mod matching;
+mod report;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, ClientError, Receipt, Sender};
+use basalt_types::{AccountId, Amount, CurrencyId};
+use clap::Args;
+use serde_json::json;
+
+use self::{
+    input::PayoutRow,
+    journal::{Header, JOURNAL_VERSION, Journal, JournalEntry, JournalState, PaymentState, Record},
+    report::RowResult,
+};
+use crate::{
+    output::{Output, print_progress},
+    wallet::{NetworkArguments, Wallet},
+};
+
+const JOURNAL_EXTENSION: &str = "payout-journal";
+
+#[derive(Debug, Args)]
+pub struct PayoutArguments {
+    /// A CSV file with the columns to and amount, and optionally currency and reference
+    file: PathBuf,
+    /// The sender's account id
+    #[arg(long, value_name = "ACCOUNT")]
+    from: String,
+    /// The currency of rows that name none
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// The sender's key file [default: derived on a test network]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The record of what was sent [default: FILE with the extension payout-journal]
+    #[arg(long, value_name = "FILE")]
+    journal: Option<PathBuf>,
+    /// Where to write the result of each row [default: FILE with the extension results.csv]
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
+    /// Validate the file and print the totals, without sending or writing anything
+    #[arg(long)]
+    dry_run: bool,
+    /// Pay rows even if another journal in the same directory has equal ones
+    #[arg(long)]
+    allow_repeat: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
+    let PayoutArguments { file, journal, results, .. } = &arguments;
+    let journal_file = journal.clone().unwrap_or_else(|| file.with_extension(JOURNAL_EXTENSION));
+    let results_file = results.clone().unwrap_or_else(|| file.with_extension("results.csv"));
+    let describe_journal = || format!("cannot use the journal {}", journal_file.display());
+    let wallet = Wallet::open(&arguments.network)?;
+    let from = wallet.parse_account_argument("--from", &arguments.from)?;
+    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
+    let currency = arguments.currency.as_ref().map(|code| wallet.parse_currency(code));
+    let rows = input::read_rows(&wallet, file, from, currency.transpose()?)?;
+    let journal_path = resolve_path(&journal_file)?;
+    ensure!(
+        ![&resolve_path(file)?, &journal_path].contains(&&resolve_path(&results_file)?),
+        "--results must differ from the payout file and the journal"
+    );
+
+    let journal = Journal::open(&journal_path).with_context(describe_journal)?;
+    let empty_state = JournalState::default();
+    let JournalState { header, entries, .. } =
+        journal.as_ref().map_or(&empty_state, Journal::state);
+    let new_header = match header {
+        Some(header) => {
+            check_header(&wallet, from, header).await.with_context(describe_journal)?;
+            None
+        }
+        None => Some(build_header(&wallet, from).await?),
+    };
+    let indexes = match_rows(&wallet, entries, &rows).with_context(describe_journal)?;
+    let select_rows = |is_selected: fn(Option<&JournalEntry>) -> bool| -> Vec<&PayoutRow> {
+        let pairs = rows.iter().zip(&indexes);
+        pairs.filter(|(_, index)| is_selected(entries.get(**index))).map(|(row, _)| row).collect()
+    };
+    let new_rows = select_rows(|entry| entry.is_none());
+    let unpaid_rows = select_rows(|entry| entry.is_none_or(JournalEntry::is_unpaid));
+    input::check_recipients(&wallet, file, &rows).await?;
+    let account = wallet.client.get_sender_account(&sender).await?;
+    let totals = input::check_funds(&wallet, &account, unpaid_rows.iter().map(|row| &row.payment))?;
+
+    // The lock orders this check and the following append among payouts of copies of one file.
+    let directory_path = journal_path.parent().context("the journal has no parent directory")?;
+    let directory = File::open(directory_path).with_context(describe_journal)?;
+    directory.lock().with_context(describe_journal)?;
+    if !arguments.allow_repeat && !new_rows.is_empty() {
+        check_other_journals(&wallet, from, directory_path, &journal_path, &new_rows)?;
+    }
+    if arguments.dry_run {
+        return Ok(describe_plan(&wallet, rows.len(), unpaid_rows.len(), &totals));
+    }
+    let mut journal = journal
+        .map_or_else(|| Journal::create(&journal_path), Ok)
+        .with_context(describe_journal)?;
+    let payments: Vec<_> = new_rows.iter().map(|row| row.payment.clone()).collect();
+    let records = [
+        new_header.map(Record::Header),
+        (!payments.is_empty()).then_some(Record::Payments(payments)),
+    ];
+    for record in records.into_iter().flatten() {
+        journal.append_record(record).with_context(describe_journal)?;
+    }
+    directory.sync_all().with_context(describe_journal)?;
+    drop(directory);
+
+    let error = send_payments(&wallet, &sender, &mut journal, &indexes).await.err();
+    let entries = indexes.iter().map(|&index| &journal.state().entries[index]);
+    let results: Vec<_> = rows
+        .iter()
+        .zip(entries)
+        .map(|(row, entry)| RowResult::new(&wallet, from, row, entry))
+        .collect();
+    Ok(report::report_results(&results, &results_file, error.map(|error| error.to_string())))
+}
+
+/// Returns the canonical form of `path`, whose directory must exist.
+fn resolve_path(path: &Path) -> anyhow::Result<PathBuf> {
+    let resolve_directory = |error| {
+        let path = std::path::absolute(path)?;
+        let (directory, name) = path.parent().zip(path.file_name()).ok_or(error)?;
+        io::Result::Ok(directory.canonicalize()?.join(name))
+    };
+    path.canonicalize().or_else(resolve_directory).with_context(|| path.display().to_string())
+}
+
+fn match_rows(
+    wallet: &Wallet,
+    entries: &[JournalEntry],
+    rows: &[PayoutRow],
+) -> anyhow::Result<Vec<usize>> {
+    matching::match_payments(entries, rows.iter().map(|row| &row.payment)).map_err(|payment| {
+        anyhow!(
+            "an earlier run sent {}, but the payout file no longer has that row; restore it, and \
+             add any correction as a new row",
+            payment.format_summary(wallet)
+        )
+    })
+}
+
+async fn build_header(wallet: &Wallet, sender: AccountId) -> anyhow::Result<Header> {
+    let (chain_id, height) = (*wallet.spec().chain_id(), wallet.client.get_head_height().await?);
+    let block_hash = wallet.client.get_block(height).await?.header.compute_hash();
+    Ok(Header { version: JOURNAL_VERSION, chain_id, sender, height, block_hash })
+}
+
+async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {
+    let (client, chain_id) = (&wallet.client, wallet.spec().chain_id());
+    ensure!(
+        header.chain_id == *chain_id,
+        "its chain id is {}, expected {chain_id}",
+        header.chain_id
+    );
+    ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
+    if wallet.is_test_network() {
+        let is_recreated = client.get_head_height().await? < header.height
+            || (client.get_block(header.height).await)
+                .is_ok_and(|block| block.header.compute_hash() != header.block_hash);
+        ensure!(!is_recreated, "it belongs to an earlier test network with the same genesis");
+    }
+    Ok(())
+}
+
+/// Fails if another journal in `directory` has one of `new_rows`, as after "Save as" or a rename.
+fn check_other_journals(
+    wallet: &Wallet,
+    sender: AccountId,
+    directory: &Path,
+    own_path: &Path,
+    new_rows: &[&PayoutRow],
+) -> anyhow::Result<()> {
+    let lines: HashMap<_, _> = new_rows.iter().map(|row| (&row.payment, row.line)).collect();
+    for directory_entry in fs::read_dir(directory)? {
+        let path = directory_entry?.path();
+        if path == own_path || path.extension().is_none_or(|name| name != JOURNAL_EXTENSION) {
+            continue;
+        }
+        let describe_failure =
+            || format!("cannot check {} for equal rows; --allow-repeat skips this", path.display());
+        let bytes = fs::read(&path).with_context(describe_failure)?;
+        let other = JournalState::parse(&bytes).with_context(describe_failure)?;
+        let owner = other.header.map(|header| (header.chain_id, header.sender));
+        if owner == Some((*wallet.spec().chain_id(), sender))
+            && let Some(line) = other.entries.iter().find_map(|entry| lines.get(&entry.payment))
+        {
+            bail!(
+                "line {line} equals a payment in {}; nothing was sent. To continue that payout, \
+                 pass it as --journal. To pay the same rows again, pass --allow-repeat",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+fn describe_plan(
+    wallet: &Wallet,
+    row_count: usize,
+    unpaid_count: usize,
+    totals: &BTreeMap<CurrencyId, Amount>,
+) -> Output {
+    let mut text = format!("{row_count} valid row(s), {unpaid_count} to send\n");
+    let mut totals_by_code = BTreeMap::new();
+    for (&currency, &total) in totals {
+        text += &format!("{:>24}\n", wallet.format_money(total, currency));
+        totals_by_code.insert(&wallet.get_currency(currency).code, total);
+    }
+    let value =
+        json!({"row_count": row_count, "unpaid_count": unpaid_count, "totals": totals_by_code});
+    Output::new(text, &value)
+}
+
+/// Executes the journal entries at `indexes` that are not credited.
+async fn send_payments(
+    wallet: &Wallet,
+    sender: &Sender,
+    journal: &mut Journal,
+    indexes: &[usize],
+) -> Result<(), ClientError> {
+    let build_entry = |&index: &usize| {
+        let entry = &journal.state().entries[index];
+        match (entry.get_state(), entry.get_attempt(sender.account())) {
+            (PaymentState::Credited, _) => None,
+            (PaymentState::Unknown, Some(attempt)) => Some((index, BatchEntry::Attempted(attempt))),
+            _ => Some((index, BatchEntry::New(entry.payment.to_operation()))),
+        }
+    };
+    let (journal_indexes, entries): (Vec<_>, Vec<_>) =
+        indexes.iter().filter_map(build_entry).unzip();
+    let mut recorder = BatchRecorder { journal, journal_indexes, executed_count: 0 };
+    wallet.client.execute_batch(sender, &entries, &mut recorder).await.map(drop)
+}
+
+struct BatchRecorder<'a> {
+    journal: &'a mut Journal,
+    /// The journal index of each batch entry.
+    journal_indexes: Vec<usize>,
+    executed_count: usize,
+}
+
+impl BatchJournal for BatchRecorder<'_> {
+    fn record_attempts(&mut self, attempts: &[(usize, Attempt)]) -> io::Result<()> {
+        let attempts =
+            attempts.iter().map(|(index, attempt)| (self.journal_indexes[*index], attempt.into()));
+        self.journal.append_record(Record::Attempts(attempts.collect()))
+    }
+
+    fn record_receipts(&mut self, receipts: &[(usize, Receipt)]) -> io::Result<()> {
+        let outcomes: Vec<_> = receipts
+            .iter()
+            .map(|(index, receipt)| (self.journal_indexes[*index], receipt.status))
+            .collect();
+        self.executed_count +=
+            outcomes.iter().filter(|(_, status)| status.state.is_executed()).count();
+        self.journal.append_record(Record::Outcomes(outcomes))?;
+        let row_count = self.journal_indexes.len();
+        print_progress(format_args!("{} of {row_count} rows are final", self.executed_count));
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! `basalt transfer`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use basalt_types::{CurrencyId, Operation, Reference};
+use clap::Args;
+
+use crate::{
+    output::Output,
+    status::describe_status,
+    wallet::{NetworkArguments, Wallet},
+};
+
+#[derive(Debug, Args)]
+pub struct TransferArguments {
+    /// The sender's account id
+    #[arg(long, value_name = "ACCOUNT")]
+    from: String,
+    /// The recipient's account id
+    #[arg(long, value_name = "ACCOUNT")]
+    to: String,
+    /// The amount in major units, such as 12.50
+    #[arg(long)]
+    amount: String,
+    /// The currency code [default: USD on a test network]
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// Text of at most 64 bytes for both statements
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    /// The sender's key file [default: derived on a test network]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Output> {
+    let wallet = Wallet::open(&arguments.network)?;
+    let from = wallet.parse_account_argument("--from", &arguments.from)?;
+    let to = wallet.parse_account_argument("--to", &arguments.to)?;
+    let currency = match &arguments.currency {
+        Some(code) => wallet.parse_currency(code)?,
+        None if wallet.is_test_network() => CurrencyId(0),
+        None => bail!("--currency is required"),
+    };
+    let amount = wallet
+        .parse_amount(&arguments.amount, currency)
+        .with_context(|| format!("--amount is {:?}", arguments.amount))?;
+    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
+    wallet.get_opened_account(to).await?;
+    let reference = arguments.reference.unwrap_or_default();
+    let operation = Operation::Transfer { to, currency, amount, reference };
+    let receipt = wallet.execute_operation(&sender, operation).await?;
+    let (money, status) = (wallet.format_money(amount, currency), describe_status(&receipt));
+    Ok(Output::new(format!("Sent {money} from {from} to {to}: {status}"), &receipt))
+}

@@ -1,0 +1,155 @@
+//! The connection to a network, and the parsing of values that depend on it.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use basalt_api::AccountResponse;
+use basalt_client::{Client, ClientOptions, Endpoint, Receipt, Sender};
+use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_genesis};
+use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
+use clap::Args;
+
+use crate::output::print_progress;
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Network options")]
+pub struct NetworkArguments {
+    /// The file that names the genesis and the nodes
+    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK")]
+    #[arg(default_value = "localnet/network.json")]
+    network: PathBuf,
+    /// Use this genesis file and --node instead of a network file
+    #[arg(long, value_name = "FILE", requires = "nodes")]
+    genesis: Option<PathBuf>,
+    /// Use only these API URLs; repeat the option or separate them with commas
+    #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// Stop retrying after this many seconds without progress
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u32,
+}
+
+pub struct Wallet {
+    pub client: Client,
+    test_accounts: Option<TestAccounts>,
+}
+
+impl Wallet {
+    /// Reads the network's files. It sends no request.
+    pub fn open(arguments: &NetworkArguments) -> anyhow::Result<Self> {
+        let (genesis, nodes, test_accounts) = match &arguments.genesis {
+            Some(path) => (read_genesis(path)?, Vec::new(), None),
+            None => {
+                let network = NetworkFile::read(&arguments.network)
+                    .context("cannot read the network file; set --network or BASALT_NETWORK")?;
+                (network.read_genesis()?, network.nodes, network.test_accounts)
+            }
+        };
+        let mut endpoints: Vec<Endpoint> =
+            arguments.nodes.iter().map(|url| url[..].into()).collect();
+        if endpoints.is_empty() {
+            endpoints.extend(
+                nodes
+                    .into_iter()
+                    .map(|node| Endpoint { api_url: node.api_url, shards: node.shards }),
+            );
+        }
+        let (defaults, timeout) =
+            (ClientOptions::default(), Duration::from_secs(arguments.timeout.into()));
+        let read_timeout = defaults.read_timeout.min(timeout);
+        let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
+        let client = Client::new(ChainSpec::new(genesis)?.into(), endpoints, options)?;
+        Ok(Self { client, test_accounts })
+    }
+
+    pub fn spec(&self) -> &ChainSpec {
+        self.client.spec()
+    }
+
+    pub fn is_test_network(&self) -> bool {
+        self.test_accounts.is_some()
+    }
+
+    /// Parses an account id. Only test networks accept a number without check digits.
+    pub fn parse_account(&self, text: &str) -> anyhow::Result<AccountId> {
+        if self.is_test_network()
+            && let Ok(number) = text.parse()
+        {
+            return Ok(AccountId(number));
+        }
+        Ok(text.parse()?)
+    }
+
+    /// Like [`Self::parse_account`], with the argument's `name` and value in the error.
+    pub fn parse_account_argument(&self, name: &str, text: &str) -> anyhow::Result<AccountId> {
+        self.parse_account(text).with_context(|| format!("{name} is {text:?}"))
+    }
+
+    pub fn parse_currency(&self, code: &str) -> anyhow::Result<CurrencyId> {
+        self.spec().find_currency(code).with_context(|| {
+            let currencies = &self.spec().genesis().currencies;
+            let codes: Vec<&str> = currencies.iter().map(|entry| &entry.code[..]).collect();
+            format!("the currency is {code:?}, expected one of {}", codes.join(", "))
+        })
+    }
+
+    /// Parses a positive amount in major units.
+    pub fn parse_amount(&self, text: &str, currency: CurrencyId) -> anyhow::Result<Amount> {
+        let amount = basalt_files::parse_amount(text, self.get_currency(currency))?;
+        ensure!(amount.0 > 0, "the amount must be greater than zero");
+        Ok(amount)
+    }
+
+    pub fn get_currency(&self, currency: CurrencyId) -> &Currency {
+        &self.spec().genesis().currencies[currency.as_index()]
+    }
+
+    /// Formats `amount` in major units, without the currency code.
+    pub fn format_amount(&self, amount: Amount, currency: CurrencyId) -> String {
+        basalt_files::format_amount(amount, self.get_currency(currency))
+    }
+
+    /// Formats `amount` in major units, followed by the currency code.
+    pub fn format_money(&self, amount: Amount, currency: CurrencyId) -> String {
+        format!("{} {}", self.format_amount(amount, currency), self.get_currency(currency).code)
+    }
+
+    /// Reads the key of `account` from `key_file`, or derives it on a test network.
+    pub fn load_sender(
+        &self,
+        account: AccountId,
+        key_file: Option<&Path>,
+    ) -> anyhow::Result<Sender> {
+        let is_registrar =
+            account == self.spec().get_registrar_account(self.spec().get_shard(account));
+        let seed = match (key_file, self.test_accounts.map(TestAccounts::get_keys)) {
+            (Some(path), _) => KeySeed::read_file(path)?,
+            (None, Some(keys)) if is_registrar => keys.derive_registrar_seed(),
+            (None, Some(keys)) => keys.derive_account_seed(account),
+            (None, None) => bail!("--key is required: the key file of account {account}"),
+        };
+        Ok(Sender::new(account, seed.to_secret_key()))
+    }
+
+    /// Returns the proved state of `account`, which must exist.
+    pub async fn get_opened_account(&self, account: AccountId) -> anyhow::Result<AccountResponse> {
+        let state = self.client.get_account(account).await?;
+        state.with_context(|| format!("account {account} has not been opened"))
+    }
+
+    /// Executes `operation`. It prints the id first, so that an interrupted user can look it up.
+    pub async fn execute_operation(
+        &self,
+        sender: &Sender,
+        operation: Operation,
+    ) -> anyhow::Result<Receipt> {
+        let execution = self.client.execute_with_callback(sender, operation, |attempt| {
+            let id = attempt.transaction.compute_id(self.spec().chain_id());
+            print_progress(format_args!("Submitting transaction {id}"));
+        });
+        Ok(execution.await?)
+    }
+}

@@ -1,0 +1,40 @@
+# Proving that a payment did not execute
+
+**Problem.** A client may sign a payment again only if the first signature can never execute. A node
+can prove execution, but `expired` and `nonce_used` are bare claims, and a false one pays twice.
+
+| Option | Assessment |
+|---|---|
+| Ask several nodes | Not built: it only moves the trust |
+| Always sign again with the same nonce | Not built: safe, but stuck once another process or the floor takes the nonce |
+| Account proof with the nonce unused after the expiry | Built. One read, but the evidence disappears when the floor passes the nonce |
+| Read the sender's verified chunks since the transaction was created | Built. Complete while the history is retained. `status` of an absent id read 112 blocks in 0.4 s of CPU |
+
+Batches use the chunk scan for every outcome, so they verify one commit per block and no per-row proof.
+
+**Nonces.** If two processes count from the same next nonce, equal payments get one id, and both
+report a success that happened once. Each sender therefore starts at a random distance. Eight
+concurrent equal `basalt transfer` commands execute eight times.
+
+**Payout journal.** A hash of the file would change on re-saving, and line numbers on sorting, so rows
+are matched by content. A sent row that has disappeared stops the run, since it may have been edited.
+
+**A bug that the mock nodes found.** When every node refused a transaction, nothing raised the
+client's height, so it never noticed the expiry and reported `Unknown` after 120 s. It now reads the
+head from the second failure on.
+
+## Measurements
+
+Single runs, dev profile, `localnet` with 16 validators and 4 shards, on a shared 32-core machine with a
+load average near 58. Each time includes a read barrier of 1 to 2 s.
+
+| Command | Small | Large |
+|---|---|---|
+| `payout` | 4 rows: 3.8 s | 100,000 distinct recipients: 16.0 s (3.1 s of CPU) |
+| `payout`, rerun of a finished file | | 3.2 s |
+| `statement` | 5 entries: 1.3 s | 100,000 entries: 3.1 s |
+| `transfer`; `balance` | 4.0 s; 2.0 s | |
+| Python | 1 transfer and a read: 3.8 s | example payout, 1,000 rows: 25 s (14 s of CPU) |
+
+The large payout runs at 8,192 rows per block, which is `max_batch_credits` for each of 4 shards. The
+Python example waits for each group of 128 rows; it has not been optimized.
