@@ -172,7 +172,14 @@ pub(crate) fn verify_leaves(
     sorted_leaves: &[(u32, Hash)],
     proof: &[Hash],
 ) -> Result<(), AccountProofError> {
-    let actual = compute_root(summary.account_count, sorted_leaves, proof)?;
+    validate_state_root(summary, compute_root(summary.account_count, sorted_leaves, proof)?)
+}
+
+/// Checks that `actual`, the root that a proof yields, is the state root of `summary`.
+pub(crate) fn validate_state_root(
+    summary: &ShardSummary,
+    actual: Hash,
+) -> Result<(), AccountProofError> {
     if actual != summary.state_root {
         return Err(AccountProofError::StateRoot { actual, expected: summary.state_root });
     }

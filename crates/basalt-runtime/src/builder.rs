@@ -3,14 +3,15 @@
 //! Selection reads keys, nonces, grants and sizes but no balances, because a transfer without funds
 //! is valid. Such a transfer therefore occupies a granted credit that the chunk does not send.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, hash_map::Entry};
 use std::sync::Arc;
 
-use basalt_trie::compute_root;
+use basalt_trie::compute_root_from_bytes;
 use basalt_types::{
     AccountId, BatchId, Chunk, ChunkBody, CurrencyId, Hash, Operation, ReceiptBatch,
     ReceiptDelivery, SignedTransaction, Transaction,
 };
+use foldhash::{HashMap, HashMapExt};
 
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::header_rules::validate_previous;
@@ -91,7 +92,13 @@ pub fn build_chunk(
     let partial_state = state.extract_partial_state(&input);
     let mut witness = Vec::with_capacity(selector.size.byte_count());
     write_witness(&mut witness, &input, &inbox, &proofs, &partial_state)?;
-    let execution = apply_chunk(&input, partial_state, compute_root)?;
+    let proof_start = witness.len();
+    state
+        .trie
+        .visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
+    let execution = apply_chunk(&input, partial_state, |leaf_count, leaves| {
+        compute_root_from_bytes(leaf_count, leaves, witness[proof_start..].as_chunks().0)
+    })?;
     witness.extend(execution.header.compute_hash().0);
     assert!(witness.len() <= selector.size.byte_count(), "the witness exceeds its size bound");
     validate_witness_bytes(spec, witness.len())?;

@@ -14,7 +14,7 @@ use basalt_types::{
     ShardId, ShardSummary, SignedTransaction, Transaction,
 };
 
-use crate::hashing::{hash_transactions, hash_values};
+use crate::hashing::{hash_large_value, hash_transactions, hash_values};
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, find_leaf_index};
 use crate::receipts::OutgoingReceipts;
 use crate::{
@@ -159,16 +159,16 @@ impl Execution {
 /// Executes `input` and derives the chunk header.
 ///
 /// `state` must hold the leaves of `list_leaf_accesses(input)`, proved against `input.before`.
-/// `compute_state_root` is [`basalt_trie::compute_root`], or an equivalent that keeps the nodes.
+/// `compute_state_root` evaluates that proof for a new leaf count and new leaf hashes.
 /// Signatures and header-level rules are left to the caller, since not every role checks them.
 pub(crate) fn apply_chunk(
     input: &ChunkInput,
     mut state: PartialState,
-    compute_state_root: impl FnOnce(u32, &[(u32, Hash)], &[Hash]) -> Result<Hash, ProofError>,
+    compute_state_root: impl FnOnce(u32, &[(u32, Hash)]) -> Result<Hash, ProofError>,
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {
         input,
-        leaf_indexes: state.leaves.iter().map(|leaf| leaf.index).collect(),
+        leaf_indexes: state.list_indexes(),
         leaves: &mut state.leaves,
         account_count: input.before.account_count,
         signature_claims: Vec::with_capacity(input.transactions.len()),
@@ -185,7 +185,7 @@ pub(crate) fn apply_chunk(
     let state_root = if state.leaves.is_empty() {
         input.before.state_root
     } else {
-        compute_state_root(account_count, &state.compute_leaf_hashes(), &state.proof)
+        compute_state_root(account_count, &state.compute_leaf_hashes())
             .expect("a proof keeps its shape when leaves change or are appended")
     };
     let outcome_leaves =
@@ -207,7 +207,7 @@ pub(crate) fn apply_chunk(
         previous: input.before.last_chunk,
         state_root,
         account_count,
-        body_hash: Hash::from_value(HashDomain::ChunkBody, &body),
+        body_hash: hash_large_value(HashDomain::ChunkBody, &body),
         transaction_count: outcomes.len() as u32,
         outcomes_root: Trie::from_leaves(outcome_leaves).root(),
         receipts_root: outgoing.root(),
@@ -325,5 +325,46 @@ impl Executor<'_> {
         self.account_count += 1;
         let shard_count = self.input.spec.shard_count();
         Outcome::Opened(AccountId::from_leaf_index(self.input.shard, index, shard_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_types::Nonce;
+
+    use super::*;
+    use crate::partial_state::list_leaf_accesses;
+    use crate::testing::TestLedger;
+
+    #[test]
+    fn opens_the_last_account_of_a_shard_and_declines_the_next() {
+        let (fixture, shard, registrar) = (TestLedger::default(), ShardId(0), AccountId(0));
+        let account = fixture.get_account(registrar);
+        let transactions = [0, 1].map(|nonce| {
+            let operation = Operation::OpenAccount { public_key: account.public_key() };
+            fixture.sign_operation(registrar, nonce, operation).signed.clone()
+        });
+        // Execution reads only the touched leaves, so the other accounts need not exist.
+        let last_index = MAX_ACCOUNTS_PER_SHARD - 1;
+        let mut input = ChunkInput::new(&fixture.context, shard, &[0; 4], &[], &transactions);
+        input.before.account_count = last_index;
+        let leaves = list_leaf_accesses(&input).into_iter().map(|access| Leaf {
+            index: access.index,
+            authority: LeafAuthority::Full(account.authority.clone()),
+            balances: account.balances.clone(),
+        });
+        let state = PartialState { leaves: leaves.collect() };
+
+        let execution = apply_chunk(&input, state, |_, _| Ok(Hash::default())).unwrap();
+        let opened = Outcome::Opened(AccountId::from_leaf_index(shard, last_index, 4));
+        assert_eq!(execution.outcomes, [opened, Outcome::Declined(DeclineReason::ShardFull)]);
+        assert_eq!(execution.header.account_count, MAX_ACCOUNTS_PER_SHARD);
+        assert_eq!(fixture.ledger().validate_header(fixture.spec(), &execution.header), Ok(()));
+        let indexes = Vec::from_iter(execution.leaves.iter().map(|leaf| leaf.index));
+        assert_eq!(indexes, [0, last_index - 1, last_index]);
+        let LeafAuthority::Full(authority) = &execution.leaves[0].authority else {
+            panic!("the registrar must keep its full authority");
+        };
+        assert_eq!(authority.nonces.floor(), Nonce(2));
     }
 }

@@ -1,4 +1,4 @@
-//! The leaves that a chunk touches, with their multiproof. Execution reads nothing else.
+//! The leaves that a chunk touches. Execution reads no other account.
 
 use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId};
 
@@ -63,14 +63,18 @@ pub(crate) struct Leaf {
     pub balances: Balances,
 }
 
-/// The touched leaves in index order, and their proof against the state root before the chunk.
+/// The touched leaves in index order.
 #[derive(Clone, Debug)]
 pub(crate) struct PartialState {
     pub leaves: Vec<Leaf>,
-    pub proof: Vec<Hash>,
 }
 
 impl PartialState {
+    /// Returns the index of each leaf.
+    pub fn list_indexes(&self) -> Vec<u32> {
+        self.leaves.iter().map(|leaf| leaf.index).collect()
+    }
+
     /// Returns the index and the current hash of each leaf.
     pub fn compute_leaf_hashes(&self) -> Vec<(u32, Hash)> {
         let senders = self.leaves.iter().filter_map(|leaf| match &leaf.authority {

@@ -133,7 +133,7 @@ impl ShardState {
         }
     }
 
-    /// Copies the leaves that `input` touches and proves them.
+    /// Copies the leaves that `input` touches.
     pub(crate) fn extract_partial_state(&self, input: &ChunkInput) -> PartialState {
         let accesses = list_leaf_accesses(input);
         let recipients = accesses.iter().filter(|access| !access.is_sender);
@@ -148,8 +148,7 @@ impl ShardState {
             };
             Leaf { index: access.index, authority, balances: account.balances.clone() }
         });
-        let indexes: Vec<u32> = accesses.iter().map(|access| access.index).collect();
-        PartialState { leaves: leaves.collect(), proof: self.trie.prove(&indexes) }
+        PartialState { leaves: leaves.collect() }
     }
 
     /// Re-executes `chunk`, which a committee has certified, and compares every derived field.
@@ -162,7 +161,9 @@ impl ShardState {
         chunk: &Chunk,
     ) -> Result<StateUpdate, ExecutionError> {
         let input = self.build_certified_input(spec, chunk)?;
-        Ok(self.execute_chunk(&input, self.extract_partial_state(&input), chunk)?.0)
+        let partial_state = self.extract_partial_state(&input);
+        let proof = self.trie.prove(&partial_state.list_indexes());
+        Ok(self.execute_chunk(&input, partial_state, &proof, chunk)?.0)
     }
 
     /// Re-executes `chunk` on top of `context` and checks every rule, signatures included.
@@ -194,18 +195,21 @@ impl ShardState {
         };
         let partial_state = self.extract_partial_state(&input);
         let inbox = context.ledger.get_inbox(self.shard);
-        validate_witness_bytes(input.spec, count_witness_bytes(&input, &inbox, &partial_state)?)?;
-        self.execute_chunk(&input, partial_state, chunk)
+        let proof = self.trie.prove(&partial_state.list_indexes());
+        let witness_bytes = count_witness_bytes(&input, &inbox, &partial_state, proof.len())?;
+        validate_witness_bytes(input.spec, witness_bytes)?;
+        self.execute_chunk(&input, partial_state, &proof, chunk)
     }
 
     fn execute_chunk(
         &self,
         input: &ChunkInput,
         partial_state: PartialState,
+        proof: &[Hash],
         chunk: &Chunk,
     ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
         let mut trie_update = None;
-        let execution = apply_chunk(input, partial_state, |leaf_count, leaves, proof| {
+        let execution = apply_chunk(input, partial_state, |leaf_count, leaves| {
             Ok(trie_update.insert(compute_update(leaf_count, leaves, proof)?).root())
         })?;
         execution.validate_results(chunk)?;

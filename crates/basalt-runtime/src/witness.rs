@@ -6,7 +6,7 @@
 
 use std::io;
 
-use basalt_trie::{ProofError, compute_path_roots, compute_root, count_path_hashes};
+use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes, count_path_hashes};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
@@ -15,7 +15,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::account::verify_leaves;
+use crate::account::validate_state_root;
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::hashing::hash_values;
 use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
@@ -90,7 +90,7 @@ fn find_inbox_indexes(
     }
 }
 
-/// Appends the witness of `input` to `buffer`, except for the final chunk hash.
+/// Appends the witness of `input` to `buffer`, except for the state proof and the chunk hash.
 /// `receipt_proofs` has the proof of each incoming batch.
 pub(crate) fn write_witness(
     buffer: &mut Vec<u8>,
@@ -124,7 +124,6 @@ pub(crate) fn write_witness(
         }
         append_encoded(buffer, &leaf.balances);
     }
-    write_hashes(buffer, &state.proof);
     Ok(())
 }
 
@@ -142,11 +141,12 @@ pub(crate) fn count_witness_bytes(
     input: &ChunkInput,
     inbox: &[InboxEntry],
     state: &PartialState,
+    state_proof_hash_count: usize,
 ) -> Result<usize, ExecutionError> {
     let proof = vec![Hash::default(); count_receipt_proof_hashes(input.spec, input.shard)];
     let mut buffer = Vec::new();
     write_witness(&mut buffer, input, inbox, &vec![proof.as_slice(); input.incoming.len()], state)?;
-    Ok(buffer.len() + HASH_BYTES)
+    Ok(buffer.len() + (state_proof_hash_count + 1) * HASH_BYTES)
 }
 
 /// Checks `witness_bytes` against `max_witness_bytes`.
@@ -193,8 +193,11 @@ pub fn validate_previewed_witness(
 
     let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
     let state = reader.read_partial_state(&input)?;
+    let proof = reader.read_state_proof(&input, &state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let mut execution = apply_chunk(&input, state, compute_root)?;
+    let mut execution = apply_chunk(&input, state, |leaf_count, leaves| {
+        compute_root_from_bytes(leaf_count, leaves, proof)
+    })?;
     ledger.validate_header(spec, &execution.header)?;
     execution.signature_claims.retain(|claim| !is_verified(claim));
     verify_signatures(&execution.signature_claims)?;
@@ -272,9 +275,8 @@ impl<'a> WitnessReader<'a> {
         Ok(ReceiptBatch { id: entry.id, credits: credits.collect(), details_hash: self.read()? })
     }
 
-    /// Reads the leaves that `input` touches, takes all remaining hashes but the last as their
-    /// proof, and verifies both against the state root before the chunk.
-    fn read_partial_state(&mut self, input: &ChunkInput) -> Result<PartialState, WitnessError> {
+    /// Reads the leaves that `input` touches.
+    fn read_partial_state(&mut self, input: &ChunkInput) -> io::Result<PartialState> {
         let accesses = list_leaf_accesses(input);
         let mut leaves = Vec::with_capacity(accesses.len());
         for access in accesses {
@@ -285,18 +287,26 @@ impl<'a> WitnessReader<'a> {
             };
             leaves.push(Leaf { index: access.index, authority, balances: self.read()? });
         }
-        let hashes = self.remaining.as_chunks::<HASH_BYTES>().0;
-        let hash_count = hashes.len().saturating_sub(1);
-        let proof = hashes[..hash_count].iter().copied().map(Hash).collect();
-        self.remaining = &self.remaining[hash_count * HASH_BYTES..];
+        Ok(PartialState { leaves })
+    }
 
-        let state = PartialState { leaves, proof };
+    /// Borrows all remaining hashes but the last, and verifies that they prove `state` against the
+    /// state root before the chunk.
+    fn read_state_proof(
+        &mut self,
+        input: &ChunkInput,
+        state: &PartialState,
+    ) -> Result<&'a [[u8; HASH_BYTES]], WitnessError> {
+        let hash_count = (self.remaining.len() / HASH_BYTES).saturating_sub(1);
+        let proof = self.read_hashes(hash_count)?;
         if !state.leaves.is_empty() {
-            verify_leaves(&input.before, &state.compute_leaf_hashes(), &state.proof)?;
+            let leaves = state.compute_leaf_hashes();
+            let root = compute_root_from_bytes(input.before.account_count, &leaves, proof);
+            validate_state_root(&input.before, root.map_err(AccountProofError::from)?)?;
         } else if hash_count > 0 {
             let error = ProofError::SurplusHashes { hash_count, expected_count: 0 };
             return Err(WitnessError::StateProof(error.into()));
         }
-        Ok(state)
+        Ok(proof)
     }
 }

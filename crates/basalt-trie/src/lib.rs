@@ -15,7 +15,7 @@ mod trie;
 
 pub use hashing::{LeafHasher, NODE_KEY, hash_nodes};
 pub use proof::{
-    ProofError, ProofSizeCounter, compute_path_roots, compute_root, compute_update,
-    count_max_proof_hashes, count_path_hashes,
+    ProofError, ProofSizeCounter, compute_path_roots, compute_root, compute_root_from_bytes,
+    compute_update, count_max_proof_hashes, count_path_hashes,
 };
 pub use trie::{Trie, TrieUpdate};

@@ -1,10 +1,11 @@
 //! Evaluation and sizing of multiproofs.
 
-use std::collections::BTreeSet;
-
 use basalt_types::Hash;
 
 use crate::{TrieUpdate, hash_nodes};
+
+/// The base-2 logarithm of the number of bits in a bitmap word.
+const WORD_SHIFT: u32 = u64::BITS.ilog2();
 
 /// A proof whose shape does not match its leaves.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +42,16 @@ pub fn compute_root(
     sorted_leaves: &[(u32, Hash)],
     proof: &[Hash],
 ) -> Result<Hash, ProofError> {
-    evaluate_proof(leaf_count, sorted_leaves, proof, |_, _| {})
+    evaluate_proof(leaf_count, sorted_leaves, proof.iter().map(|hash| &hash.0), |_, _| {})
+}
+
+/// Like [`compute_root`], for a `proof` that is borrowed from an encoded message.
+pub fn compute_root_from_bytes(
+    leaf_count: u32,
+    sorted_leaves: &[(u32, Hash)],
+    proof: &[[u8; 32]],
+) -> Result<Hash, ProofError> {
+    evaluate_proof(leaf_count, sorted_leaves, proof.iter(), |_, _| {})
 }
 
 /// Like [`compute_root`], but also returns every computed node, for [`crate::Trie::apply_update`].
@@ -54,16 +64,17 @@ pub fn compute_update(
     proof: &[Hash],
 ) -> Result<TrieUpdate, ProofError> {
     let mut levels = Vec::new();
-    let root = evaluate_proof(leaf_count, sorted_leaves, proof, |indexes, hashes| {
+    let siblings = proof.iter().map(|hash| &hash.0);
+    let root = evaluate_proof(leaf_count, sorted_leaves, siblings, |indexes, hashes| {
         levels.push(indexes.iter().copied().zip(hashes.iter().copied().map(Hash)).collect());
     })?;
     Ok(TrieUpdate { root, levels })
 }
 
-fn evaluate_proof(
+fn evaluate_proof<'a>(
     leaf_count: u32,
     sorted_leaves: &[(u32, Hash)],
-    proof: &[Hash],
+    mut siblings: impl ExactSizeIterator<Item = &'a [u8; 32]>,
     mut visit_level: impl FnMut(&[u32], &[[u8; 32]]),
 ) -> Result<Hash, ProofError> {
     if sorted_leaves.is_empty() {
@@ -74,8 +85,7 @@ fn evaluate_proof(
     validate_indexes(leaf_count, &indexes)?;
     visit_level(&indexes, &hashes);
 
-    let hash_count = proof.len();
-    let mut siblings = proof.iter();
+    let hash_count = siblings.len();
     let mut pairs = vec![[[0; 32]; 2]; indexes.len()];
     let mut level_width = leaf_count;
     while level_width > 1 {
@@ -89,7 +99,8 @@ fn evaluate_proof(
                 pair[1] = hashes[position];
                 position += 1;
             } else if index ^ 1 < level_width {
-                pair[side ^ 1] = siblings.next().ok_or(ProofError::MissingHashes { hash_count })?.0;
+                pair[side ^ 1] =
+                    *siblings.next().ok_or(ProofError::MissingHashes { hash_count })?;
             } else {
                 pair[1] = [0; 32];
             }
@@ -164,14 +175,19 @@ pub fn count_max_proof_hashes(leaf_count: u32, proved_count: usize) -> usize {
 #[derive(Clone, Debug)]
 pub struct ProofSizeCounter {
     depth: u32,
-    indexes: BTreeSet<u32>,
+    /// The first bitmap has a bit for each leaf. Each later one has a bit for each word of its
+    /// predecessor, which is set if that word is nonzero.
+    bitmaps: Vec<Vec<u64>>,
     hash_count: usize,
 }
 
 impl ProofSizeCounter {
     /// Creates a counter for an empty set of leaves in a trie of `leaf_count` leaves.
     pub fn new(leaf_count: u32) -> Self {
-        Self { depth: compute_depth(leaf_count), indexes: BTreeSet::new(), hash_count: 0 }
+        let depth = compute_depth(leaf_count);
+        let word_counts = (1..=depth / WORD_SHIFT + 1)
+            .map(|level| (u64::from(leaf_count) >> (level * WORD_SHIFT)) as usize + 1);
+        Self { depth, bitmaps: word_counts.map(|count| vec![0; count]).collect(), hash_count: 0 }
     }
 
     /// The bound for the current set.
@@ -179,29 +195,52 @@ impl ProofSizeCounter {
         self.hash_count
     }
 
-    /// Adds the leaf at `index`, and returns whether it was absent.
+    /// Adds the leaf at `index`, which must be below `leaf_count`, and returns whether it was absent.
     pub fn insert(&mut self, index: u32) -> bool {
         let Some(added_count) = self.count_added_hashes(index) else { return false };
         self.hash_count = self.hash_count.strict_add_signed(added_count);
-        self.indexes.insert(index)
+        let mut position = index as usize;
+        for bitmap in &mut self.bitmaps {
+            bitmap[position / 64] |= 1 << (position % 64);
+            position /= 64;
+        }
+        true
     }
 
     /// Removes the leaf at `index`, if present.
     pub fn remove(&mut self, index: u32) {
-        if self.indexes.remove(&index) {
-            let added_count = self.count_added_hashes(index).expect("index was just removed");
-            self.hash_count = self.hash_count.strict_add_signed(-added_count);
+        if self.count_added_hashes(index).is_some() {
+            return;
         }
+        let mut position = index as usize;
+        for bitmap in &mut self.bitmaps {
+            bitmap[position / 64] &= !(1 << (position % 64));
+            position /= 64;
+            if bitmap[position] != 0 {
+                break;
+            }
+        }
+        let added_count = self.count_added_hashes(index).expect("index was just removed");
+        self.hash_count = self.hash_count.strict_add_signed(-added_count);
     }
 
     /// Returns `None` if `index` is in the set. A new path needs one sibling for each level below
     /// its junction with the nearest path, and replaces that path's sibling at the junction.
     fn count_added_hashes(&self, index: u32) -> Option<isize> {
-        let lower = self.indexes.range(..index).next_back();
-        let neighbors = lower.into_iter().chain(self.indexes.range(index..).next());
-        match neighbors.map(|neighbor| neighbor ^ index).min() {
-            Some(difference) => Some(difference.checked_ilog2()? as isize - 1),
-            None => Some(self.depth as isize),
+        let mut position = index;
+        for (level, bitmap) in (0..).zip(&self.bitmaps) {
+            let word = bitmap[position as usize / 64];
+            if word != 0 {
+                // The junction is the root of the smallest nonempty subtree around `position`.
+                let is_empty = |&height: &u32| {
+                    let start = (position % 64) >> height << height;
+                    (word >> start).trailing_zeros() >= 1 << height
+                };
+                let height = level * WORD_SHIFT + (0..WORD_SHIFT).filter(is_empty).count() as u32;
+                return (height > 0).then_some(height as isize - 2);
+            }
+            position /= 64;
         }
+        Some(self.depth as isize)
     }
 }

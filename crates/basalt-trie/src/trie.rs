@@ -70,10 +70,17 @@ impl Trie {
     /// # Panics
     /// If `sorted_indexes` is not strictly ascending or has an index outside the trie.
     pub fn prove(&self, sorted_indexes: &[u32]) -> Vec<Hash> {
+        let mut proof = Vec::with_capacity(sorted_indexes.len() * self.levels.len() / 2);
+        self.visit_proof(sorted_indexes, |hash| proof.push(*hash));
+        proof
+    }
+
+    /// Like [`Self::prove`], but passes each hash of the proof to `visit_hash`.
+    pub fn visit_proof(&self, sorted_indexes: &[u32], mut visit_hash: impl FnMut(&Hash)) {
         crate::proof::validate_indexes(self.leaf_count(), sorted_indexes)
             .expect("sorted_indexes must be ascending leaf indexes");
         // Listing the siblings before reading them lets the CPU overlap their cache misses.
-        let mut siblings = Vec::with_capacity(sorted_indexes.len() * self.levels.len() / 2);
+        let mut siblings = Vec::with_capacity(sorted_indexes.len());
         let mut indexes = sorted_indexes.to_vec();
         for level in &self.levels {
             let (mut position, mut parent_count) = (0, 0);
@@ -88,8 +95,8 @@ impl Trie {
                 parent_count += 1;
             }
             indexes.truncate(parent_count);
+            siblings.drain(..).for_each(&mut visit_hash);
         }
-        siblings.into_iter().copied().collect()
     }
 
     /// Writes `update`, which must have been computed from a proof of this trie's current root.

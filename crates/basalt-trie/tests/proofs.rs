@@ -31,7 +31,7 @@ fn compute_reference_root(level: &[Hash]) -> Hash {
 }
 
 fn generate_selection() -> impl Strategy<Value = (u32, Vec<u32>)> {
-    prop_oneof![1..10_u32, 1..700_u32].prop_flat_map(|leaf_count| {
+    prop_oneof![1..10_u32, 1..700_u32, 4000..9000_u32].prop_flat_map(|leaf_count| {
         let indexes = btree_set(0..leaf_count, 1..=(leaf_count as usize).min(20));
         (Just(leaf_count), indexes.prop_map(Vec::from_iter))
     })
