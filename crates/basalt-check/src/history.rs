@@ -106,7 +106,7 @@ impl History {
                 self.get_transfer(transfer.id).add_refusal(problem);
             }
         }
-        match reply.response {
+        match reply.response.or_else(|| reply.problem?.to_account_response()) {
             Some(response) if request.operation != RequestKind::NodeStatus => {
                 if let Some(height) = response.height {
                     self.answers.push(TimedAnswer {

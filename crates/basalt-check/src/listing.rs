@@ -139,13 +139,14 @@ impl Listings {
         report: &Report,
     ) {
         let expected = build_expected_rows(network, replays, first_height, self.list_subjects());
+        // The model lacks the transfers of batches that were sent before the replay.
+        let min_height = (replays.iter().flat_map(|replay| &replay.applied_batches))
+            .filter(|(id, _)| id.debit_height < first_height)
+            .fold(first_height, |min_height, (_, &(height, _))| min_height.max(height + 1));
         let (mut listing_count, mut row_count) = (0, 0);
-        for listing in
-            self.0.values().flatten().filter(|listing| listing.from_height >= first_height)
-        {
-            listing.check_rows(&expected[&listing.subject], report);
+        for listing in self.0.values().flatten() {
+            row_count += listing.check_rows(&expected[&listing.subject], min_height, report);
             listing_count += 1;
-            row_count += listing.rows.len();
         }
         report.add_coverage(format!(
             "listings: {listing_count} statements and event streams with {row_count} entries"
@@ -195,10 +196,12 @@ fn build_expected_rows(
 }
 
 impl Listing {
-    fn check_rows(&self, all_rows: &[Row], report: &Report) {
+    /// Compares the entries from `min_height` on, and returns their number.
+    fn check_rows(&self, all_rows: &[Row], min_height: Height, report: &Report) -> usize {
+        let rows: Vec<_> = self.rows.iter().filter(|row| row.0.height >= min_height).collect();
         let Self { first_request_id, kind, subject, through_height, .. } = *self;
         let is_listed = |(entry, _): &&Row| {
-            entry.height >= self.from_height
+            entry.height >= self.from_height.max(min_height)
                 && (!self.is_descending || entry.height <= through_height)
                 && (kind == RequestKind::Events
                     || matches!(entry.kind, EntryKind::Debit | EntryKind::Credit))
@@ -210,19 +213,20 @@ impl Listing {
             expected_rows.reverse();
         }
         let is_equal = |&index: &usize| {
-            self.rows.get(index).zip(expected_rows.get(index)).is_some_and(|(actual, expected)| {
+            rows.get(index).zip(expected_rows.get(index)).is_some_and(|(actual, expected)| {
                 actual.0 == expected.0
                     && actual.1.zip(expected.1).is_none_or(|(left, right)| left == right)
             })
         };
-        let row_count = self.rows.len().max(required_count);
+        let row_count = rows.len().max(required_count);
         let index = (0..row_count).take_while(is_equal).count();
-        let (actual, expected) = (self.rows.get(index), expected_rows.get(index));
+        let (actual, expected) = (rows.get(index), expected_rows.get(index));
         require!(
             report,
             Listings,
             index == row_count,
             "entry {index} of {kind:?} of {subject:?} from request {first_request_id} is {actual:?}, expected {expected:?}"
         );
+        row_count
     }
 }

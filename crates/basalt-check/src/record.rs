@@ -111,6 +111,24 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Problem {
     pub disposition: Disposition,
+    code: Option<ErrorCode>,
+    height: Option<Height>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ErrorCode {
+    AccountNotFound,
+    #[serde(other)]
+    Other,
+}
+
+impl Problem {
+    /// Converts `account_not_found`, which is a read at a height, to an account without balances.
+    pub fn to_account_response(self) -> Option<Box<Response>> {
+        let build_response = || Box::new(Response { height: self.height, ..Response::default() });
+        (self.code == Some(ErrorCode::AccountNotFound)).then(build_response)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -1,7 +1,6 @@
 //! The ledger model of one shard, replayed from the JSON form of its chunks.
 
 use std::{
-    collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::RangeInclusive,
 };
@@ -68,14 +67,19 @@ pub struct BatchId {
     pub destination: usize,
 }
 
-/// A checksum of credits that is linear in their amounts, so summing or reordering them keeps it.
+/// Sums over credits. Merging the credits of one account and currency does not change them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct CreditChecksum(u128);
+pub struct CreditTotals {
+    pub amount: i128,
+    /// The amounts weighted by a hash of their account and currency.
+    checksum: u128,
+}
 
-impl CreditChecksum {
+impl CreditTotals {
     fn add_payment(&mut self, Payment { to, currency, amount }: Payment) {
         let weight = BuildHasherDefault::<DefaultHasher>::default().hash_one((to, currency));
-        self.0 = self.0.wrapping_add(u128::from(weight) * u128::from(amount));
+        self.amount += i128::from(amount);
+        self.checksum = self.checksum.wrapping_add(u128::from(weight) * u128::from(amount));
     }
 }
 
@@ -95,10 +99,10 @@ pub struct ShardReplay {
     pub shard: usize,
     pub transaction_count: usize,
     pub compared_read_count: usize,
-    pub sent_batches: FxHashMap<BatchId, CreditChecksum>,
-    pub applied_batches: FxHashMap<BatchId, (Height, CreditChecksum)>,
+    pub sent_batches: FxHashMap<BatchId, CreditTotals>,
+    pub applied_batches: FxHashMap<BatchId, (Height, CreditTotals)>,
     /// The change of the sum of all balances.
-    pub total_changes: BTreeMap<Currency, i128>,
+    pub total_change: i128,
     pub postings: Vec<Posting>,
     /// The cross-shard debits whose recipient has a listing.
     pub listed_debits: FxHashMap<BatchId, Vec<Entry>>,
@@ -172,9 +176,7 @@ pub fn replay_shard(
         }
     }
     model.check_reads_below(chain.heights.end() + 1);
-    for (&(_, currency), balance) in &model.balances {
-        *model.replay.total_changes.entry(currency).or_default() += balance.change;
-    }
+    model.replay.total_change = model.balances.values().map(|balance| balance.change).sum();
     Ok(model.replay)
 }
 
@@ -217,7 +219,7 @@ impl ShardModel<'_> {
         let destination = self.replay.shard;
         let id =
             BatchId { debit_height: batch.debit_height, source: batch.source_shard, destination };
-        let mut checksum = CreditChecksum::default();
+        let mut totals = CreditTotals::default();
         for &Credit { account, currency, amount: Decimal(amount) } in &batch.credits {
             require!(
                 self.report,
@@ -225,10 +227,10 @@ impl ShardModel<'_> {
                 account.get_shard(self.shard_count) == destination,
                 "{id:?} credits {account} of another shard"
             );
-            checksum.add_payment(Payment { to: account, currency, amount });
+            totals.add_payment(Payment { to: account, currency, amount });
             self.get_balance(account, currency).change += i128::from(amount);
         }
-        let is_first = self.replay.applied_batches.insert(id, (height, checksum)).is_none();
+        let is_first = self.replay.applied_batches.insert(id, (height, totals)).is_none();
         require!(self.report, P4, is_first, "{id:?} was applied again at height {height}");
         let deadline = self.context.chain.get_credit_deadline(destination, id.debit_height);
         require!(

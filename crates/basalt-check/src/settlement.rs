@@ -1,7 +1,5 @@
 //! The checks that join the replays of several shards: receipts, supply and reported outcomes.
 
-use std::collections::BTreeMap;
-
 use rayon::prelude::*;
 
 use crate::{
@@ -21,9 +19,9 @@ fn find_replay(replays: &[ShardReplay], shard: usize) -> Option<&ShardReplay> {
 /// Matches the debits and credits between the replayed shards.
 pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize, report: &Report) {
     let (mut matched_count, mut in_flight_count) = (0, 0);
-    let mut supply_changes = BTreeMap::<_, i128>::new();
+    let mut supply_change: i128 = replays.iter().map(|replay| replay.total_change).sum();
     for replay in replays {
-        for (id, (height, checksum)) in &replay.applied_batches {
+        for (id, (height, totals)) in &replay.applied_batches {
             require!(report, P3, id.source < shard_count, "{id:?} has no source shard");
             if let Some(source) = find_replay(replays, id.source)
                 && id.debit_height >= *chain.heights.start()
@@ -31,13 +29,13 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
                 require!(
                     report,
                     P3,
-                    source.sent_batches.get(id) == Some(checksum),
+                    source.sent_batches.get(id) == Some(totals),
                     "the credits of {id:?} at height {height} differ from its debits"
                 );
                 matched_count += 1;
             }
         }
-        for id in replay.sent_batches.keys() {
+        for (id, totals) in &replay.sent_batches {
             let destination = find_replay(replays, id.destination);
             if destination.is_some_and(|destination| !destination.applied_batches.contains_key(id))
             {
@@ -49,23 +47,18 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
                     "{id:?} was not applied by its deadline, height {deadline}"
                 );
                 in_flight_count += 1;
+                supply_change += totals.amount;
             }
         }
-        for (&currency, change) in &replay.total_changes {
-            *supply_changes.entry(currency).or_default() += change;
-        }
     }
-    let is_settled =
-        replays.len() == shard_count && *chain.heights.start() == 1 && in_flight_count == 0;
-    for (currency, change) in supply_changes {
-        require!(
-            report,
-            P3,
-            !is_settled || change == 0,
-            "the supply of {currency:?} changed by {change}"
-        );
-    }
-    let supply = if is_settled { "summed" } else { "not summed" };
+    let is_complete = replays.len() == shard_count && *chain.heights.start() == 1;
+    require!(
+        report,
+        P3,
+        !is_complete || supply_change == 0,
+        "the sum of balances and credits in flight changed by {supply_change}"
+    );
+    let supply = if is_complete { "summed" } else { "not summed" };
     report.add_coverage(format!("receipts: {matched_count} batches compared with their debits, {in_flight_count} in flight; supply {supply}"));
 }
 

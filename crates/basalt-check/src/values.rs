@@ -101,13 +101,13 @@ pub struct Hash([u8; 32]);
 impl ParseText for Hash {
     fn parse_text(text: &str) -> Option<Self> {
         let mut bytes = [0; 32];
-        hex::decode_to_slice(text, &mut bytes).ok().map(|()| Self(bytes))
+        const_hex::decode_to_slice(text, &mut bytes).ok().map(|()| Self(bytes))
     }
 }
 
 impl fmt::Debug for Hash {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
+        formatter.write_str(&const_hex::encode(self.0))
     }
 }
 

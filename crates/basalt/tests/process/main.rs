@@ -8,6 +8,7 @@ mod harness;
 mod load;
 mod localnet;
 mod production;
+mod promises;
 mod shutdown;
 mod testnet;
 mod transfers;

@@ -1,0 +1,174 @@
+//! A correct chain and history of two shards, served by a mock node.
+//!
+//! At height 2, account 0 pays 5 to account 1 of the other shard, which credits it at height 3.
+
+use std::{fs, path::Path, sync::Arc};
+
+use axum::{Json, Router, http::Uri};
+use basalt_check::{CheckError, CheckOptions, Partition, Promise, Report, run_check};
+use serde_json::{Value, json};
+
+pub const HEAD_HEIGHT: u64 = 20;
+pub const EXPIRY_HEIGHT: u64 = 9;
+
+pub fn format_hash(number: u64) -> String {
+    format!("{number:064x}")
+}
+
+/// Returns an id of sender 0. The fixture's transfer has `number` 1.
+pub fn format_id(number: u64) -> String {
+    format!("{EXPIRY_HEIGHT:016x}{:016x}{}", 0, format_hash(number))
+}
+
+pub fn build_operation(amount: u64) -> Value {
+    json!({ "id": format_id(1), "to": "BP95-1", "currency": "USD", "amount": amount.to_string() })
+}
+
+pub fn build_transaction(number: u64, nonce: u64, amount: u64) -> Value {
+    let transaction = json!({ "from": "BP98-0", "nonce": nonce.to_string(), "operation": build_operation(amount) });
+    json!({ "id": format_id(number), "transaction": transaction })
+}
+
+pub fn build_batches(amount: u64) -> Value {
+    let credit = json!({ "account": "BP95-1", "currency": "USD", "amount": amount.to_string() });
+    json!([{ "source_shard": 0, "debit_height": 2, "credits": [credit] }])
+}
+
+pub struct Fixture {
+    pub genesis: Value,
+    pub options: CheckOptions,
+    /// Response bodies by path.
+    responses: Value,
+    records: Vec<Value>,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let mut responses =
+            json!({ "/v1/head": { "height": HEAD_HEIGHT, "hash": format_hash(HEAD_HEIGHT) } });
+        for height in 1..=HEAD_HEIGHT {
+            let hash = format_hash(height);
+            let chunks = [0, 1].map(|shard| {
+                responses[format!("/v1/shards/{shard}/chunks/{height}")] =
+                    json!({ "hash": hash, "applied_batches": [], "transactions": [] });
+                json!({ "shard": shard, "hash": hash, "account_count": 2, "transaction_count": 0,
+                        "seat_count": 90, "endorser_count": 20 })
+            });
+            responses[format!("/v1/blocks/{height}")] = json!({
+                "height": height, "hash": hash, "parent_hash": format_hash(height - 1),
+                "chunks": chunks,
+            });
+        }
+        let genesis = json!({
+            "committee_sizes": [{ "seat_count": 90, "quorum": 61 }],
+            "currencies": [{ "code": "USD", "supply": "9000000000", "treasury": "BP89-3" }],
+            "shards": [{ "account_count": 2 }, { "account_count": 2 }],
+            "validators": vec![json!({ "stake": 1 }); 30],
+        });
+        let options = CheckOptions { complete_for: Some(Partition::ALL), ..Default::default() };
+        let mut fixture = Self { genesis, options, responses, records: Vec::new() };
+        fixture.set_transaction(2, build_transaction(1, 0, 5));
+        fixture.get_chunk(1, 3)["applied_batches"] = build_batches(5);
+        fixture.add_head(Some(1), 1);
+        fixture.add_call(
+            json!({ "operation": "submit", "transfers": [build_operation(5)] }),
+            json!({ "results": [{ "state": "accepted" }] }),
+        );
+        fixture.add_head(None, HEAD_HEIGHT);
+        fixture
+    }
+
+    pub fn get_block(&mut self, height: u64) -> &mut Value {
+        &mut self.responses[format!("/v1/blocks/{height}")]
+    }
+
+    pub fn get_chunk(&mut self, shard: u64, height: u64) -> &mut Value {
+        &mut self.responses[format!("/v1/shards/{shard}/chunks/{height}")]
+    }
+
+    pub fn get_submission_result(&mut self) -> &mut Value {
+        &mut self.records[3]["response"]["results"][0]
+    }
+
+    pub fn set_transaction(&mut self, height: u64, transaction: Value) {
+        self.get_chunk(0, height)["transactions"] = json!([transaction]);
+        self.get_block(height)["chunks"][0]["transaction_count"] = json!(1);
+    }
+
+    /// Changes the amount of the fixture's transfer in the history and on the chain.
+    pub fn set_amount(&mut self, amount: u64) {
+        self.records[2]["transfers"][0] = build_operation(amount);
+        self.set_transaction(2, build_transaction(1, 0, amount));
+        self.get_chunk(1, 3)["applied_batches"] = build_batches(amount);
+    }
+
+    /// Adds a request and its reply after all earlier ones.
+    pub fn add_call(&mut self, request: Value, response: Value) {
+        let request_id = self.records.len();
+        let client = request["client"].as_str().unwrap_or("a").to_owned();
+        let reply = json!({ "operation": request["operation"], "response": response });
+        for (record_type, fields) in [("request", request), ("reply", reply)] {
+            let mut record = json!({ "type": record_type, "time_us": self.records.len(),
+                                     "client": client, "node": 0, "request_id": request_id });
+            record.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+            self.records.push(record);
+        }
+    }
+
+    pub fn add_head(&mut self, min_height: Option<u64>, height: u64) {
+        self.add_call(
+            json!({ "operation": "head", "min_height": min_height }),
+            json!({ "height": height, "hash": format_hash(height) }),
+        );
+    }
+
+    pub fn add_status(&mut self, height: u64, status: Value) {
+        self.add_call(
+            json!({ "operation": "status", "min_height": 1, "ids": [format_id(1)] }),
+            json!({ "height": height, "statuses": [status] }),
+        );
+    }
+
+    pub fn run(self) -> Result<Report, CheckError> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let api_url = format!("http://{}", listener.local_addr().unwrap());
+        let responses = Arc::new(self.responses);
+        let router =
+            Router::new().fallback(async move |uri: Uri| Json(responses[uri.path()].clone()));
+        runtime.spawn(axum::serve(listener, router).into_future());
+
+        let directory = tempfile::tempdir().unwrap();
+        let network = json!({
+            "chain_id": format_hash(0), "genesis": "genesis.json",
+            "test_accounts": { "account_count": 3 },
+            "nodes": [{ "api_url": api_url, "shards": [0, 1] }],
+        });
+        let write_lines = |name: &str, lines: &[Value]| {
+            let path = Path::join(directory.path(), name);
+            fs::write(&path, lines.iter().map(|line| format!("{line}\n")).collect::<String>())
+                .unwrap();
+            path
+        };
+        write_lines("genesis.json", &[self.genesis]);
+        let histories = vec![write_lines("history.jsonl", &self.records)];
+        run_check(&CheckOptions {
+            network: write_lines("network.json", &[network]),
+            histories,
+            ..self.options
+        })
+    }
+}
+
+/// Asserts that the fixture violates exactly `expected` after `change`.
+#[track_caller]
+pub fn assert_violations(expected: &[Promise], change: impl FnOnce(&mut Fixture)) {
+    let mut fixture = Fixture::new();
+    change(&mut fixture);
+    let report = fixture.run().unwrap();
+    assert_eq!(report.list_violated_promises(), expected, "{report}");
+}

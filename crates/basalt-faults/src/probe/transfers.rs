@@ -1,0 +1,191 @@
+//! Transfers through the SDK, and conflicting transfers through single nodes.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use basalt_api::{AccountResponse, ReadQuery, TransactionState, TransactionStatus};
+use basalt_client::{Client, ClientError, Rejection, Sender};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Height, Nonce, Operation, Outcome, Reference, SignedTransaction,
+    Transaction,
+};
+use serde_json::{Value, json};
+
+use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, history::Call};
+
+const UNKNOWN_RECIPIENT: AccountId = AccountId(1 << 40);
+const UNKNOWN_RECIPIENT_PROBABILITY: f64 = 0.05;
+const BARRIER_PROBABILITY: f64 = 0.05;
+/// Lifetimes this short make execution race with expiry.
+const MAX_LIFETIME_BLOCKS: u64 = 5;
+/// Number of recent transfers that a conflict client polls and resubmits.
+const MAX_TRACKED_TRANSFERS: usize = 64;
+
+fn build_transfer(to: AccountId, amount: u64) -> Operation {
+    Operation::Transfer {
+        to,
+        currency: CurrencyId(0),
+        amount: Amount(amount),
+        reference: Reference::default(),
+    }
+}
+
+fn describe_sdk_outcome(result: &Result<TransactionStatus, ClientError>) -> Value {
+    match result {
+        Ok(status) => json!({ "response": { "results": [status] } }),
+        // The SDK claims to have proved that the attempt can never execute.
+        Err(error @ ClientError::NotAccepted { .. }) => {
+            json!({ "problem": { "disposition": "rejected", "detail": error.to_string() } })
+        }
+        Err(error) => json!({ "error": error.to_string() }),
+    }
+}
+
+fn describe_sdk_read(result: &Result<Option<AccountResponse>, ClientError>) -> Value {
+    match result {
+        Ok(Some(account)) => {
+            json!({ "response": { "height": account.height, "balances": account.balances } })
+        }
+        // A funded account is unopened only at height 0, which the checker reports as stale.
+        Ok(None) => json!({ "response": { "height": 0 } }),
+        Err(error) => json!({ "error": error.to_string() }),
+    }
+}
+
+impl Probe {
+    fn describe_submission(&self, transaction: &Transaction, min_height: Option<Height>) -> Value {
+        let mut transfer =
+            json!(basalt_api::OperationJson::from_operation(&self.spec, &transaction.operation));
+        transfer["id"] = json!(transaction.compute_id(self.spec.chain_id()));
+        transfer["nonce"] = json!(transaction.nonce);
+        json!({ "min_height": min_height, "transfers": [transfer] })
+    }
+
+    /// Signs one transfer and submits it until its outcome is known. Returns its credit height.
+    pub(super) async fn transfer_with_sdk(
+        &self,
+        client: &str,
+        sdk: &Client,
+        sender: &Sender,
+        to: AccountId,
+        amount: u64,
+    ) -> Result<Option<Height>> {
+        let attempts = sdk.prepare_attempts(sender, vec![build_transfer(to, amount)]).await;
+        let attempt = match attempts {
+            Err(ClientError::Unavailable { .. }) => return Ok(None),
+            attempts => attempts?.remove(0),
+        };
+        loop {
+            let call = Call { client, node: None, operation: "submit" };
+            let request = self.describe_submission(&attempt.transaction, None);
+            let outcome = async {
+                match sdk.submit_attempt(sender, &attempt).await {
+                    Err(ClientError::Rejected(Rejection::Declined { height, reason, .. })) => {
+                        Ok(TransactionStatus::from_outcome(
+                            Outcome::Declined(reason),
+                            true,
+                            height,
+                            None,
+                        ))
+                    }
+                    result => result.map(|receipt| receipt.status),
+                }
+            };
+            match self.history.record_call(call, request, outcome, describe_sdk_outcome).await? {
+                Err(ClientError::Unknown { .. }) => {}
+                Err(ClientError::NotAccepted { .. }) => return Ok(None),
+                result => {
+                    let status = result?;
+                    anyhow::ensure!(
+                        matches!(
+                            status.state,
+                            TransactionState::Credited | TransactionState::Declined
+                        ),
+                        "the SDK returned {status:?} as an outcome"
+                    );
+                    return Ok(status.credit_height);
+                }
+            }
+        }
+    }
+}
+
+impl ProbeClient<'_> {
+    pub async fn send_sdk_transfers(self, account: AccountId) -> Result<()> {
+        let probe = self.probe;
+        let sdk = probe.create_sdk_client()?;
+        let sender = Sender::new(account, probe.secret_key.clone());
+        loop {
+            let read_account = probe.choose_account();
+            let to = if rand::random_bool(UNKNOWN_RECIPIENT_PROBABILITY) {
+                UNKNOWN_RECIPIENT
+            } else {
+                read_account
+            };
+            // Amounts of every magnitude give declines without leaving a sender unable to pay.
+            let amount =
+                1 + (rand::random_range(..4 * OPENING_BALANCE) >> rand::random_range(0..16));
+            if let Some(height) =
+                probe.transfer_with_sdk(&self.name, &sdk, &sender, to, amount).await?
+            {
+                self.report_completion(height);
+            }
+            let call = Call { client: &self.name, node: None, operation: "account" };
+            let request = json!({ "account": read_account });
+            if probe
+                .history
+                .record_call(call, request, sdk.get_account(read_account), describe_sdk_read)
+                .await?
+                .is_err()
+            {
+                tokio::time::sleep(REQUEST_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Sends pairs of transfers with one nonce to different nodes, and resubmits older ones.
+    pub async fn send_conflicting_transfers(mut self, from: AccountId) -> Result<()> {
+        let Probe { spec, secret_key, .. } = self.probe;
+        let mut tracked = VecDeque::new();
+        for nonce in (0..).map(Nonce) {
+            for amount in [1, 2] {
+                let expiry_height =
+                    self.seen_height.saturating_add(rand::random_range(1..=MAX_LIFETIME_BLOCKS));
+                let operation = build_transfer(self.probe.choose_account(), amount);
+                let signed = Transaction { from, nonce, expiry_height, operation }
+                    .sign(spec.chain_id(), secret_key);
+                self.submit_transfer(&signed).await?;
+                tracked.push_front(signed);
+            }
+            tracked.truncate(MAX_TRACKED_TRANSFERS);
+            self.submit_transfer(&tracked[rand::random_range(..tracked.len())]).await?;
+
+            let ids: Vec<_> = tracked
+                .iter()
+                .map(|signed| signed.transaction.compute_id(spec.chain_id()))
+                .collect();
+            let min_height = self.choose_min_height(BARRIER_PROBABILITY);
+            let request = json!({ "min_height": min_height, "ids": ids });
+            let reply = self.call_random_node("status", request, |node| {
+                node.get_statuses(&ids, ReadQuery { min_height })
+            });
+            if let Some(response) = reply.await? {
+                self.observe_height(response.height);
+                let credit_height =
+                    response.statuses.iter().filter_map(|status| status.credit_height).max();
+                self.report_completion(credit_height.unwrap_or_default());
+            }
+        }
+        Ok(())
+    }
+
+    async fn submit_transfer(&self, signed: &SignedTransaction) -> Result<()> {
+        let min_height = self.choose_min_height(BARRIER_PROBABILITY);
+        let request = self.probe.describe_submission(&signed.transaction, min_height);
+        let (chain_id, batch) = (self.probe.spec.chain_id(), std::slice::from_ref(signed));
+        let reply = self.call_random_node("submit", request, |node| {
+            node.submit_batch(chain_id, batch, ReadQuery { min_height })
+        });
+        reply.await.map(drop)
+    }
+}
