@@ -2,6 +2,9 @@
 //!
 //! Every figure is a median over fresh random chunks. The compared steps alternate within each
 //! sample. A numeric argument, such as `-- 400`, selects the workload with that transfer count.
+//!
+//! Set `MALLOC_MMAP_THRESHOLD_=16777216 MALLOC_TRIM_THRESHOLD_=33554432` for the glibc settings of a
+//! node. The largest workload verifies signatures on several threads, unlike its primitive.
 
 use std::{collections::BTreeMap, hint::black_box, sync::Arc};
 

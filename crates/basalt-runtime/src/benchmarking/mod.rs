@@ -4,7 +4,7 @@ mod workload;
 
 use std::{collections::BTreeMap, hint::black_box, time::Instant};
 
-use basalt_trie::{NODE_KEY, hash_nodes};
+use basalt_trie::hash_nodes;
 use basalt_types::encoding::count_encoded_bytes;
 pub use workload::{ACCOUNT_COUNT, SHARD_COUNT, Sample, Workload};
 
@@ -63,7 +63,10 @@ pub fn measure_hashing(measurements: &mut Measurements, sample: &Sample, built: 
     lengths.extend(body.outcomes.iter().map(|outcome| 32 + count_encoded_bytes(outcome)));
     lengths.extend(body.incoming.iter().chain(&outgoing).map(count_encoded_bytes));
     lengths.extend(built.deliveries.iter().map(|delivery| 4 + 32 * delivery.transfers.len()));
-    let path_hash_count = body.incoming.len() * SHARD_COUNT.ilog2() as usize;
+    // Short inputs and receipt paths share SIMD lanes, so each of their blocks costs one node.
+    let short_lengths = lengths.extract_if(.., |length| *length < blake3::CHUNK_LEN);
+    widths.push(short_lengths.map(|length| length / 64 + 1).sum());
+    widths.push(body.incoming.len() * SHARD_COUNT.ilog2() as usize);
 
     let block_count = built.witness.len() / 64;
     let (blocks, mut outputs) = (vec![[7; 64]; block_count], vec![[1; 32]; block_count]);
@@ -71,9 +74,6 @@ pub fn measure_hashing(measurements: &mut Measurements, sample: &Sample, built: 
         widths.iter().for_each(|&width| hash_nodes(&blocks[..width], black_box(&mut outputs)));
         for &length in &lengths {
             black_box(blake3::hash(&blocks.as_flattened()[..=length]));
-        }
-        for block in &blocks[..path_hash_count] {
-            black_box(blake3::keyed_hash(&NODE_KEY, block));
         }
     });
 }

@@ -1,0 +1,61 @@
+# CPU cost of the witness path
+
+At 100,000 transfers/s, 4-core virtual machines spent 19 ms of CPU time per witness check, only 45% of
+it in signatures. Building and encoding a hot shard's chunk took 100 ms on the critical path.
+
+Figures come from `cargo bench -p basalt-protocol` on a shared 32-core AMD EPYC with AVX-512 IFMA, at
+load averages of 41 to 53. Transfers are uniform, and a member lacks two data parts. Each figure is
+the median of 61 chunks. One binary per change ran side by side, three times. Unchanged code varied by
+up to 90% between processes, so validation is given relative to the signature batch that alternates
+with it. *Retained* means that glibc's mmap and trim thresholds were raised, as they are in a node.
+
+## Each change against the version before it
+
+| Change | Measure, transfers | Before | After |
+|---|---|---|---|
+| Interpolate only the missing parts | decode, 400, retained, ms | 0.58, 0.50, 0.46 | 0.06, 0.08, 0.07 |
+| | decode, 1,560, retained, ms | 1.00, 1.20, 1.05 | 0.20, 0.19, 0.30 |
+| | decode, 7,500, ms | 8.1, 10.7, 6.9 | 3.0, 3.1, 2.4 |
+| Encode in 2 kB stripes, pad only the last part | encode, 7,500, ms | 5.1, 6.1, 6.6 | 3.2, 2.9, 2.6 |
+| | encode, 1,560, retained, ms | 0.80, 0.88, 0.84 | 0.86, 0.82, 0.82 |
+| Signatures on up to four threads | validate, 7,500, wall ms | 63, 58, 50 | 39, 43, 40 |
+| SIMD hashes of short inputs and receipt paths | validate / signatures, 400, retained | 1.41, 1.39, 1.49 | 1.32, 1.36, 1.39 |
+| | the same, 1,560 | 1.39, 1.41, 1.46 | 1.29, 1.36, 1.44 |
+| | build, 7,500, ms | 31, 35, 39 | 34, 33, 31 |
+| No copy of the state proof or of the body | validate / signatures, 400, retained | 1.32, 1.36, 1.39 | 1.35, 1.37, 1.39 |
+| | the same, 1,560 | 1.29, 1.36, 1.44 | 1.35, 1.31, 1.33 |
+| | build, 7,500, ms | 34, 33, 31 | 29, 31, 30 |
+| Selection with bitmaps and foldhash | build, 7,500, ms | 29, 31, 30 | 25, 28, 24 |
+
+- The stripes save only page faults. The removed copies show no gain in validation above the noise.
+- Interpolation costs one pass over the witness per missing part, while the FFT decoder has a fixed
+  cost. By extrapolation they tie at about 10 missing parts of 15, and the worst layout (8 MiB with
+  all 128 data parts missing) takes about 0.1 s. No FFT fallback is kept.
+- The threads had no idle cores in these runs. Signatures start after all hashing, so that a witness
+  with an invalid proof or header costs no signature check. Overlapping them was not tried.
+- `hash_many` of the blake3 crate accepts only whole blocks, and padding the inputs would change the
+  hashes. `basalt-trie` therefore has the compression function as a loop over 16 lanes, which the
+  compiler vectorizes for each target of `multiversion`.
+- A part is still copied to be hashed. Verifying the parts of 1,560 transfers, manifest included,
+  took 297 µs against 324 µs for its primitives, so the copy is below the noise.
+
+## From parts to endorsement
+
+The goal for 400 transfers is at most 1.25 times the sum of the primitives. The primitives follow the
+faster algorithms: field multiplications in place of the FFT decoder, and one SIMD lane for each block
+of a short input. The second also lowers the denominator of `cargo bench -p basalt-runtime`.
+
+| Mmap and trim thresholds | 400 transfers | 1,560 transfers |
+|---|---|---|
+| 16 and 32 MiB, as in a node | 1.22, 1.22, 1.28 | 1.29, 1.29, 1.27 |
+| 32 and 64 MiB | 1.25, 1.25, 1.21 | 1.29, 1.24, 1.23 |
+| glibc defaults | 1.28, 1.29, 1.31 | 1.43, 1.35, 1.46 |
+
+With retained memory, the whole check of 400 transfers fell from 1.93, 1.82 and 1.87 times its
+signature batch to 1.56, 1.55 and 1.53. For 1,560 transfers it fell from 1.63, 1.65 and 1.65 to 1.49,
+1.43 and 1.40.
+
+A wrong guess was that smaller temporary buffers would avoid page faults under the glibc defaults. A
+run with 1,560 transfers had 69,600 faults before the changes, 71,600 after them, and 26,300 with the
+thresholds of a node. The remaining profile outside signatures is flat. Not tried: an inline first
+nonce range, and one allocation in place of two for each decoded reference.
