@@ -19,4 +19,6 @@ mod service;
 
 pub use backend::{Backend, NodeHealth};
 pub use gateway::{Gateway, GatewaySetup};
+#[cfg(feature = "fuzzing")]
+pub use index::fuzzing;
 pub use routing::MAX_PEER_MESSAGE_BYTES;

@@ -11,6 +11,8 @@
 mod config;
 mod connection;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod inbound;
 mod listener;
 mod metrics;

@@ -42,7 +42,7 @@ pub(crate) struct Extent {
 
 impl Extent {
     pub fn get_end(self) -> u64 {
-        self.offset + u64::from(self.byte_count)
+        self.offset.saturating_add(self.byte_count.into())
     }
 }
 

@@ -51,9 +51,9 @@ impl SnapshotIndex {
         Some(Self { summary, parts: parts.collect() })
     }
 
-    fn list_missing_parts(&self) -> Vec<u32> {
+    fn iter_missing_parts(&self) -> impl Iterator<Item = u32> {
         let indexes = 0..count_snapshot_parts(self.summary.account_count);
-        indexes.filter(|index| !self.parts.contains_key(index)).collect()
+        indexes.filter(|index| !self.parts.contains_key(index))
     }
 }
 
@@ -100,7 +100,9 @@ impl SnapshotStore {
                 && let Some(file) = RecordFile::open(volume, &path)?
             {
                 let index = SnapshotIndex::from_records(&file.scan_keys(MAGIC)?);
-                if let Some(index) = index.filter(|index| index.list_missing_parts().is_empty()) {
+                if let Some(index) =
+                    index.filter(|index| index.iter_missing_parts().next().is_none())
+                {
                     complete.insert(index.summary.last_chunk.height, (file, index));
                 } else {
                     volume.report_corruption(&path, "the snapshot is deleted");
@@ -176,7 +178,7 @@ impl SnapshotStore {
         } else {
             self.create_partial(*summary, DOWNLOAD_EXTENSION)?
         };
-        Ok(download.insert(snapshot).build_index().list_missing_parts())
+        Ok(download.insert(snapshot).build_index().iter_missing_parts().collect())
     }
 
     fn build_unknown_download(&self, height: Height) -> StoreError {
@@ -195,7 +197,7 @@ impl SnapshotStore {
         let mut download = self.download.lock();
         let snapshot = download.take_if(|item| item.summary.last_chunk.height == height);
         let snapshot = snapshot.ok_or_else(|| self.build_unknown_download(height))?;
-        let missing_part_count = snapshot.build_index().list_missing_parts().len();
+        let missing_part_count = snapshot.build_index().iter_missing_parts().count();
         if missing_part_count > 0 {
             let path = self.volume.describe_path(&self.build_path(height, DOWNLOAD_EXTENSION));
             *download = Some(snapshot);

@@ -227,7 +227,10 @@ impl VoteLog {
         self.volume.check_record_size(PATH, record.len())?;
         let mut writer = self.writer.lock();
         match &mut *writer {
-            Some(writer) if count_write_bytes(record) <= writer.layout.slot_bytes => {
+            Some(writer)
+                if count_write_bytes(record) <= writer.layout.slot_bytes
+                    && writer.max_sequence < u64::MAX =>
+            {
                 writer.overwrite_older_slot(record)?;
             }
             writer => *writer = Some(Writer::create(&self.volume, record)?),

@@ -19,10 +19,15 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 impl Gateway {
+    /// Returns the routes as a service that needs no socket.
+    pub fn build_router(self: &Arc<Self>) -> axum::Router {
+        super::build_router(self.clone())
+    }
+
     /// Serves the API on `listener` until [`Self::stop`], then lets running requests finish for at
     /// most 2 seconds.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let service = TowerToHyperService::new(super::build_router(self.clone()));
+        let service = TowerToHyperService::new(self.build_router());
         let mut builder = http1::Builder::new();
         builder
             .timer(TokioTimer::new())

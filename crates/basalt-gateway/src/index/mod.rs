@@ -6,6 +6,8 @@
 //! window. Any gap, whether from a restart, a full queue or a corrupt file, is repaired the same
 //! way: [`ShardIndex::synchronize`] indexes the stored chunks that no segment covers.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod indexer;
 mod record;
 mod segment;

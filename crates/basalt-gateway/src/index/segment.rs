@@ -31,7 +31,7 @@ pub(super) const MAX_SEGMENT_CHUNKS: usize = 256;
 pub(super) struct SegmentHeader {
     format_version: u32,
     chain_id: Hash,
-    fingerprint_key: [u8; 16],
+    pub fingerprint_key: [u8; 16],
     first_height: u64,
     last_height: u64,
     max_expiry_height: u64,
@@ -167,6 +167,12 @@ impl SealedSegment {
             let SegmentHeader { format_version, chain_id, .. } = header;
             return Err(build_invalid_data(format!(
                 "unexpected format_version {format_version} or chain_id {chain_id}"
+            )));
+        }
+        if header.get_heights().is_empty() {
+            let SegmentHeader { first_height, last_height, .. } = header;
+            return Err(build_invalid_data(format!(
+                "first_height {first_height} exceeds last_height {last_height}"
             )));
         }
         Ok(Self { header, path, cached_transactions: RwLock::new(None) })

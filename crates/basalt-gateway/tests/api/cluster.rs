@@ -33,6 +33,8 @@ pub struct Network {
     pub disconnected_nodes: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
     pub queried_nodes: Vec<usize>,
+    /// Records the encoded queries, unless it is `None`.
+    pub query_log: Option<Vec<Bytes>>,
 }
 
 struct TestBackend {
@@ -68,6 +70,9 @@ impl Backend for TestBackend {
     fn query_peer(&self, peer: PeerId, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
         let mut network = self.network.lock();
         network.queried_nodes.push(peer.as_index());
+        if let Some(query_log) = &mut network.query_log {
+            query_log.push(request.clone());
+        }
         let (gateway, fault) = (
             network.gateways[&peer.as_index()].upgrade(),
             network.reply_faults.get(&peer.as_index()).cloned(),

@@ -179,7 +179,6 @@ async fn get_account(
         balances: [("USD".to_owned(), Amount(*ledger.get_balance(id)))].into(),
         next_nonce: Nonce(0),
         nonce_floor: Nonce(0),
-        used_nonces: Vec::new(),
         proof: None,
     })
 }

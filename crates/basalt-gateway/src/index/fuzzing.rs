@@ -1,0 +1,63 @@
+//! The fuzz target of index files. An input is an encoded list of pages, which get valid checksums,
+//! followed by bytes that are appended unchanged.
+
+use std::{fs, path::Path, sync::Arc};
+
+use basalt_store::ShardStore;
+use basalt_types::encoding::{count_encoded_bytes, encode};
+use basalt_types::{ChainSpec, Chunk, Height, TransactionId};
+use borsh::BorshDeserialize;
+
+use super::record::{Record, TransactionRecord};
+use super::segment::OpenSegment;
+use super::table::{CHECKSUM_BYTES, append_page};
+use super::{Lookup, ShardIndex, compute_transaction_hashes};
+
+/// One segment leaves at most two gaps, and a third call finds none.
+const MAX_SYNCHRONIZE_CALLS: usize = 3;
+
+/// Returns the segment of `chunks` as pages and as a file. Each table must have exactly one page.
+pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk], directory: &Path) -> Vec<Vec<u8>> {
+    let mut segment = OpenSegment::new(*spec.chain_id(), Height(0));
+    segment.header.fingerprint_key = [0; 16];
+    for chunk in chunks {
+        let transaction_hashes = compute_transaction_hashes(chunk, spec.chain_id());
+        segment.append_chunk(chunk, &transaction_hashes, spec.shard_count());
+    }
+    let file = fs::read(segment.write_file(directory).unwrap().unwrap().path).unwrap();
+    let record_count: usize = chunks.iter().map(|chunk| chunk.body.transactions.len()).sum();
+    let (header, tables) = file.split_at(count_encoded_bytes(&segment.header) + CHECKSUM_BYTES);
+    let (transactions, activity) =
+        tables.split_at(record_count * TransactionRecord::BYTE_COUNT + CHECKSUM_BYTES);
+    let pages = [header, transactions, activity].map(|page| &page[..page.len() - CHECKSUM_BYTES]);
+    vec![encode(&pages[..]), [&encode(&pages[..0])[..], &file].concat()]
+}
+
+/// Searches and then repairs an index whose only file is `input`, in the empty `directory`. Returns
+/// `Some` if the file has each of `ids`.
+pub fn check_index_file(
+    spec: &Arc<ChainSpec>,
+    store: &ShardStore,
+    ids: &[TransactionId],
+    directory: &Path,
+    mut input: &[u8],
+) -> Option<()> {
+    let mut file = Vec::new();
+    for page in Vec::<Vec<u8>>::deserialize(&mut input).ok()? {
+        append_page(&mut file, &page);
+    }
+    file.extend_from_slice(input);
+    fs::write(directory.join(format!("{:020}.index", 1)), file).unwrap();
+
+    let last_height = store.chunks().get_last_key().unwrap();
+    let index =
+        ShardIndex::open(spec.clone(), store.shard(), directory.into(), last_height).unwrap();
+    let lookups = index.find_transactions(ids, last_height);
+    for id in ids {
+        index.find_activity(id.from.get_leaf_index(spec.shard_count()), Height(1)..=last_height);
+    }
+    let is_complete =
+        (0..MAX_SYNCHRONIZE_CALLS).any(|_| !index.synchronize(store.chunks()).unwrap());
+    assert!(is_complete, "the index has a gap after {MAX_SYNCHRONIZE_CALLS} calls of synchronize");
+    lookups.iter().all(|lookup| matches!(lookup, Lookup::Executed(_))).then_some(())
+}

@@ -1,0 +1,113 @@
+//! Witnesses, chunks, receipt batches and snapshot parts, against a ledger with pending credits.
+
+use std::sync::{Arc, LazyLock};
+
+use basalt_runtime::testing::{TestLedger, derive_account_key};
+use basalt_runtime::{
+    BuiltChunk, ExecutionError, ShardState, VerifiedBatch, VerifiedTransaction, WitnessError,
+    validate_witness, verify_snapshot_part,
+};
+use basalt_types::encoding::encode;
+use basalt_types::{AccountId, Amount, Chunk, CurrencyId, Operation, ReceiptDelivery, ShardId};
+
+use crate::round_trip::decode_canonical;
+use crate::target::Seeds;
+
+pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| {
+    let mut ledger = TestLedger::default();
+    ledger.advance(&sign_transactions(&ledger));
+    ledger.advance_without(&[ShardId(1)], &sign_transactions(&ledger));
+    ledger
+});
+
+/// Returns transactions for the next height: each operation, and transfers that are declined.
+pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
+    // Gaps between nonces give the accounts several nonce ranges.
+    let nonce = 200 * ledger.ledger().height().0;
+    let public_key = derive_account_key(AccountId(5)).get_public_key();
+    let transfer = Operation::Transfer {
+        to: AccountId(9),
+        currency: CurrencyId(1),
+        amount: Amount(300),
+        reference: "café 7".parse().unwrap(),
+    };
+    vec![
+        ledger.sign_operation(AccountId(4), nonce, transfer),
+        ledger.sign_operation(AccountId(0), nonce, Operation::OpenAccount { public_key }),
+        ledger.sign_operation(AccountId(5), nonce, Operation::RotateKey { public_key }),
+        ledger.sign_transfer(AccountId(6), AccountId(10), 1, nonce),
+        ledger.sign_transfer(AccountId(7), AccountId(4), 70_000, nonce),
+        ledger.sign_transfer(AccountId(8), AccountId(1), 1 << 40, nonce),
+        ledger.sign_transfer(AccountId(9), AccountId(1 << 20), 1, nonce),
+    ]
+}
+
+/// Returns two alternatives for the next chunk of each shard: with and without transactions.
+pub fn build_chunks() -> Vec<BuiltChunk> {
+    let transactions = sign_transactions(&LEDGER);
+    let build_alternatives = |shard| {
+        [&transactions[..], &[]].map(|candidates| LEDGER.build_chunk(shard, candidates, usize::MAX))
+    };
+    LEDGER.spec().iter_shards().flat_map(build_alternatives).collect()
+}
+
+pub fn build_witness_seeds() -> Seeds {
+    build_chunks().into_iter().map(|built| built.witness).collect()
+}
+
+/// Checks that a chunk with a valid witness is also valid against the full state.
+pub fn check_witness(input: &[u8]) -> Option<()> {
+    let chunk = match validate_witness(&LEDGER.context, input) {
+        // A faulty producer can recompute the hash that ends the witness.
+        Err(WitnessError::Execution(ExecutionError::ChunkHash { actual, expected })) => {
+            let witness = [input.strip_suffix(&actual.0).unwrap(), &expected.0].concat();
+            validate_witness(&LEDGER.context, &witness).ok()?
+        }
+        result => result.ok()?,
+    };
+    LEDGER.states[chunk.header.shard.as_index()].audit_chunk(&LEDGER.context, &chunk).unwrap();
+    Some(())
+}
+
+pub fn build_chunk_seeds() -> Seeds {
+    build_chunks().iter().map(|built| encode(&built.chunk)).collect()
+}
+
+/// Checks that a replica reaches the stated root with every chunk that an auditor accepts.
+pub fn check_chunk(input: &[u8]) -> Option<()> {
+    let mut chunk: Chunk = decode_canonical(input)?;
+    chunk.header.body_hash = chunk.body.compute_hash();
+    let mut state = LEDGER.states[chunk.header.shard.as_index() % LEDGER.states.len()].clone();
+    let update = state.execute_certified(LEDGER.spec(), &chunk);
+    state.audit_chunk(&LEDGER.context, &chunk).ok()?;
+    state.commit(update.unwrap());
+    assert_eq!(state.summary().state_root, chunk.header.state_root);
+    Some(())
+}
+
+pub fn build_receipt_seeds() -> Seeds {
+    LEDGER.batches.values().map(|batch| encode(batch.delivery())).collect()
+}
+
+/// Checks that only the original delivery matches its source chunk's `receipts_root`.
+pub fn check_receipts(input: &[u8]) -> Option<()> {
+    let delivery: ReceiptDelivery = decode_canonical(input)?;
+    LEDGER.batches.values().find_map(|expected| {
+        VerifiedBatch::new(LEDGER.spec(), delivery.clone(), expected.receipts_root()).ok()?;
+        assert_eq!(&delivery, expected.delivery());
+        Some(())
+    })
+}
+
+pub fn build_snapshot_seeds() -> Seeds {
+    vec![LEDGER.states[0].freeze().encode_part(0)]
+}
+
+/// Checks that only the canonical part matches the state root.
+pub fn check_snapshot_part(input: &[u8]) -> Option<()> {
+    let summary = LEDGER.states[0].summary();
+    let part = verify_snapshot_part(&summary, 0, input).ok()?;
+    let state = ShardState::from_parts(ShardId(0), summary, [part]).unwrap();
+    assert_eq!(state.freeze().encode_part(0), input);
+    Some(())
+}

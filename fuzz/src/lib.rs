@@ -1,0 +1,55 @@
+//! Fuzz targets for every decoder of peer, disk and API input. `scripts/fuzz` runs them under
+//! libFuzzer, and `tests/mutation.rs` runs them on deterministic mutations of their seeds.
+
+mod chain;
+mod gateway;
+mod gateway_fixture;
+mod ledger;
+mod messages;
+mod proofs;
+mod round_trip;
+mod store;
+mod target;
+mod text_files;
+
+#[allow(dead_code)]
+#[path = "../../crates/basalt-chain/tests/chain/fixture.rs"]
+mod test_chain;
+#[allow(dead_code)]
+#[path = "../../crates/basalt-gateway/tests/api/cluster.rs"]
+mod test_cluster;
+
+use basalt_network::fuzzing as frames;
+pub use target::Target;
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    Target::new("frames", frames::build_frame_seeds, frames::check_frames),
+    Target::new("message", messages::build_message_seeds, messages::check_message),
+    Target::new("erasure", messages::build_erasure_seeds, messages::check_erasure),
+    Target::new("witness", ledger::build_witness_seeds, ledger::check_witness),
+    Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
+    Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
+    Target::new("snapshot-part", ledger::build_snapshot_seeds, ledger::check_snapshot_part),
+    Target::new("block", chain::build_block_seeds, chain::check_block),
+    Target::new("checkpoint", chain::build_checkpoint_seeds, chain::check_checkpoint),
+    Target::new("log-segment", store::build_segment_seeds, store::check_segment_file),
+    Target::new("vote-log", store::build_vote_seeds, store::check_vote_file),
+    Target::new("voter-state", store::build_voter_seeds, store::check_voter_state),
+    Target::new("snapshot-file", store::build_snapshot_seeds, store::check_snapshot_file),
+    Target::new("index-file", gateway::build_index_seeds, gateway::check_index_file),
+    Target::new("peer-query", gateway::build_query_seeds, gateway::check_peer_query),
+    Target::new("peer-reply", gateway::build_reply_seeds, gateway::check_peer_reply),
+    Target::new("api-request", gateway::build_request_seeds, gateway::check_api_request),
+    Target::new("api-response", proofs::build_response_seeds, proofs::check_api_response),
+    Target::new("merkle-proof", proofs::build_merkle_seeds, proofs::check_merkle_proof),
+    Target::new("genesis", text_files::build_genesis_seeds, text_files::check_genesis),
+    Target::new("csv", text_files::build_csv_seeds, text_files::check_csv),
+    Target::new("config", text_files::build_config_seeds, text_files::check_config),
+    Target::new("text-value", text_files::build_value_seeds, text_files::check_value),
+];
+
+/// Returns the target called `name`.
+pub fn find_target(name: &str) -> Option<&'static Target> {
+    TARGETS.iter().find(|target| target.name == name)
+}

@@ -1,0 +1,119 @@
+//! What operators and users write: the genesis, configuration, CSV files and single values.
+
+use std::{io::Write, sync::Arc};
+
+use basalt_api::Cursor;
+use basalt_chain::ChainHead;
+use basalt_config::{ConfigOverride, NodeConfig};
+use basalt_files::{CsvReader, KeySeed, NetworkFile, format_amount, parse_amount};
+use basalt_runtime::validate_witness_limit;
+use basalt_types::encoding::encode;
+use basalt_types::{
+    AccountId, ChainSpec, Currency, Genesis, Hash, Height, Reference, TransactionId,
+};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::ledger::{LEDGER, sign_transactions};
+use crate::round_trip::{decode_canonical, decode_json, encode_json, parse_text};
+use crate::{chain::check_duties, target::Seeds};
+
+fn write_temporary_file(content: &[u8]) -> NamedTempFile {
+    let mut file = NamedTempFile::new().unwrap();
+    file.write_all(content).unwrap();
+    file
+}
+
+/// Mutations of the binary seed reach extreme integers sooner than those of the JSON seed.
+pub fn build_genesis_seeds() -> Seeds {
+    vec![encode_json(LEDGER.spec().genesis()), encode(LEDGER.spec().genesis())]
+}
+
+/// Checks that a chain can start from every genesis that passes validation.
+pub fn check_genesis(input: &[u8]) -> Option<()> {
+    let genesis: Genesis = decode_json(input).or_else(|| decode_canonical(input))?;
+    let spec = Arc::new(ChainSpec::new(genesis).ok()?);
+    assert_eq!(decode_json(&encode_json(spec.genesis())).as_ref(), Some(spec.genesis()));
+    for shard in spec.iter_shards() {
+        assert_eq!(spec.get_shard(spec.get_registrar_account(shard)), shard);
+    }
+    check_duties(&ChainHead::from_genesis(spec.clone()));
+    validate_witness_limit(spec.genesis()).ok()
+}
+
+pub fn build_csv_seeds() -> Seeds {
+    let account = AccountId(4);
+    let plain = format!("to,amount,reference\n{account},12.50,\"a,\"\"b\"\"\nc\"\n{account},3,\n");
+    let exported = format!("\u{feff}Payroll\r\n\r\nAmount;Name;To\r\n1.234,50;Zoë; {account}\r\n");
+    let utf16 = exported.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    vec![plain.replace(',', "\t").replace('\n', "\r").into(), plain.into(), exported.into(), utf16]
+}
+
+/// Checks that line numbers increase and are bounded by the size of the file.
+pub fn check_csv(input: &[u8]) -> Option<()> {
+    let (file, currency) = (write_temporary_file(input), &LEDGER.spec().genesis().currencies[0]);
+    let mut reader = CsvReader::open(file.path(), &["to", "amount"], &["reference"]).ok()?;
+    let (mut previous_line, mut is_valid) = (1, true);
+    while let Some(row) = reader.read_row().ok()? {
+        let expected_lines = previous_line + 1..=input.len() as u64;
+        assert!(expected_lines.contains(&row.line()), "{row:?}, expected {expected_lines:?}");
+        previous_line = row.line();
+        is_valid &= row.parse::<AccountId>("to").is_ok();
+        is_valid &= row.parse_with("amount", |text| parse_amount(text, currency)).is_ok();
+    }
+    is_valid.then_some(())
+}
+
+pub fn build_config_seeds() -> Seeds {
+    let network = json!({
+        "version": 1,
+        "chain_id": LEDGER.spec().chain_id(),
+        "genesis": "genesis.json",
+        "test_accounts": {"seed": 1, "account_count": 64},
+        "nodes": [{"validator": 0, "api_url": "http://127.0.0.1:7100", "shards": [0]}],
+    });
+    let config = toml::to_string(&NodeConfig::default()).unwrap();
+    let assignment = "log.format=json";
+    vec![config.into(), assignment.into(), encode_json(&network), "07".repeat(32).into()]
+}
+
+/// Reads `input` as `config.toml`, an override of it, `network.json` and a key file.
+pub fn check_config(input: &[u8]) -> Option<()> {
+    let (file, text) = (write_temporary_file(input), String::from_utf8_lossy(input));
+    let config = toml::from_str::<NodeConfig>(&text).ok().or_else(|| {
+        NodeConfig::default().apply_override(&text.parse::<ConfigOverride>().ok()?).ok()
+    });
+    let results = [
+        config.is_some(),
+        NetworkFile::read(file.path()).is_ok(),
+        KeySeed::read_file(file.path()).is_ok(),
+    ];
+    results.contains(&true).then_some(())
+}
+
+pub fn build_value_seeds() -> Seeds {
+    let id = sign_transactions(&LEDGER)[0].signed.transaction.compute_id(LEDGER.spec().chain_id());
+    let cursor = Cursor { height: Height(300), index: 2 };
+    let texts = [id.to_string(), id.from.to_string(), id.hash.to_string(), cursor.to_string()];
+    let amounts = ["92233720368547758.07", "1\u{202f}234,5", "1'000'000", ".125"];
+    texts.map(Vec::from).into_iter().chain(amounts.map(Vec::from)).collect()
+}
+
+/// Checks that formatting and then parsing restores each value that `input` parses as.
+pub fn check_value(input: &[u8]) -> Option<()> {
+    let text = str::from_utf8(input).ok()?;
+    for decimals in [0, 2, 3, 18] {
+        let currency = Currency { decimals, ..LEDGER.spec().genesis().currencies[0].clone() };
+        if let Ok(amount) = parse_amount(text, &currency) {
+            assert_eq!(parse_amount(&format_amount(amount, &currency), &currency), Ok(amount));
+        }
+    }
+    let results = [
+        parse_text::<TransactionId>(text).is_some(),
+        parse_text::<AccountId>(text).is_some(),
+        parse_text::<Hash>(text).is_some(),
+        parse_text::<Cursor>(text).is_some(),
+        text.parse::<Reference>().is_ok(),
+    ];
+    results.contains(&true).then_some(())
+}
