@@ -51,7 +51,7 @@ pub use state::{ShardState, StateUpdate};
 pub use transaction_rules::{
     TransactionError, VerifiedTransaction, validate_expiry, validate_transaction,
 };
-pub use witness::{WITNESS_VERSION, WitnessError, validate_previewed_witness, validate_witness};
+pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};
 pub use witness_size::{
     WitnessLimitError, compute_max_mandatory_witness_bytes, validate_witness_limit,
 };

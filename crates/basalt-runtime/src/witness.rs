@@ -7,7 +7,6 @@
 use std::io;
 
 use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes, count_path_hashes};
-use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, HashDomain, Height, ReceiptBatch,
@@ -164,15 +163,6 @@ pub(crate) fn validate_witness_bytes(
 /// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
 /// The witness names its shard, so the caller compares `header.shard` with the expected one.
 pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
-    validate_previewed_witness(context, witness, |_| false)
-}
-
-/// Like [`validate_witness`], but skips the signatures that the caller has already verified.
-pub fn validate_previewed_witness(
-    context: &ChunkContext,
-    witness: &[u8],
-    is_verified: impl Fn(&SignatureClaim) -> bool,
-) -> Result<Chunk, WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(spec, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
@@ -195,11 +185,10 @@ pub fn validate_previewed_witness(
     let state = reader.read_partial_state(&input)?;
     let proof = reader.read_state_proof(&input, &state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let mut execution = apply_chunk(&input, state, |leaf_count, leaves| {
+    let execution = apply_chunk(&input, state, |leaf_count, leaves| {
         compute_root_from_bytes(leaf_count, leaves, proof)
     })?;
     ledger.validate_header(spec, &execution.header)?;
-    execution.signature_claims.retain(|claim| !is_verified(claim));
     verify_signatures(&execution.signature_claims)?;
     execution.validate_chunk_hash(chunk_hash)?;
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
