@@ -42,7 +42,7 @@ impl Node {
 
     pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
         let context = &mut self.context;
-        if context.is_banned(peer) {
+        if context.is_ignored(peer, &message) {
             return;
         }
         match (message, context.spec.find_validator(peer)) {
@@ -57,6 +57,9 @@ impl Node {
             }
             (Message::HeadReply(reply), Some(from)) => {
                 context.peers.responders.insert(from);
+                if reply.standing == Standing::Voting {
+                    self.current.consensus.monitor.record_voting_reply(from);
+                }
                 self.block_sync.record_claim(context, from, reply.height);
                 self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
                 self.read_barrier.handle_reply(context, from, &reply);

@@ -43,3 +43,4 @@ pub use recovery::{SILENT_BLOCK_COUNT, Standing};
 pub use witness::{
     Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
+pub use write_ahead::{load_vote_height, reset_vote_record};

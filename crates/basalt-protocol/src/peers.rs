@@ -6,7 +6,7 @@ use std::time::Duration;
 use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{Event, context::Context};
+use crate::{Event, HeightMessage, Message, context::Context};
 
 const BAN_MS: u32 = 600_000;
 /// Number of random validators asked at once for a chunk whose endorsers are unknown.
@@ -15,6 +15,8 @@ const SEARCH_WIDTH: usize = 3;
 #[derive(Default)]
 pub(crate) struct PeerRecords {
     banned_until: BTreeMap<PeerId, Duration>,
+    /// Validators that have sent an invalid signature share.
+    pub invalid_signers: BTreeSet<PeerId>,
     /// Validators that have answered a head query. An observer may be refused by all others.
     pub responders: BTreeSet<ValidatorId>,
 }
@@ -40,6 +42,14 @@ impl Context {
 
     pub fn is_banned(&self, peer: PeerId) -> bool {
         self.peers.banned_until.get(&peer).is_some_and(|&until| until > self.now)
+    }
+
+    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
+    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
+    pub fn is_ignored(&self, peer: PeerId, message: &Message) -> bool {
+        let is_endorsement =
+            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
+        self.is_banned(peer) && (!is_endorsement || self.peers.invalid_signers.contains(&peer))
     }
 
     /// Returns whether `validator` produces the chunk of `shard` at one of the next two heights.

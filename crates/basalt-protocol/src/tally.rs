@@ -105,6 +105,7 @@ impl Tally {
         for invalid in output.invalid_shares {
             self.shares.remove(&invalid.signer);
             self.weight -= invalid.weight;
+            context.peers.invalid_signers.insert(invalid.signer.into());
             context.ban_peer(invalid.signer, "invalid signature share");
         }
         output.aggregate

@@ -16,12 +16,14 @@
 //!   and again on entering the round, which replaces gossip.
 //! - Timeouts grow with each round that had a proposal, even a late one. A round without one says
 //!   little about the network's delay, so only every fourth round adds to them as well.
+//! - A round whose proposer has not answered a query times out at once.
 
 mod acknowledgements;
 mod assembler;
 mod candidates;
 mod collector;
 mod malachite;
+mod monitor;
 mod proposal;
 mod voter;
 
@@ -38,7 +40,7 @@ use basalt_types::{
 };
 
 pub(crate) use self::{acknowledgements::AcknowledgementPool, assembler::Assembler};
-use self::{candidates::Candidates, collector::Collector};
+use self::{candidates::Candidates, collector::Collector, monitor::ProposerMonitor};
 use crate::write_ahead::{VoteRecord, WriteAhead};
 use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context, retry::Retry};
 pub use voter::Voter;
@@ -93,6 +95,7 @@ pub(crate) struct Consensus {
     commit_certificate: Option<VoteCertificate>,
     candidates: Candidates,
     collector: Collector,
+    pub monitor: ProposerMonitor,
 }
 
 fn get_collectors(context: &Context, vote: Vote) -> Vec<ValidatorId> {
@@ -114,6 +117,7 @@ impl Consensus {
             proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
+            monitor: ProposerMonitor::default(),
         };
         if let Some((certificate, block)) = record.lock {
             consensus.prevote_certificates.insert(certificate.vote.round, certificate);
@@ -324,15 +328,27 @@ impl Consensus {
         self.round_state.entered_at + context.scale_ms(step_count * TIMEOUT_STEP_MS)
     }
 
+    /// Round 0 lasts at least until the endorsement deadline, because round 1 needs its chunks.
+    fn is_proposer_unavailable(&self, context: &mut Context) -> bool {
+        self.declined_rounds.contains(&self.round())
+            || (self.monitor.is_unresponsive(context, self.round_state.proposer)
+                && (self.round().0 > 0 || context.is_due(context.get_endorsement_deadline())))
+    }
+
     fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool) {
         let growth_ms = self.count_timeout_steps() * TIMEOUT_STEP_MS;
         let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
         let timeout_ms = PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms;
-        let is_declined = !has_proposal && self.declined_rounds.contains(&self.round());
-        if (is_declined || context.has_elapsed(self.get_proposal_deadline(context), timeout_ms))
+        self.monitor.poll(context, self.round());
+        let is_skipped = !has_proposal && self.is_proposer_unavailable(context);
+        if (is_skipped || context.has_elapsed(self.get_proposal_deadline(context), timeout_ms))
             && let Some(attempt_index) =
                 self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
         {
+            if attempt_index > 0 {
+                self.monitor.cancel_queries();
+            }
+            self.monitor.query_proposers(context, self.round().next());
             self.send_lock(context, self.round().next());
             let signed = self.sign_vote(context, VoteKind::Timeout);
             let recipients = match attempt_index {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use basalt_chain::{ChainHead, Committee};
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, PartLayout, SharedShardView, encode_witness,
+    HeightMessage, Manifest, Message, PartLayout, SharedShardView, decode_witness, encode_witness,
 };
-use basalt_runtime::BuiltChunk;
+use basalt_runtime::{BuiltChunk, validate_witness};
 use basalt_types::{Chunk, ShardId, Statement};
 use rand::RngExt;
 
@@ -32,16 +32,14 @@ impl Adversary {
         views: &BTreeMap<ShardId, SharedShardView>,
         envelope: &Envelope,
     ) -> bool {
-        let (height, shard, chunk) = match &envelope.message {
+        let (height, shard) = match &envelope.message {
             Message::AtHeight(height, HeightMessage::WitnessPart { part, .. }) => {
-                (*height, part.manifest.shard, None)
+                (*height, part.manifest.shard)
             }
             Message::AtHeight(height, HeightMessage::ChunkAnnouncement { header, .. }) => {
-                (*height, header.shard, None)
+                (*height, header.shard)
             }
-            Message::Chunks(chunks) => {
-                (chunks[0].header.height, chunks[0].header.shard, chunks.first())
-            }
+            Message::Chunks(chunks) => (chunks[0].header.height, chunks[0].header.shard),
             _ => return false,
         };
         let head = chain.head();
@@ -55,10 +53,11 @@ impl Adversary {
                 !self.plan.waits_for_capture || self.find_captured(head, shard).is_some();
             let behavior = self.choose_behavior(&PRODUCER_BEHAVIORS).filter(|_| may_forge);
             self.chunk_behaviors.insert((height, shard), behavior);
+            self.original_parts.remove(&shard);
         }
         let Some(behavior) = self.chunk_behaviors[&(height, shard)] else { return false };
-        if let Some(built) =
-            chunk.and_then(|chunk| forge_chunk(chain, &views[&shard], chunk, behavior))
+        if let Some(chunk) = self.decode_original(head, shard, &envelope.message)
+            && let Some(built) = forge_chunk(chain, &views[&shard], &chunk, behavior)
         {
             self.performed.push(behavior);
             self.send_chunk(head, built);
@@ -70,6 +69,33 @@ impl Adversary {
             self.outbox.push(original);
         }
         true
+    }
+
+    /// Returns the producer's own chunk if `message` completes its witness. The body is
+    /// sent too late in the window for a forgery to be based on it.
+    fn decode_original(
+        &mut self,
+        head: &ChainHead,
+        shard: ShardId,
+        message: &Message,
+    ) -> Option<Chunk> {
+        let parts = self.original_parts.entry(shard).or_default();
+        if let Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) = message {
+            parts.push(part.clone());
+            let layout = part.manifest.layout;
+            let matching = parts.iter().filter(|other| other.parts_root == part.parts_root);
+            let is_new = matching.clone().filter(|other| other.index == part.index).count() == 1;
+            let bytes: BTreeMap<_, _> =
+                matching.map(|part| (part.index, part.bytes.clone())).collect();
+            if is_new && bytes.len() == usize::from(layout.data_part_count) {
+                return validate_witness(
+                    &head.get_chunk_context(),
+                    &decode_witness(layout, &bytes)?,
+                )
+                .ok();
+            }
+        }
+        None
     }
 
     /// Returns a committee of any permitted size in which the adversary holds a quorum.

@@ -11,7 +11,7 @@ mod forgery;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_protocol::{Message, SharedShardView};
+use basalt_protocol::{Message, SharedShardView, WitnessPart};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
     BlsSignature, ChainSpec, Height, PeerId, ShardId, SignatureShare, Statement, ValidatorId, Vote,
@@ -105,6 +105,8 @@ pub(crate) struct Adversary {
     rng: ChaCha8Rng,
     /// The behavior of each turn as a chunk producer, which spans several messages.
     chunk_behaviors: BTreeMap<(Height, ShardId), Option<Behavior>>,
+    /// The parts of the witness that each shard's latest replaced chunk had.
+    original_parts: BTreeMap<ShardId, Vec<Arc<WitnessPart>>>,
     /// Shares of each vote, or `None` once it is certified.
     vote_shares: BTreeMap<Vote, Option<BTreeMap<ValidatorId, SignatureShare>>>,
     outbox: Vec<Envelope>,
@@ -121,6 +123,7 @@ impl Adversary {
             nodes: scenario.iter_nodes().collect(),
             rng,
             chunk_behaviors: BTreeMap::new(),
+            original_parts: BTreeMap::new(),
             vote_shares: BTreeMap::new(),
             outbox: Vec::new(),
             performed: Vec::new(),

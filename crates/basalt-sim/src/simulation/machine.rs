@@ -157,6 +157,9 @@ impl Simulation {
         lane: Lane,
         result: Result<Completion, StoreError>,
     ) -> Result<(), Violation> {
+        if lane == Lane::EndorsementDisk && result.is_ok() && self.is_honest(node) {
+            self.record_endorsed_chunks(node);
+        }
         let machine = &mut self.machines[node.as_index()];
         match result {
             Ok(completion) => {
@@ -194,7 +197,8 @@ impl Simulation {
                     HeightMessage::Endorsement { shard, chunk_hash: hash, .. },
                 ) = message
                 {
-                    self.record_endorsement(node, shard, ChunkPointer { height, hash })?;
+                    self.machines[node.as_index()].last_endorsement =
+                        Some((shard, ChunkPointer { height, hash }));
                 }
                 let envelope = Envelope { from: node, recipients, message };
                 if self.is_honest(node) {
@@ -223,19 +227,18 @@ impl Simulation {
         Ok(())
     }
 
-    fn record_endorsement(
-        &mut self,
-        node: PeerId,
-        shard: ShardId,
-        pointer: ChunkPointer,
-    ) -> Result<(), Violation> {
-        self.machines[node.as_index()].last_endorsement = Some((shard, pointer));
-        if self.is_honest(node) && !self.checker.has_chunk(&pointer.hash) {
-            let stored = self.get_process(node).store.endorsed_chunks().get(&(shard, pointer));
-            let violation = Violation::LostEndorsedChunk { node, shard, height: pointer.height };
-            self.checker.record_chunk(stored.ok().flatten().ok_or(violation)?.into());
+    /// Shows the checker the chunks above the head that `node` has stored as an endorser.
+    fn record_endorsed_chunks(&mut self, node: PeerId) {
+        let process = self.machines[node.as_index()].process.as_ref();
+        let endorsed = process.expect("the node ran a job").store.endorsed_chunks();
+        for key @ (_, pointer) in endorsed.list_keys(..) {
+            if pointer.height > self.checker.head().height()
+                && !self.checker.has_chunk(&pointer.hash)
+                && let Ok(Some(chunk)) = endorsed.get(&key)
+            {
+                self.checker.record_chunk(chunk.into());
+            }
         }
-        Ok(())
     }
 
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {

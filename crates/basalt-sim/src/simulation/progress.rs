@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use basalt_protocol::Standing;
 use basalt_store::{ShardStore, Store};
-use basalt_types::{Height, PeerId};
+use basalt_types::{Height, PeerId, Round};
 
 use super::Simulation;
 use crate::genesis::MAX_SEGMENT_RECORDS;
@@ -22,8 +22,8 @@ const BLOCK_DEADLINES: [(usize, Duration, Duration); 2] = [
 const OMISSION_DELAY: Duration = Duration::from_millis(100);
 /// Further time until every honest node must have recovered completely.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// The same with Byzantine validators, which never stop and may waste each of their turns.
-const BYZANTINE_RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+/// The delay allowed for each round that has a Byzantine proposer.
+const BYZANTINE_ROUND_DELAY: Duration = Duration::from_secs(3);
 /// A transaction that expires within this many blocks of the last fault need not execute.
 const INCLUSION_BLOCKS: u64 = 40;
 /// Records beyond the retention window: the pruning interval and partly expired segments.
@@ -49,19 +49,19 @@ impl Simulation {
         let fault_height = self.head().height();
         self.run_for(FINALITY_TIMEOUT)?;
         self.scenario.workload.requests_per_second = 0;
-        let mut timeout = BYZANTINE_RECOVERY_TIMEOUT;
         if self.scenario.adversary.validators.is_empty() {
-            timeout = RECOVERY_TIMEOUT;
             self.check_block_rate()?;
+        } else {
+            self.check_byzantine_block_rate()?;
         }
         while let Some(&fault_id) = self.active_faults.keys().next() {
             self.end_fault(fault_id)?;
             self.counters.add("fault.lasting", 1);
         }
-        let deadline = self.now + timeout;
+        let deadline = self.now + RECOVERY_TIMEOUT;
         while let Err(reason) = self.check_recovery(fault_height) {
             if self.now >= deadline {
-                return Err(Violation::NoProgress { timeout, reason });
+                return Err(Violation::NoProgress { timeout: RECOVERY_TIMEOUT, reason });
             }
             self.run_for(Duration::from_millis(330))?;
         }
@@ -84,6 +84,22 @@ impl Simulation {
                     format!("{block_count} blocks were finalized in the following {window:?}");
                 return Err(Violation::NoProgress { timeout: FINALITY_TIMEOUT, reason });
             }
+        }
+        Ok(())
+    }
+
+    /// Byzantine validators never stop, so the last block deadline is extended for their rounds.
+    fn check_byzantine_block_rate(&mut self) -> Result<(), Violation> {
+        let [_, (block_count, mut window, _)] = BLOCK_DEADLINES;
+        let start = self.now;
+        for _ in 0..block_count {
+            let duties = self.head().duties().clone();
+            let is_byzantine =
+                |&round: &u32| !self.is_honest(duties.get_proposer(Round(round)).into());
+            let round_count = (0..).take_while(is_byzantine).count();
+            window += BYZANTINE_ROUND_DELAY * round_count as u32;
+            let timeout = (start + window).saturating_sub(self.now);
+            self.run_until(timeout, |state| state.head().height() >= duties.height())?;
         }
         Ok(())
     }

@@ -71,7 +71,17 @@ fn twelve_seats_let_the_adversary_mint_and_the_checker_reports_it() {
 #[test]
 fn default_committees_stop_the_same_adversary() -> TestResult {
     let mut simulation = start_capture_attempt(Behavior::Mint, None);
-    finalize_blocks(&mut simulation, CAPTURE_BLOCKS)?;
+    // At 12 seats, about 23 of these blocks would have a captured committee.
+    for record in finalize_blocks(&mut simulation, 1500)? {
+        let (spec, duties) = (record.head.spec(), record.head.duties());
+        for size in &spec.genesis().committee_sizes {
+            for shard in spec.iter_shards() {
+                let committee = duties.find_committee(shard, size.seat_count).unwrap();
+                let seat_count: u16 = (0..2).map(|id| committee.count_seats(ValidatorId(id))).sum();
+                assert!(seat_count < size.quorum, "shard {shard}, height {}", duties.height());
+            }
+        }
+    }
     assert_eq!(simulation.counters().get(Behavior::Mint.into()), 0);
     Ok(())
 }

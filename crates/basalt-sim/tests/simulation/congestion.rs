@@ -128,7 +128,7 @@ fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
 #[test]
 fn saturated_ring_of_shards_drains() -> TestResult {
     let workload = Workload {
-        requests_per_second: 20,
+        requests_per_second: 80,
         max_batch_length: 10,
         recipients: Recipients::NextShard,
     };
@@ -143,7 +143,10 @@ fn saturated_ring_of_shards_drains() -> TestResult {
         };
         let saturated_count =
             blocks.iter().zip(list_chunks(&blocks[1..], source)).filter(is_saturated).count();
-        assert!(saturated_count > 0, "the demand of shard {source} never exceeded its grant");
+        assert!(
+            2 * saturated_count >= blocks.len(),
+            "shard {source}: saturated_count {saturated_count}"
+        );
     }
     // Admission keeps each backlog near its grant, so the excess load appears as refusals.
     let [accepted, refused] =

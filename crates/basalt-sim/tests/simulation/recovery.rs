@@ -259,3 +259,30 @@ fn blocks_continue_while_every_disk_is_slower_than_the_proposal_timeout() -> Tes
     let height = simulation.head().height().saturating_add(10);
     simulation.run_until(100 * SECOND, |state| state.head().height() >= height)
 }
+
+#[test]
+fn archive_replays_all_history_from_other_archives() -> TestResult {
+    let mut scenario = Scenario::new(1, 4, 2);
+    scenario.config.archive = true;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 300)?;
+    let initial_bytes = simulation.count_disk_bytes(NODE);
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [NODE], SECOND);
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.counters().get("node.snapshot_installed"), 0);
+    let final_bytes = simulation.count_disk_bytes(NODE);
+    assert!(final_bytes > initial_bytes * 3 / 4, "{final_bytes} of {initial_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn consecutive_stopped_proposers_are_skipped_without_their_timeouts() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    let stopped = [0, 1, 2, 3].map(|round| simulation.head().duties().get_proposer(Round(round)));
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), stopped, 60 * SECOND);
+    let start = simulation.now();
+    let record = &finalize_blocks(&mut simulation, 1)?[0];
+    assert_eq!(record.finalized.commit.round, Round(4));
+    assert!(record.finalized_at - start < 3 * SECOND, "{:?}", record.finalized_at - start);
+    Ok(())
+}

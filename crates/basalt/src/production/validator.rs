@@ -10,9 +10,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use basalt_config::{DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock};
 use basalt_files::{KeySeed, create_directory, remove_synced, write_atomically, write_json};
-use basalt_protocol::Voter;
-use basalt_types::{ChainSpec, Height, encoding::encode};
-use borsh::BorshDeserialize;
+use basalt_protocol::{load_vote_height, reset_vote_record};
+use basalt_types::ChainSpec;
 use clap::Subcommand;
 
 use super::{
@@ -134,15 +133,11 @@ fn reset_votes(home: &Home) -> Result<()> {
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let store = open_store(home, &ChainSpec::new(loaded_home.genesis)?, &[])?;
     let head_height = store.blocks().get_last_key().unwrap_or_default();
-    // The protocol's record is (height, voter, entry certificate, lock). An empty one has height 0.
-    let read_height = |record: Vec<u8>| Height::deserialize(&mut &record[..]).unwrap_or_default();
     ensure!(
-        store.votes().load()?.map(read_height) < Some(head_height),
+        load_vote_height(&store)? < Some(head_height),
         "validator {id} has an intact vote record for its head height {head_height}, which was left unchanged"
     );
-    let record = (head_height.next(), Voter::default(), None::<()>, None::<()>);
-    store.blocks().sync()?;
-    store.votes().write_synced(&encode(&record))?;
+    reset_vote_record(&store, head_height.next())?;
     print_line!("Validator {id} will vote as if it had signed nothing after block {head_height}");
     Ok(())
 }
