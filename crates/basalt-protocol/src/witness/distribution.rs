@@ -19,6 +19,8 @@ const CONFIRMATION_MS_PER_MEGABYTE: u32 = 30;
 const REMOTE_ROUND_TRIP_MS: u32 = 130;
 /// A member pulls only after its first part, so even a small witness needs several relays.
 const MIN_RELAY_COUNT: usize = 4;
+/// Among many relays one is always slow, so every third part beyond this count adds a spare.
+const MAX_UNPROTECTED_PARTS: usize = 16;
 /// Limit of the parts served to pulling members, as a multiple of the witness.
 const MAX_PULLED_WITNESS_COUNT: usize = 8;
 
@@ -26,6 +28,8 @@ pub(crate) struct Distribution {
     parts: Vec<Arc<WitnessPart>>,
     relays: Vec<ValidatorId>,
     relayed_count: usize,
+    /// When each of the remaining initial parts is due, latest first.
+    send_times: Vec<Duration>,
     confirmation_timeout: Duration,
     confirmation_deadlines: BTreeMap<usize, Duration>,
     /// Members that have not pulled yet.
@@ -48,6 +52,7 @@ impl Distribution {
             relays: duties.get_relays(manifest.shard, parts.len()),
             parts,
             relayed_count: 0,
+            send_times: Vec::new(),
             confirmation_timeout: context.scale_ms(min_timeout_ms).max(plan.typical_latency / 2),
             confirmation_deadlines: BTreeMap::new(),
             pull_candidates: members.iter().copied().collect(),
@@ -60,7 +65,15 @@ impl Distribution {
         } else {
             let spare_count =
                 data_part_count.saturating_mul(plan.redundancy.spare_part_percent).div_ceil(100);
-            distribution.relay_parts(context, MIN_RELAY_COUNT.max(data_part_count + spare_count));
+            let spare_count =
+                spare_count.max(data_part_count.saturating_sub(MAX_UNPROTECTED_PARTS) / 3);
+            let part_count = (data_part_count + spare_count)
+                .clamp(MIN_RELAY_COUNT, distribution.parts.len())
+                as u32;
+            let compute_send_time =
+                |index| context.now + plan.pacing_time * index / (part_count - 1);
+            distribution.send_times = (0..part_count).rev().map(compute_send_time).collect();
+            distribution.poll(context);
         }
         distribution
     }
@@ -88,6 +101,9 @@ impl Distribution {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        while self.send_times.pop_if(|send_time| context.is_due(*send_time)).is_some() {
+            self.relay_parts(context, 1);
+        }
         let part_count = self
             .confirmation_deadlines
             .extract_if(.., |_, deadline| context.is_due(*deadline))

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use crate::context::{Context, HeightJob};
 use crate::{HeightMessage, HeightStep, Lane, Manifest, WitnessPart, decode_witness};
 
-/// Time from a witness's first part until a member pulls the missing ones.
-const PULL_DELAY_MS: u32 = 170;
+/// Time from a witness's latest part until a member pulls the missing ones.
+const PULL_DELAY_MS: u32 = 150;
 /// While other parts keep arriving, the missing ones are probably queued and a pull adds load.
 const PULL_IDLE_MS: u32 = 50;
 
@@ -69,8 +69,8 @@ impl Slot {
 #[derive(Default)]
 pub(crate) struct Endorser {
     slots: BTreeMap<ShardId, Slot>,
-    /// When the first part arrived, for each incomplete witness that has not been pulled.
-    first_arrivals: BTreeMap<ShardId, Duration>,
+    /// When the latest part arrived, for each incomplete witness that has not been pulled.
+    incomplete_witnesses: BTreeMap<ShardId, Duration>,
     last_arrival: Duration,
 }
 
@@ -92,7 +92,6 @@ impl Endorser {
             };
             if slot.parts.is_some() {
                 context.report_step(HeightStep::FirstPartReceived);
-                self.first_arrivals.insert(shard, context.now);
             }
             self.slots.insert(shard, slot);
         }
@@ -112,6 +111,9 @@ impl Endorser {
             return context.ban_peer(from, "invalid witness part");
         }
         self.last_arrival = context.now;
+        if is_needed {
+            self.incomplete_witnesses.insert(shard, context.now);
+        }
         if should_relay {
             context.send_at_height([from], HeightMessage::PartRelayed { shard, index: part.index });
             let message = HeightMessage::WitnessPart { part: part.clone(), should_relay: false };
@@ -123,21 +125,21 @@ impl Endorser {
             parts.len() == usize::from(part.manifest.layout.data_part_count)
         };
         if let Some(parts) = slot.parts.take_if(is_complete) {
-            self.first_arrivals.remove(&shard);
+            self.incomplete_witnesses.remove(&shard);
             context.report_step(HeightStep::WitnessReceived);
             start_validation(context, part.manifest, parts);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.first_arrivals.is_empty()
+        if self.incomplete_witnesses.is_empty()
             || !context.has_elapsed(self.last_arrival, PULL_IDLE_MS)
             || context.now >= context.get_witness_expiry()
         {
             return;
         }
-        self.first_arrivals.retain(|&shard, first_arrival| {
-            let is_due = context.has_elapsed(*first_arrival, PULL_DELAY_MS);
+        self.incomplete_witnesses.retain(|&shard, latest_arrival| {
+            let is_due = context.has_elapsed(*latest_arrival, PULL_DELAY_MS);
             if is_due && let Slot { manifest, parts: Some(parts), .. } = &self.slots[&shard] {
                 let held_parts = Bitmap::from_indexes(
                     manifest.layout.count_parts(),

@@ -5,6 +5,7 @@ mod coding;
 mod distribution;
 mod endorser;
 mod erasure;
+mod network_load;
 mod planner;
 mod producer;
 mod redundancy;

@@ -6,7 +6,6 @@ use basalt_runtime::{BuiltChunk, build_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
-use super::planner::Plan;
 use crate::context::{Context, HeightJob};
 use crate::replica::Replica;
 use crate::{
@@ -25,6 +24,8 @@ pub(crate) struct Producer {
     next_attempt: Option<std::time::Duration>,
     /// Why no chunk has been built so far.
     pub obstacle: Option<OmissionCause>,
+    /// A chunk that waits for the start of its height.
+    prepared: Option<(BuiltChunk, Vec<Arc<WitnessPart>>)>,
     pub distribution: Option<Distribution>,
     /// The body and the receipts. They wait so that they do not compete with witness parts.
     results: Vec<(Vec<ValidatorId>, Message)>,
@@ -36,6 +37,7 @@ impl Producer {
             shard,
             next_attempt: Some(context.now),
             obstacle: Some(OmissionCause::ProducerRecovering),
+            prepared: None,
             distribution: None,
             results: Vec::new(),
         }
@@ -47,6 +49,11 @@ impl Producer {
     }
 
     pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
+        if let Some((built, parts)) =
+            self.prepared.take_if(|_| context.is_due(context.height_start))
+        {
+            self.send_chunk(context, replica, built, parts);
+        }
         if !self.results.is_empty() && context.has_elapsed(context.height_start, RESULT_DELAY_MS) {
             self.send_results(context);
         }
@@ -56,7 +63,10 @@ impl Producer {
         let Some(next_attempt) = self.next_attempt else { return };
         // A chunk that starts in the second half of the window would only delay the others.
         let latest_start = (context.height_start + context.get_endorsement_deadline()) / 2;
-        if !context.is_due(next_attempt.max(context.height_start)) || context.now > latest_start {
+        // Building ends when the height starts, which leaves the whole window to the committee.
+        let earliest_start =
+            context.height_start.saturating_sub(replica.planner.get_plan(context).build_time);
+        if !context.is_due(next_attempt.max(earliest_start)) || context.now > latest_start {
             return;
         }
         if context.head.state().check_replication(&context.spec, self.shard).is_err() {
@@ -71,7 +81,8 @@ impl Producer {
     }
 
     fn start_build(&self, context: &mut Context, replica: &mut Replica) {
-        let (shard, height, plan) = (self.shard, context.height(), replica.planner.plan());
+        let (shard, height, plan) =
+            (self.shard, context.height(), replica.planner.get_plan(context));
         let batches = replica.receipts.list_inbox_batches();
         let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
         let (view, chunk_context) =
@@ -101,14 +112,9 @@ impl Producer {
             move |node, output| {
                 let producer =
                     node.current.producers.get_mut(&shard).expect("the height has not changed");
-                let (context, replica) = (
-                    &mut node.context,
-                    node.replicas.get_mut(&shard).expect("the shard is stored"),
-                );
+                let context = &node.context;
                 match output {
-                    Some((built, parts)) => {
-                        producer.send_chunk(context, replica, plan, built, parts)
-                    }
+                    Some(prepared) => producer.prepared = Some(prepared),
                     None => {
                         producer.obstacle = Some(OmissionCause::MissingReceipts);
                         producer.next_attempt =
@@ -123,14 +129,15 @@ impl Producer {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        plan: Plan,
+
         built: BuiltChunk,
         parts: Vec<Arc<WitnessPart>>,
     ) {
         let Manifest { height, shard, seat_count, layout: PartLayout { witness_bytes, .. } } =
             parts[0].manifest;
         self.obstacle = None;
-        self.distribution = Some(Distribution::start(context, parts, plan));
+        self.distribution =
+            Some(Distribution::start(context, parts, replica.planner.get_plan(context)));
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.head.duties().get_aggregators(shard);
         context.send_at_height(

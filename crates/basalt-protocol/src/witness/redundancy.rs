@@ -35,6 +35,12 @@ impl Redundancy {
     }
 }
 
+/// Returns the number of blocks since the last chunk of `shard`.
+pub(super) fn count_omissions(context: &Context, shard: ShardId) -> u64 {
+    let last_chunk = context.head.ledger().shards()[shard.as_index()].last_chunk;
+    context.head.height().count_blocks_since(last_chunk.height)
+}
+
 pub(super) struct RedundancyEstimator {
     shard: ShardId,
     /// Share of stake that does not acknowledge blocks on time.
@@ -57,8 +63,7 @@ impl RedundancyEstimator {
         }
         self.unexplained_share *= UNEXPLAINED_DECAY;
         if let Some(omitted_share) = omitted_share {
-            let last_chunk = context.head.ledger().shards()[self.shard.as_index()].last_chunk;
-            let is_failing = context.head.height().count_blocks_since(last_chunk.height) >= 2;
+            let is_failing = count_omissions(context, self.shard) > 1;
             let excess_share =
                 if is_failing { 1.0 } else { (omitted_share - TOLERATED_OMITTED_SHARE).max(0.0) };
             self.unexplained_share =
