@@ -34,12 +34,12 @@ soon as endorsers prune the chunk, was wrong: the replica also learns headers by
 
 ## Open findings
 
-- With up to a third of stake stopped and not yet recorded as absent, finality was not on schedule after 10 s in 20
-  of 3,452 such seeds, and in 5 of 2,347 with proposers drawn without replacement. Each round with a stopped proposer costs its timeout.
 - A replica does not compare a certified chunk's incoming batches with the inbox. It reports a captured committee's
   overdraft, while an inflated credit is caught only by the model.
-- `false_parts` fails again since spare parts became adaptive: with none, one faulty relay can confirm a part and
-  withhold it, and a member that receives no part never pulls.
+- A faulty replica can forward transactions with invalid signatures without being banned. Its queue is bounded, but it
+  can keep the background lane busy.
+- `witness_bytes` and `certified_after_ms` are not endorsed, so one faulty proposer can lower every byte budget to its
+  minimum. A budget then grows by at most 1.6 per block.
 
 ## Planted bugs
 
@@ -69,3 +69,53 @@ Each ran alone on seeds 0-199.
 - `twelve_seats` stopped after 1,000 blocks, too few to be sure of a random capture. It now runs until the first.
 - The count of runs delayed by stopped proposers looked only at rounds 0 and 1 (seeds 5544, 6980). It now looks at
   the rounds that were entered.
+
+## Independent review of those changes
+
+A model that wrote neither the protocol nor the simulator judged each change. Several of the original checks were never
+committed, so the list above was the evidence for them.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Jitter from 500 to 600 ms | The original was wrong, the replacement too broad. Of 12 examined seeds that missed 5.5 s, 10 were on schedule but for the endorsement timeout, and 2 were slow | 5.5 s; 5.6 s only for a block that lacks a chunk; 10 blocks in 11 s |
+| Exemption for stopped proposers | Strictness lost | Removed, and the system fixed (below) |
+| Archives exempt from retention | Correct: an archive keeps everything, and its endorsed chunks are still checked | `archive_replays` added |
+| `saturated_ring` precondition | Strictness lost: one saturated height per shard is not saturation | Demand above the grant at half the heights again, with 4 times the load |
+| `twelve_seats` for 8,000 blocks | Correct: the assertion is unchanged. But its 1,500-block control would pass with 12 seats about 2% of the time | The control checks every committee of every size and shard |
+| The mutation target relays no parts | Too broad | Only parts that the test signed again are dropped |
+| No block rate check and 180 s for Byzantine seeds | Strictness lost, and never needed | 30 s like all seeds; 10 blocks in 11 s plus 3 s per Byzantine round |
+
+The review also changed two things that no second party has checked yet. Producers now send a chunk's body after its
+certificate, so the checker, which learned bodies from that message, falsely failed 272 of 2,347 seeds. It now reads
+them from honest endorsers' disks, which is the actual guarantee. The adversary built its forgeries from the same
+message, up to 450 ms into the window. It now decodes the witness parts.
+
+### Finality within 10 s with a third of stake stopped
+
+| Variant | Result |
+|---|---|
+| Before | 9 of 2,347 seeds needed the exemption. Four stopped proposers in a row took 6.0 s |
+| Timeouts grow with proposals and every fourth round; locks and acknowledgements reach later proposers; a locked block is fetched from its reporter | Seeds 1116 and 6433 still failed: 0.65-1.6 s per round, and blocks of one proposer record no absence |
+| Also query the next four proposers, and skip the silent ones | 0 of 5,315 seeds fail. Four stopped proposers take under 3 s |
+
+The parts of the second row were not measured separately. They have a cost: with every disk at 1 s latency, 13 blocks took
+78 s instead of 70 s. Queries were chosen over inferring silence from timeout broadcasts, because a round that ends
+through its collectors has no broadcast.
+
+### Bugs found by reading
+
+Each named test fails on the earlier code.
+
+| Test | Bug | Fix |
+|---|---|---|
+| `detected_rollback` | A detected rollback was kept only in memory, like the peers' evidence. After all nodes restarted, the validator resumed and **signed a second proposal** for its round | Mark the vote log as outdated on disk |
+| `request_flood` | Requests served from memory had no limit: 20,000 requests got 20,000 blocks | A quota per peer and block interval |
+| `oversized_proposal` | Relays forwarded a signed proposal of up to 10 MiB to their groups before validating it | A size bound from the shard and validator counts |
+| `rounds_without` | Blocks from round 2 on had no acknowledgements | Send them to each round's proposer |
+| `false_parts` | Aggregators dropped the valid endorsements of a relay that they had banned, and a small committee missed its quorum | Endorsements count unless the peer has sent an invalid share |
+| None: the simulator does not charge for event loop time | Any peer could replay a faulty proposer's invalid certificate, at one pairing each, without being banned | Skip the certificates of a banned proposer |
+
+Accepted: resuming after 3 s of a suspected halt, or 8 blocks above a quorum that includes the node, goes beyond
+resuming only on proof of a halt. Liveness needs both when one validator is silent or lies. Both need an intact log and
+no evidence of a rollback, so the only added risk is an undetected old disk, which counts as faulty stake. No flaw was
+found in the read barrier, the locking rules, the seed or the attendance rules.
