@@ -32,6 +32,8 @@ pub enum SnapshotError {
     Proof(#[from] AccountProofError),
     #[error("expected each of the {part_count} parts of state_root {state_root} exactly once")]
     Incomplete { part_count: u32, state_root: Hash },
+    #[error("account_count is 0, but every shard has at least its registrar account")]
+    NoAccounts,
 }
 
 /// Returns the number of parts in a snapshot of `account_count` accounts.
@@ -117,6 +119,9 @@ impl ShardState {
         summary: ShardSummary,
         parts: impl IntoIterator<Item = SnapshotPart>,
     ) -> Result<Self, SnapshotError> {
+        if summary.account_count == 0 {
+            return Err(SnapshotError::NoAccounts);
+        }
         let mut parts: Vec<SnapshotPart> = parts.into_iter().collect();
         parts.sort_by_key(|part| part.index);
         let leaf_count = parts.iter().map(|part| part.leaf_hashes.len()).sum();
