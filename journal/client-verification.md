@@ -36,5 +36,26 @@ load average near 58. Each time includes a read barrier of 1 to 2 s.
 | `transfer`; `balance` | 4.0 s; 2.0 s | |
 | Python | 1 transfer and a read: 3.8 s | example payout, 1,000 rows: 25 s (14 s of CPU) |
 
-The large payout runs at 8,192 rows per block, which is `max_batch_credits` for each of 4 shards. The
-Python example waits for each group of 128 rows; it has not been optimized.
+The large payout runs at 8,192 rows per block, which is `max_batch_credits` for each of 4 shards.
+
+## Changes after the first trial from an installation
+
+The same network, at a load average near 32.
+
+**`transfer` without the read barrier.** It needs only an open recipient, the key and a nonce, and a
+stale state suffices for those. Any refusal is repeated behind the barrier, and so is a sender without a
+random nonce distance. Alternating runs: 3.6, 3.6 and 3.4 s before; 1.7, 1.8 and 1.1 s after.
+
+**Python batches.** The example used 128 threads and waited for each group of 128 rows. It now sends
+one batch request and collects the proofs on one thread. Single runs: 1,000 rows in 8.4 s (1.8 s of
+CPU), 10,000 in 39 s (16 s of CPU). One request and one proof per row remain. Scanning chunks as the
+Rust SDK does would remove them, but needs a decoder of chunk bodies, so it was not built.
+
+**A payout file without its journal was paid again.**
+
+| Option | Assessment |
+|---|---|
+| Keep the journal only in the user's state directory | Not built: a container that mounts only the CSV directory would lose it |
+| Derive nonces from the rows | Not built: scattered nonces exceed the 1,024 gaps |
+| Also record the rows in a per-user registry | Built. It misses other machines |
+| Compare with the sender's statement | Built. It misses pruned and unfinalized transfers. A 3-row payout takes 6.1 s after 200,000 debits; 100,000 rows take 10.4 s with no history and 11.4 s after 100,000 debits |

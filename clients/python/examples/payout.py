@@ -8,7 +8,6 @@ import argparse
 import csv
 import sqlite3
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from basalt_ledger import (
@@ -16,13 +15,13 @@ from basalt_ledger import (
     BasaltError,
     Client,
     NotAcceptedError,
-    OutcomeUnknownError,
+    Receipt,
     RejectedError,
     SigningKey,
     Transfer,
 )
 
-BATCH_SIZE = 128
+BATCH_SIZE = 2048
 MAX_ATTEMPT_COUNT = 3
 SCHEMA = """
     PRAGMA locking_mode = EXCLUSIVE;  -- The lock lasts until exit, which excludes a second run.
@@ -83,19 +82,21 @@ class Payout:
                     )
                 if (record := self.get_record(transfer))["state"] == "unknown":
                     attempts[transfer.reference] = Attempt.from_json(record["attempt"])
-        with ThreadPoolExecutor(BATCH_SIZE) as executor, self.journal:
-            states = executor.map(self.submit_attempt, attempts.values())
+        states = map(describe_result, self.client.submit_attempts(list(attempts.values())))
+        with self.journal:
             statement = "UPDATE payments SET state = ? WHERE reference = ?"
             self.journal.executemany(statement, zip(states, attempts, strict=True))
 
-    def submit_attempt(self, attempt: Attempt) -> str:
-        try:
-            return self.client.submit_attempt(attempt).state
-        except RejectedError as error:
-            return f"declined: {error}"
-        except NotAcceptedError:
+
+def describe_result(result: Receipt | BasaltError) -> str:
+    match result:
+        case Receipt():
+            return result.state
+        case RejectedError():
+            return f"declined: {result}"
+        case NotAcceptedError():
             return "not_sent"
-        except OutcomeUnknownError:
+        case _:
             return "unknown"
 
 
@@ -106,7 +107,10 @@ def main() -> int:
     parser.add_argument("--sender", required=True, help="the sender's account id")
     parser.add_argument("--key", type=Path, required=True, help="the sender's key file")
     parser.add_argument("--journal", type=Path, required=True, help="reuse it for every run")
+    parser.add_argument("--create-journal", action="store_true", help="for the first run only")
     arguments = parser.parse_args()
+    if not (arguments.create_journal or arguments.journal.exists()):
+        parser.error(f"{arguments.journal} does not exist; a first run needs --create-journal")
     with Client.from_network_file(arguments.network) as client:
         transfers = read_transfers(client, arguments.file)
         key = SigningKey.from_file(arguments.key)

@@ -10,6 +10,7 @@ import pytest
 from basalt_ledger import (
     Client,
     NotAcceptedError,
+    Receipt,
     RejectedError,
     RotateKey,
     SigningKey,
@@ -62,22 +63,38 @@ def test_proves_expiry(localnet, client):
         client.submit_attempt(attempt)
 
 
+def test_batch_has_one_result_per_attempt_and_pays_once(localnet, client):
+    sender, recipient = derive_sender(localnet, 908), format_account_id(909)
+    attempts = [
+        client.prepare_attempt(*sender, Transfer(recipient, "USD", amount), expiry_blocks)
+        for amount, expiry_blocks in [(5, 48), (2 * OPENING_BALANCE, 48), (7, 0), (11, 48)]
+    ]
+    for _ in range(2):
+        result_types = list(map(type, client.submit_attempts(attempts)))
+        assert result_types == [Receipt, RejectedError, NotAcceptedError, Receipt]
+    assert get_received_amount(client, recipient) == 16
+    with pytest.raises(ValueError, match="4097 attempts exceed"):
+        client.submit_attempts(attempts[:1] * 4097)
+
+
 def test_example_pays_once_after_it_is_killed(localnet, client, tmp_path):
     (sender, key), recipient = derive_sender(localnet, 906), format_account_id(907)
     (tmp_path / "key").write_text("11" * 32)
     rotation = RotateKey(SigningKey.from_file(tmp_path / "key").public_key)
     client.submit_attempt(client.prepare_attempt(sender, key, rotation))
-    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(400))
+    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(5000))
     (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
     command = [sys.executable, PACKAGE_DIRECTORY / "examples/payout.py", "rows.csv", "--key=key"]
     command += ["--journal=journal", "--sender", sender, "--network", localnet.network_file]
     options = {"cwd": tmp_path, "env": {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}}
 
-    with subprocess.Popen(command, **options) as process:
+    refusal = subprocess.run(command, capture_output=True, text=True, check=False, **options)
+    assert (refusal.returncode, "journal does not exist" in refusal.stderr) == (2, True)
+    with subprocess.Popen([*command, "--create-journal"], **options) as process:
         while get_received_amount(client, recipient) == 0:
             assert process.poll() is None
         process.kill()
     for _ in range(2):
-        assert subprocess.check_output(command, text=True, **options).count("credited") == 400
+        assert subprocess.check_output(command, text=True, **options).count("credited") == 5000
     with Client.from_network_file(localnet.network_file) as fresh_client:
-        assert get_received_amount(fresh_client, recipient) == 800
+        assert get_received_amount(fresh_client, recipient) == 10_000

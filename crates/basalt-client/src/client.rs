@@ -90,13 +90,22 @@ impl Client {
         let deadline = called_at + self.options.read_timeout;
         let mut refreshed_at = self.head_refreshed_at.lock().await;
         while refreshed_at.is_none_or(|time| time + self.options.max_staleness <= called_at) {
-            match self.refresh_head(deadline).await {
+            match self.refresh_head(self.verifier.get_min_height(), deadline).await {
                 Ok(()) => *refreshed_at = Some(Instant::now()),
                 Err(error) if Instant::now() >= deadline => return Err(error),
                 Err(_) => tokio::time::sleep(self.get_block_interval()).await,
             }
         }
         Ok(self.get_verified_height())
+    }
+
+    /// Starts from the heads that two nodes have now, which saves the 1 to 2 blocks of the first
+    /// read's barrier. Later reads may then miss a block that another client has already seen.
+    pub async fn skip_read_barrier(&self) -> Result<(), ClientError> {
+        let min_height = self.get_verified_height().max(Height(1));
+        self.refresh_head(Some(min_height), Instant::now() + self.options.request_timeout).await?;
+        *self.head_refreshed_at.lock().await = Some(Instant::now());
+        Ok(())
     }
 
     /// Waits until `height` is finalized, and returns the verified height.
@@ -185,8 +194,11 @@ impl Client {
         self.pool.call_any(shard, self.options.read_timeout, request).await
     }
 
-    async fn refresh_head(&self, deadline: Instant) -> Result<(), ClientError> {
-        let min_height = self.verifier.get_min_height();
+    async fn refresh_head(
+        &self,
+        min_height: Option<Height>,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
         let indexes = self.pool.rank_nodes();
         let mut last_failure = (indexes[0], NodeError::Transport("read_timeout passed".to_owned()));
         // The additional request hides the latency of one unresponsive node.

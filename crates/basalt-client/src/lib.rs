@@ -40,5 +40,5 @@ pub use error::{ClientError, Rejection};
 pub use node_client::{NodeClient, StreamEvent, build_http_client};
 pub use node_error::NodeError;
 pub use node_pool::Endpoint;
-pub use sender::{Attempt, Sender};
+pub use sender::{Attempt, Sender, allows_random_nonce};
 pub use tracker::Receipt;

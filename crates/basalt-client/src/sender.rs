@@ -93,12 +93,17 @@ fn get_proved_nonces(account: &AccountResponse) -> Option<&NonceSet> {
     account.proof.as_ref().map(|proof| &proof.account.0.authority.nonces)
 }
 
+/// Returns whether a new [`Sender`] of `account` starts at a random nonce. Otherwise it takes the
+/// lowest free one, which a stale `account` could share with an equal, earlier transaction.
+pub fn allows_random_nonce(account: &AccountResponse) -> bool {
+    get_proved_nonces(account).map_or(0, NonceSet::range_count) < MAX_RANGES_FOR_DISTANCE
+}
+
 fn choose_first_nonce(account: &AccountResponse, local_next: Option<u64>) -> u64 {
     let lowest_free = account.next_nonce.0;
-    let range_count = get_proved_nonces(account).map_or(0, NonceSet::range_count);
     match local_next {
         Some(next) if next >= lowest_free => next,
-        _ if range_count >= MAX_RANGES_FOR_DISTANCE => lowest_free,
+        _ if !allows_random_nonce(account) => lowest_free,
         _ => lowest_free.saturating_add(rand::random_range(0..MAX_NONCE_DISTANCE)),
     }
 }

@@ -88,25 +88,50 @@ async fn fetch_pages(
     arguments: &StatementArguments,
 ) -> anyhow::Result<StatementResponse> {
     let max_entry_count = arguments.last.unwrap_or(usize::MAX);
-    // Reading backward ends even if the account gains entries faster than they are read.
-    let mut query = StatementQuery {
-        from_height: arguments.from_height,
-        order: Some(StatementOrder::Descending),
-        limit: Some(max_entry_count.min(MAX_STATEMENT_ENTRIES as usize) as u32),
-        ..Default::default()
-    };
-    let mut statement = wallet.client.get_statement(account, query).await?;
+    let mut pages = StatementPages::new(wallet, account, arguments.from_height);
+    let mut statement = pages.fetch_page(max_entry_count).await?.expect("there is a first page");
     while statement.entries.len() < max_entry_count
-        && let Some(cursor) = statement.next_cursor
+        && let Some(page) = pages.fetch_page(max_entry_count).await?
     {
-        let previous =
-            query.cursor.replace(cursor).unwrap_or(Cursor::from_height_end(statement.height));
-        ensure!(cursor < previous, "a node returned cursor {cursor}, expected below {previous}");
-        let page = wallet.client.get_statement(account, query).await?;
         statement.entries.extend(page.entries);
-        (statement.from_height, statement.next_cursor) = (page.from_height, page.next_cursor);
+        statement.from_height = page.from_height;
     }
     statement.entries.truncate(max_entry_count);
     statement.entries.reverse();
     Ok(StatementResponse { next_cursor: None, ..statement })
+}
+
+/// Reads a statement backward, which ends even if the account gains entries faster than they are read.
+pub struct StatementPages<'a> {
+    wallet: &'a Wallet,
+    account: AccountId,
+    next_query: Option<StatementQuery>,
+}
+
+impl<'a> StatementPages<'a> {
+    pub fn new(wallet: &'a Wallet, account: AccountId, from_height: Option<Height>) -> Self {
+        let order = Some(StatementOrder::Descending);
+        let next_query = Some(StatementQuery { from_height, order, ..Default::default() });
+        Self { wallet, account, next_query }
+    }
+
+    /// Returns the next page of at most `max_entry_count` entries, or `None` after the last.
+    pub async fn fetch_page(
+        &mut self,
+        max_entry_count: usize,
+    ) -> anyhow::Result<Option<StatementResponse>> {
+        let Some(mut query) = self.next_query.take() else { return Ok(None) };
+        query.limit = Some(max_entry_count.min(MAX_STATEMENT_ENTRIES as usize) as u32);
+        let page = self.wallet.client.get_statement(self.account, query).await?;
+        if let Some(cursor) = page.next_cursor {
+            let previous =
+                query.cursor.replace(cursor).unwrap_or(Cursor::from_height_end(page.height));
+            ensure!(
+                cursor < previous,
+                "a node returned cursor {cursor}, expected below {previous}"
+            );
+            self.next_query = Some(query);
+        }
+        Ok(Some(page))
+    }
 }

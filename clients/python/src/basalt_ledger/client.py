@@ -11,8 +11,9 @@ from typing import Any, Self, TypeVar
 
 import httpx
 
-from .encoding import Domain, Reader, compute_hash
+from .encoding import Domain, Reader, compute_hash, encode_list
 from .errors import (
+    BasaltError,
     NotAcceptedError,
     OutcomeUnknownError,
     ProofError,
@@ -30,6 +31,7 @@ MAX_RETRY_AFTER_SECONDS = 5.0
 MAX_BACKOFF_SECONDS = 1.0
 MAX_STALENESS_SECONDS = 1.0
 MAX_RESPONSE_BYTES = 64 << 20
+MAX_BATCH_SIZE = 4096
 RESUBMISSION_BLOCKS = 4
 # A random distance above the used nonces keeps processes that share an account from colliding.
 MAX_NONCE_DISTANCE = 1 << 24
@@ -57,6 +59,10 @@ _SHAPE_ERRORS = (
     ValueError,
 )
 _NODE_ERRORS = (_ProblemError, ProofError, UnavailableError, httpx.HTTPError, *_SHAPE_ERRORS)
+
+
+def _encode_signed(attempt: Attempt) -> bytes:
+    return bytes.fromhex(attempt.transaction_hex + attempt.signature_hex)
 
 
 class Client:
@@ -163,6 +169,44 @@ class Client:
             raise RejectedError(receipt.decline_reason)
         return receipt
 
+    def submit_attempts(self, attempts: Sequence[Attempt]) -> list[Receipt | BasaltError]:
+        """Submit up to 4,096 `attempts` in one request, and prove the outcome of each.
+
+        Each result is what `submit_attempt` returns or raises. After one `OutcomeUnknownError`,
+        the remaining attempts get that error without a further wait.
+        """
+        if len(attempts) > MAX_BATCH_SIZE:
+            raise ValueError(f"{len(attempts)} attempts exceed the limit of {MAX_BATCH_SIZE}")
+        results: list[Receipt | BasaltError] = []
+        resubmission_seconds = RESUBMISSION_BLOCKS * self.genesis.block_interval_ms / 1000
+        resubmit_at = time.monotonic()
+        for index, attempt in enumerate(attempts):
+            if time.monotonic() >= resubmit_at:
+                self._post_batch(attempts[index:])
+                resubmit_at = time.monotonic() + resubmission_seconds
+            try:
+                results.append(self.submit_attempt(attempt))
+            except (RejectedError, NotAcceptedError) as error:
+                results.append(error)
+            except OutcomeUnknownError as error:
+                return results + [
+                    OutcomeUnknownError(f"transaction {unresolved.id}: {error.__cause__}")
+                    for unresolved in attempts[index:]
+                ]
+        return results
+
+    def _post_batch(self, attempts: Sequence[Attempt]) -> None:
+        """Queue `attempts` on one node. The reply has no proof, so it is ignored."""
+        body = self.genesis.chain_id + encode_list(list(map(_encode_signed, attempts)))
+        with suppress(UnavailableError):
+            min_height = self.get_head_height()
+            self._call_any(
+                lambda url: self._fetch_body(
+                    f"{url}/v1/transactions/batch", body, min_height=min_height
+                ),
+                self._read_timeout_seconds,
+            )
+
     def _allocate_nonce(self, sender: str, key: SigningKey) -> int:
         with self._nonce_lock:
             nonce = self._next_nonces.get((sender, key.public_key))
@@ -180,8 +224,7 @@ class Client:
         try:
             body = self._fetch_body(
                 f"{api_url}/v1/transactions",
-                self.genesis.chain_id
-                + bytes.fromhex(attempt.transaction_hex + attempt.signature_hex),
+                self.genesis.chain_id + _encode_signed(attempt),
                 min_height=max(self.verified_height, attempt.created_after),
                 wait="credit",
                 timeout_ms=RESUBMISSION_BLOCKS * self.genesis.block_interval_ms,

@@ -31,6 +31,15 @@ async fn reads_current_balance_despite_one_lying_node() {
 }
 
 #[tokio::test]
+async fn skipping_read_barrier_uses_the_higher_of_two_heads() {
+    let network = MockNetwork::new();
+    execute_transfer(&network);
+    let client = network.create_client(&[Stale, Honest]).await;
+    client.skip_read_barrier().await.unwrap();
+    assert_eq!(client.get_verified_height(), Height(3));
+}
+
+#[tokio::test]
 async fn read_fails_if_every_node_lies() {
     for behavior in [ForgesBalance, SwapsAccount, DeniesAccount, ForgesHeight] {
         let options =

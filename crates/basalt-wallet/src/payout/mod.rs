@@ -3,16 +3,17 @@
 mod input;
 mod journal;
 mod matching;
+mod repeats;
 mod report;
 
 use std::{
-    collections::{BTreeMap, HashMap},
-    fs::{self, File},
+    collections::BTreeMap,
+    fs::File,
     io,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use basalt_client::{Attempt, BatchEntry, BatchJournal, ClientError, Receipt, Sender};
 use basalt_types::{AccountId, Amount, CurrencyId};
 use clap::Args;
@@ -21,6 +22,7 @@ use serde_json::json;
 use self::{
     input::PayoutRow,
     journal::{Header, JOURNAL_VERSION, Journal, JournalEntry, JournalState, PaymentState, Record},
+    repeats::Registry,
     report::RowResult,
 };
 use crate::{
@@ -49,10 +51,10 @@ pub struct PayoutArguments {
     /// Where to write the result of each row [default: FILE with the extension results.csv]
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
-    /// Validate the file and print the totals, without sending or writing anything
+    /// Validate the file and print the totals, without sending anything or writing a journal
     #[arg(long)]
     dry_run: bool,
-    /// Pay rows even if another journal in the same directory has equal ones
+    /// Pay rows even if they equal earlier payments that this journal lacks
     #[arg(long)]
     allow_repeat: bool,
     #[command(flatten)]
@@ -79,12 +81,13 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     let empty_state = JournalState::default();
     let JournalState { header, entries, .. } =
         journal.as_ref().map_or(&empty_state, Journal::state);
-    let new_header = match header {
+    let is_new_journal = header.is_none();
+    let header = match header {
         Some(header) => {
             check_header(&wallet, from, header).await.with_context(describe_journal)?;
-            None
+            *header
         }
-        None => Some(build_header(&wallet, from).await?),
+        None => build_header(&wallet, from).await?,
     };
     let indexes = match_rows(&wallet, entries, &rows).with_context(describe_journal)?;
     let select_rows = |is_selected: fn(Option<&JournalEntry>) -> bool| -> Vec<&PayoutRow> {
@@ -97,12 +100,17 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     let account = wallet.client.get_sender_account(&sender).await?;
     let totals = input::check_funds(&wallet, &account, unpaid_rows.iter().map(|row| &row.payment))?;
 
-    // The lock orders this check and the following append among payouts of copies of one file.
+    // The locks order these checks and the following append among payouts of copies of one file.
     let directory_path = journal_path.parent().context("the journal has no parent directory")?;
     let directory = File::open(directory_path).with_context(describe_journal)?;
     directory.lock().with_context(describe_journal)?;
+    let registry = Registry::open(&journal_path, header)?;
     if !arguments.allow_repeat && !new_rows.is_empty() {
-        check_other_journals(&wallet, from, directory_path, &journal_path, &new_rows)?;
+        repeats::check_other_journals(&wallet, from, directory_path, &journal_path, &new_rows)?;
+        registry.check_rows(&wallet, entries, &new_rows).await?;
+    }
+    if !arguments.allow_repeat && !unpaid_rows.is_empty() {
+        repeats::check_statement(&wallet, from, entries, &unpaid_rows).await?;
     }
     if arguments.dry_run {
         return Ok(describe_plan(&wallet, rows.len(), unpaid_rows.len(), &totals));
@@ -112,13 +120,14 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         .with_context(describe_journal)?;
     let payments: Vec<_> = new_rows.iter().map(|row| row.payment.clone()).collect();
     let records = [
-        new_header.map(Record::Header),
+        is_new_journal.then_some(Record::Header(header)),
         (!payments.is_empty()).then_some(Record::Payments(payments)),
     ];
     for record in records.into_iter().flatten() {
         journal.append_record(record).with_context(describe_journal)?;
     }
     directory.sync_all().with_context(describe_journal)?;
+    registry.write_record(&journal.state().entries)?;
     drop(directory);
 
     let error = send_payments(&wallet, &sender, &mut journal, &indexes).await.err();
@@ -162,52 +171,26 @@ async fn build_header(wallet: &Wallet, sender: AccountId) -> anyhow::Result<Head
 }
 
 async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {
-    let (client, chain_id) = (&wallet.client, wallet.spec().chain_id());
+    let chain_id = wallet.spec().chain_id();
     ensure!(
         header.chain_id == *chain_id,
         "its chain id is {}, expected {chain_id}",
         header.chain_id
     );
     ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
-    if wallet.is_test_network() {
-        let is_recreated = client.get_head_height().await? < header.height
-            || (client.get_block(header.height).await)
-                .is_ok_and(|block| block.header.compute_hash() != header.block_hash);
-        ensure!(!is_recreated, "it belongs to an earlier test network with the same genesis");
-    }
+    ensure!(
+        !is_recreated_network(wallet, header).await?,
+        "it belongs to an earlier test network with the same genesis"
+    );
     Ok(())
 }
 
-/// Fails if another journal in `directory` has one of `new_rows`, as after "Save as" or a rename.
-fn check_other_journals(
-    wallet: &Wallet,
-    sender: AccountId,
-    directory: &Path,
-    own_path: &Path,
-    new_rows: &[&PayoutRow],
-) -> anyhow::Result<()> {
-    let lines: HashMap<_, _> = new_rows.iter().map(|row| (&row.payment, row.line)).collect();
-    for directory_entry in fs::read_dir(directory)? {
-        let path = directory_entry?.path();
-        if path == own_path || path.extension().is_none_or(|name| name != JOURNAL_EXTENSION) {
-            continue;
-        }
-        let describe_failure =
-            || format!("cannot check {} for equal rows; --allow-repeat skips this", path.display());
-        let bytes = fs::read(&path).with_context(describe_failure)?;
-        let other = JournalState::parse(&bytes).with_context(describe_failure)?;
-        let owner = other.header.map(|header| (header.chain_id, header.sender));
-        if owner == Some((*wallet.spec().chain_id(), sender))
-            && let Some(line) = other.entries.iter().find_map(|entry| lines.get(&entry.payment))
-        {
-            bail!(
-                "line {line} equals a payment in {}; nothing was sent. To continue that payout, \
-                 pass it as --journal. To pay the same rows again, pass --allow-repeat",
-                path.display()
-            );
-        }
-    }
-    Ok(())
+/// Returns whether `header` comes from another test network that was created from the same seed.
+async fn is_recreated_network(wallet: &Wallet, header: &Header) -> anyhow::Result<bool> {
+    Ok(wallet.is_test_network()
+        && (wallet.client.get_head_height().await? < header.height
+            || (wallet.client.get_block(header.height).await)
+                .is_ok_and(|block| block.header.compute_hash() != header.block_hash)))
 }
 
 fn describe_plan(

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result, ensure};
 use basalt_client::{Client, ClientOptions, Sender};
 use basalt_files::{NetworkFile, format_amount};
-use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Operation};
+use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Height, Operation};
 
 use crate::output::print_line;
 
@@ -32,6 +32,8 @@ pub async fn run_demo(network: &NetworkFile) -> Result<()> {
     let transfer =
         Operation::Transfer { to: RECIPIENT, currency: CURRENCY, amount: AMOUNT, reference };
     let start_time = Instant::now();
+    // A known height replaces the read barrier, which a network that has just started does not need.
+    client.wait_for_height(Height(1)).await?;
     let status = client.execute_operation(&sender, transfer).await?.status;
     let heights = status.debit_height.zip(status.credit_height);
     let (debit_height, credit_height) =

@@ -102,6 +102,34 @@ async fn payout_refuses_invalid_edited_and_copied_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn payout_refuses_file_that_was_separated_from_its_journal() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    fs::create_dir(workspace.resolve_path("moved")).unwrap();
+    for path in ["rows.csv", "moved/rows.csv"] {
+        workspace.write_file(path, "to,amount,currency\n1,1,USD\n");
+    }
+    let (payout, moved_payout) = ("payout rows.csv --from 0", "payout moved/rows.csv --from 0");
+    assert_eq!(run_json(workspace, payout)["credited"], 1);
+    assert_failure(workspace, moved_payout, "line 2 equals a payment in");
+    let continued_payout = format!("{moved_payout} --journal rows.payout-journal");
+    assert_eq!(run_json(workspace, &continued_payout)["credited"], 1);
+
+    // The journal accounts for the first debit, so an added equal row is not a repeat.
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n1,1,USD\n");
+    assert_eq!(run_json(workspace, payout)["credited"], 2);
+
+    fs::remove_file(workspace.resolve_path("rows.payout-journal")).unwrap();
+    assert_failure(workspace, payout, "equals a payment in");
+    // Another machine has neither the journal nor the registry.
+    fs::remove_dir_all(workspace.resolve_path("state")).unwrap();
+    assert_failure(workspace, moved_payout, "line 2 equals transfer");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [200]);
+    assert_eq!(run_json(workspace, &format!("{moved_payout} --allow-repeat"))["credited"], 1);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [300]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn killed_payout_pays_every_row_once() {
     const ROW_COUNT: i64 = 40_000;
     let mut network = Network::start(NetworkOptions::default()).await;
