@@ -37,7 +37,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is still syncing or does not vote."
+          summary: "{{ $labels.instance }} is syncing, is stalled or does not vote."
       - alert: BasaltPeersMissing
         expr: basalt_network_connected_peers < 0.8 * (basalt_validators - 1)
         for: 2m

@@ -20,7 +20,7 @@ use crate::replica::{
 pub const MAX_PEER_MESSAGE_BYTES: usize = (8 << 20) + (64 << 10);
 /// Version of the encoding of queries and replies.
 const QUERY_VERSION: u8 = 1;
-/// Maximum number of other nodes that one route asks.
+/// Maximum number of other nodes that one route asks, not counting those that answer `NotRetained`.
 const MAX_PEER_ATTEMPTS: usize = 4;
 /// Time for which a peer that gave no valid reply is asked last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(10);
@@ -37,6 +37,9 @@ pub(crate) struct Route<'a> {
     /// Selected on first use, so that a local answer costs no peer selection.
     peers: Option<std::vec::IntoIter<ValidatorId>>,
     current_peer: Option<ValidatorId>,
+    queried_peer_count: usize,
+    /// Number of peers that answered `NotRetained`.
+    not_retained_count: usize,
     has_lost_reply: bool,
     problem: Option<Problem>,
 }
@@ -49,6 +52,8 @@ impl<'a> Route<'a> {
             has_tried_local: false,
             peers: None,
             current_peer: None,
+            queried_peer_count: 0,
+            not_retained_count: 0,
             has_lost_reply: false,
             problem: None,
         }
@@ -71,10 +76,12 @@ impl<'a> Route<'a> {
             }
         }
         let request = Bytes::from(encode(&(QUERY_VERSION, Q::KIND, self.shard, query)));
-        while let Some(peer) =
-            self.peers.get_or_insert_with(|| gateway.select_peers(self.shard)).next()
+        while self.queried_peer_count - self.not_retained_count < MAX_PEER_ATTEMPTS
+            && let Some(peer) =
+                self.peers.get_or_insert_with(|| gateway.select_peers(self.shard)).next()
         {
             self.current_peer = Some(peer);
+            self.queried_peer_count += 1;
             let result = match gateway.limits.outgoing_queries.acquire().await {
                 Ok(_permit) => {
                     let reply = timeout(
@@ -132,9 +139,20 @@ impl<'a> Route<'a> {
         self.record_result::<()>(None);
     }
 
-    /// Returns the error of a route without a valid reply. It is retryable if any attempt's was.
+    /// Returns the error of a route without a valid reply. It is retryable unless every replica
+    /// answered `NotRetained`, because a replica that was not asked may have the data.
     pub fn into_problem(self) -> Problem {
-        self.problem.unwrap_or_else(|| build_unavailable_problem(self.shard))
+        let Self { gateway, shard, not_retained_count, .. } = self;
+        let problem = self.problem.unwrap_or_else(|| build_unavailable_problem(shard));
+        let unconfirmed_count = gateway.iter_peer_replicas(shard).count() - not_retained_count;
+        if problem.code != ErrorCode::NotRetained || unconfirmed_count == 0 {
+            return problem;
+        }
+        let detail = format!(
+            "{unconfirmed_count} unavailable replicas of shard {shard} may have the data; on another, {}",
+            problem.detail
+        );
+        Problem::new(ErrorCode::HistoryUnavailable, detail)
     }
 
     fn record_result<T>(&mut self, result: Option<Result<T, Problem>>) -> Option<T> {
@@ -162,6 +180,9 @@ impl<'a> Route<'a> {
     }
 
     fn record_problem(&mut self, problem: Problem) {
+        if problem.code == ErrorCode::NotRetained && !self.is_local() {
+            self.not_retained_count += 1;
+        }
         if problem.retryable || self.problem.is_none() {
             self.problem = Some(problem);
         }
@@ -222,11 +243,13 @@ impl Gateway {
         Ok(encode(&result.map_err(|_| build_unavailable_problem(shard))?))
     }
 
+    fn iter_peer_replicas(&self, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
+        self.spec.get_replicas(shard).iter().copied().filter(|&peer| Some(peer) != self.validator)
+    }
+
     fn select_peers(&self, shard: ShardId) -> std::vec::IntoIter<ValidatorId> {
-        let mut peers = self.spec.get_replicas(shard).to_vec();
-        peers.retain(|&peer| {
-            Some(peer) != self.validator && self.backend.is_peer_connected(peer.into())
-        });
+        let mut peers = Vec::from_iter(self.iter_peer_replicas(shard));
+        peers.retain(|&peer| self.backend.is_peer_connected(peer.into()));
         peers.shuffle(&mut rand::rng());
         let (now, failures) = (Instant::now(), self.peer_failures.0.lock());
         peers.sort_by_cached_key(|peer| {
@@ -234,7 +257,6 @@ impl Gateway {
                 failures.get(peer).is_some_and(|failed_at| now - *failed_at < FAILURE_PENALTY);
             (has_failed, self.spec.get_validator(*peer).region != self.region)
         });
-        peers.truncate(MAX_PEER_ATTEMPTS);
         peers.into_iter()
     }
 }

@@ -27,6 +27,10 @@ use crate::event_loop::{AdmissionResults, ClientRequest};
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node whose shard state trails its head by more heights is not ready.
 const MAX_SHARD_LAG_BLOCKS: u64 = 4;
+/// A node whose head has not advanced for more block intervals is not ready.
+const MAX_HEAD_AGE_BLOCKS: u32 = 10;
+/// Lower bound of that duration. Round timeouts and disk latency can exceed a short block interval.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The activity of a node, as its API reports it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::IntoStaticStr)]
@@ -37,16 +41,21 @@ pub(crate) enum Phase {
     SyncingBlocks,
     SyncingState,
     Rejoining,
+    /// The node is partitioned or the chain is halted.
+    Stalled,
     Voting,
     Observing,
 }
 
 impl Phase {
-    pub fn from_status(status: &NodeStatus) -> Self {
+    /// `head_age` is the monotonic time since the head advanced or the process started.
+    pub fn from_status(status: &NodeStatus, head_age: Duration, block_interval: Duration) -> Self {
+        let stall_timeout = (block_interval * MAX_HEAD_AGE_BLOCKS).max(MIN_STALL_TIMEOUT);
         let min_height = Some(status.height.saturating_sub(MAX_SHARD_LAG_BLOCKS));
         let is_behind = |shard: &ShardStatus| shard.height < min_height;
         match status.standing {
             _ if !status.is_caught_up => Self::SyncingBlocks,
+            _ if head_age > stall_timeout => Self::Stalled,
             _ if status.shards.iter().any(is_behind) => Self::SyncingState,
             Standing::Rejoining | Standing::Resumable => Self::Rejoining,
             Standing::Voting => Self::Voting,
@@ -159,8 +168,29 @@ mod tests {
             let shards =
                 vec![ShardStatus { shard: ShardId(0), height, pending_count: 0, byte_budget: 0 }];
             let status = NodeStatus { height: Height(100), standing, is_caught_up, shards };
-            let phase = Phase::from_status(&status);
+            let phase = Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1));
             assert_eq!((phase, phase.is_ready()), expected, "{status:?}");
+        }
+    }
+
+    #[test]
+    fn is_not_ready_once_the_head_stops_advancing() {
+        let status = NodeStatus {
+            height: Height(100),
+            standing: Standing::Voting,
+            is_caught_up: true,
+            shards: Vec::new(),
+        };
+        for (block_interval_ms, head_age_ms, expected) in [
+            (1_000, 10_000, (Phase::Voting, true)),
+            (1_000, 10_001, (Phase::Stalled, false)),
+            (100, 5_000, (Phase::Voting, true)),
+            (100, 5_001, (Phase::Stalled, false)),
+        ] {
+            let [head_age, block_interval] =
+                [head_age_ms, block_interval_ms].map(Duration::from_millis);
+            let phase = Phase::from_status(&status, head_age, block_interval);
+            assert_eq!((phase, phase.is_ready()), expected, "head_age_ms={head_age_ms}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The task that owns the protocol state machine.
 
-use std::{collections::HashMap, pin::pin};
+use std::{collections::HashMap, pin::pin, time::Duration};
 
 use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
@@ -13,6 +13,7 @@ use crate::{clock::Clock, executor::Executor, reporter::Reporter};
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
 const MAX_UNANSWERED_REQUESTS: usize = 16_384;
+const PHASE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type AdmissionResults = Vec<Result<(), AdmissionError>>;
 
@@ -71,6 +72,7 @@ impl EventLoop {
     /// Handles inputs until a job reports a storage failure.
     pub async fn handle_inputs(&mut self) -> StoreError {
         let mut timer = pin!(tokio::time::sleep_until(self.get_next_deadline()));
+        let mut phase_timer = tokio::time::interval(PHASE_UPDATE_INTERVAL);
         loop {
             if self.perform_actions() {
                 // The connection tasks that were woken may be queued on this thread.
@@ -92,6 +94,10 @@ impl EventLoop {
                     Some(self.pending_replies.register_request(request))
                 }
                 () = &mut timer => Some(Input::Timeout),
+                _ = phase_timer.tick() => {
+                    self.reporter.update_phase();
+                    None
+                }
             };
             if let Some(input) = input {
                 let now = self.clock.read_time();

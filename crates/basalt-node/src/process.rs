@@ -3,7 +3,7 @@
 use std::{
     num::NonZeroUsize,
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use basalt_config::{LoadedHome, NodeRole};
@@ -127,7 +127,14 @@ impl RunningNode {
             "node started"
         );
 
-        let reporter = Reporter { gateway, metrics, phase: backend.phase.clone() };
+        let reporter = Reporter {
+            gateway,
+            metrics,
+            phase: backend.phase.clone(),
+            status: None,
+            block_interval: Duration::from_millis(spec.parameters().block_interval_ms.into()),
+            head_advanced_at: Instant::now(),
+        };
         let pending_replies = PendingReplies::default();
         let event_loop = EventLoop {
             node,

@@ -1,9 +1,10 @@
 //! Passes the protocol's events to the gateway, the metrics and the log.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use basalt_gateway::Gateway;
-use basalt_protocol::Event;
+use basalt_protocol::{Event, NodeStatus};
 use parking_lot::Mutex;
 use tracing::{debug, error, info, warn};
 
@@ -16,26 +17,39 @@ pub(crate) struct Reporter {
     pub gateway: Arc<Gateway>,
     pub metrics: ProtocolMetrics,
     pub phase: Arc<Mutex<Phase>>,
+    pub status: Option<NodeStatus>,
+    pub block_interval: Duration,
+    pub head_advanced_at: Instant,
 }
 
 impl Reporter {
-    pub fn report_event(&self, event: Event) {
+    pub fn report_event(&mut self, event: Event) {
         self.metrics.record_event(&event);
         log_event(&event);
         match event {
             Event::BlockFinalized { block, head } => {
+                self.head_advanced_at = Instant::now();
                 self.gateway.report_block(block, head.ledger().clone())
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {
                 self.gateway.report_chunk(chunk, transaction_hashes)
             }
             Event::Status(status) => {
-                let phase = Phase::from_status(&status);
-                if std::mem::replace(&mut *self.phase.lock(), phase) != phase {
-                    info!(phase = <&str>::from(phase), height = status.height.0, "phase changed");
-                }
+                self.status = Some(status);
+                self.update_phase();
             }
             _ => {}
+        }
+    }
+
+    /// Must also be called periodically, because a stalled node has no events.
+    pub fn update_phase(&self) {
+        let Some(status) = &self.status else { return };
+        let phase =
+            Phase::from_status(status, self.head_advanced_at.elapsed(), self.block_interval);
+        self.metrics.record_readiness(phase.is_ready());
+        if std::mem::replace(&mut *self.phase.lock(), phase) != phase {
+            info!(phase = <&str>::from(phase), height = status.height.0, "phase changed");
         }
     }
 }

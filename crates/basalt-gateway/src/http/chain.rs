@@ -65,7 +65,10 @@ pub(super) async fn list_blocks(
     {
         match gateway.load_block(Height(block_height)).await {
             Err(problem)
-                if problem.code == ErrorCode::NotRetained && query.from_height.is_none() =>
+                if matches!(
+                    problem.code,
+                    ErrorCode::NotRetained | ErrorCode::HistoryUnavailable
+                ) && query.from_height.is_none() =>
             {
                 break;
             }

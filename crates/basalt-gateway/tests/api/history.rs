@@ -5,6 +5,7 @@ use basalt_api::{
     ErrorCode, EventKind, HeightEvent, LedgerEvent, Problem, StatementEntry, StatementResponse,
     routes,
 };
+use basalt_runtime::testing::TestConfig;
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
 
 use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
@@ -198,6 +199,30 @@ async fn reports_pruned_history_instead_of_skipping_it() {
             let request = request_events(&cluster, OBSERVER, &format!("{filter}&{query}"));
             assert_eq!(get_error_code(read_events(request, 15).await), ErrorCode::NotRetained);
         }
+    }
+}
+
+#[tokio::test]
+async fn reports_not_retained_only_if_every_replica_does() {
+    // Shard 0 has more replicas than a route's attempt limit, and only the last keeps its history.
+    const ARCHIVE: usize = 14;
+    let config = TestConfig { shard_count: 2, replicas_per_shard: 8, ..TestConfig::default() };
+    let mut cluster = Cluster::start(&config);
+    let observer = cluster.add_node(None, &[]);
+    cluster.finalize_blocks(1);
+    finalize_activity(&mut cluster);
+    cluster.finalize_blocks(10);
+    for node in cluster.nodes[..ARCHIVE].iter().step_by(2) {
+        node.store.get_shard(ShardId(0)).unwrap().chunks().prune(|height| height.0 > 2).unwrap();
+    }
+    let expected = get_statement(&cluster, ARCHIVE, "from_height=2").await.unwrap().entries;
+    // Each request asks the replicas in a random order.
+    for node in [0, observer].repeat(10) {
+        cluster.network.lock().disconnected_nodes.insert(ARCHIVE);
+        let problem = get_statement(&cluster, node, "from_height=2").await.unwrap_err();
+        assert_eq!((problem.code, problem.retryable), (ErrorCode::HistoryUnavailable, true));
+        cluster.network.lock().disconnected_nodes.clear();
+        assert_eq!(get_statement(&cluster, node, "from_height=2").await.unwrap().entries, expected);
     }
 }
 

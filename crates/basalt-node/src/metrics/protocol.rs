@@ -16,7 +16,6 @@ use prometheus_client::{
 };
 
 use super::{Labeled, jobs::create_duration_histogram, register_metric};
-use crate::backend::Phase;
 
 /// Returns a histogram for times within a height, with 25 ms buckets up to 1.2 s.
 fn create_step_histogram() -> Histogram {
@@ -145,9 +144,12 @@ impl ProtocolMetrics {
         }
     }
 
+    pub fn record_readiness(&self, is_ready: bool) {
+        self.ready.set(is_ready.into());
+    }
+
     fn record_status(&self, status: &NodeStatus) {
         self.height.set(status.height.0 as i64);
-        self.ready.set(Phase::from_status(status).is_ready().into());
         for shard in &status.shards {
             let labels = &[("shard", shard.shard.0)];
             let lag_blocks = status.height.count_blocks_since(shard.height.unwrap_or_default());
