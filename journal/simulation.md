@@ -97,6 +97,7 @@ message, up to 450 ms into the window. It now decodes the witness parts.
 | Before | 9 of 2,347 seeds needed the exemption. Four stopped proposers in a row took 6.0 s |
 | Timeouts grow with proposals and every fourth round; locks and acknowledgements reach later proposers; a locked block is fetched from its reporter | Seeds 1116 and 6433 still failed: 0.65-1.6 s per round, and blocks of one proposer record no absence |
 | Also query the next four proposers, and skip the silent ones | 0 of 5,315 seeds fail. Four stopped proposers take under 3 s |
+| The same after an unrelated change of timing | Seed 9239 failed: both relays of a group were stopped, three times in each of two rounds, and a bare quorum needs every group. Proposers now prefer relays whose acknowledgement has arrived (`proposals_avoid`) |
 
 The parts of the second row were not measured separately. They have a cost: with every disk at 1 s latency, 13 blocks took
 78 s instead of 70 s. Queries were chosen over inferring silence from timeout broadcasts, because a round that ends

@@ -66,9 +66,13 @@ impl Tally {
         self.weight
     }
 
+    pub fn has_share(&self, signer: ValidatorId) -> bool {
+        self.shares.contains_key(&signer)
+    }
+
     /// Adds the first share of `signer`. Returns false for a later one.
     pub fn add_share(&mut self, signer: ValidatorId, share: SignatureShare, weight: u64) -> bool {
-        let is_new = weight > 0 && !self.shares.contains_key(&signer);
+        let is_new = weight > 0 && !self.has_share(signer);
         if is_new {
             self.shares.insert(signer, WeightedShare { signer, share, weight });
             self.weight += weight;

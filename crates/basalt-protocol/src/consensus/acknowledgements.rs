@@ -46,6 +46,10 @@ impl AcknowledgementPool {
         self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
     }
 
+    pub fn has_share(&self, signer: ValidatorId) -> bool {
+        self.tally.has_share(signer)
+    }
+
     pub fn handle_share(&mut self, context: &Context, from: ValidatorId, share: SignatureShare) {
         if !self.tally.add_share(from, share, context.spec.get_validator(from).stake) {
             return;

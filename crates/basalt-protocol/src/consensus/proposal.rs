@@ -150,7 +150,7 @@ impl Consensus {
             && retry.attempt_count < MAX_SEND_COUNT
             && retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some()
         {
-            let recipients = choose_recipients(context);
+            let recipients = choose_recipients(context, acknowledgements);
             write_ahead.send_after_sync(context, recipients, message.clone());
         }
     }
@@ -231,7 +231,11 @@ fn build_block(
         .expect("the assembler holds only valid chunks")
 }
 
-fn choose_recipients(context: &mut Context) -> Vec<ValidatorId> {
+/// Prefers relays that have acknowledged the parent, because the chain records absences late.
+fn choose_recipients(
+    context: &mut Context,
+    acknowledgements: &AcknowledgementPool,
+) -> Vec<ValidatorId> {
     if context.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
         return context.spec.iter_validators().collect();
     }
@@ -239,7 +243,9 @@ fn choose_recipients(context: &mut Context) -> Vec<ValidatorId> {
     let mut groups = context.head.topology().groups().to_vec();
     for group in &mut groups {
         group.shuffle(&mut context.rng);
-        group.sort_by_key(|&id| (id != own_id, !context.head.duties().is_present(id)));
+        group.sort_by_key(|&id| {
+            (id != own_id, !acknowledgements.has_share(id), !context.head.duties().is_present(id))
+        });
     }
     // Every group gets its first copy before any gets its second.
     let list_relays = |rank: usize| groups.iter().filter_map(move |group| group.get(rank).copied());

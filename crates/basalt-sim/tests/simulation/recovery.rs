@@ -286,3 +286,23 @@ fn consecutive_stopped_proposers_are_skipped_without_their_timeouts() -> TestRes
     assert!(record.finalized_at - start < 3 * SECOND, "{:?}", record.finalized_at - start);
     Ok(())
 }
+
+#[test]
+fn proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent() -> TestResult {
+    const STOPPED_COUNT: u16 = 13;
+    let mut simulation = start_simulation(Scenario::new(1, 40, 2))?;
+    simulation.inject_fault(
+        FaultKind::Outage(Outage::Kill),
+        (0..STOPPED_COUNT).map(PeerId),
+        60 * SECOND,
+    );
+    simulation.set_interceptor(build_filter(|_, to, message| {
+        if let Message::AtHeight(height, HeightMessage::Proposal { should_relay: true, .. }) =
+            message
+        {
+            assert!(to.0 >= STOPPED_COUNT, "stopped relay {to} at height {height}");
+        }
+        Some(Duration::ZERO)
+    }));
+    finalize_blocks(&mut simulation, 3).map(drop)
+}
