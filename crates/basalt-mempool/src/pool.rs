@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use basalt_runtime::{LedgerState, TransactionError, VerifiedTransaction};
-use basalt_types::{AccountId, ChainSpec, Hash, ShardId};
+use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId, Transaction};
 
 use crate::backlog::{Backlog, Entry, EntryKey};
 use crate::limits::{Limits, clamp_byte_budget};
@@ -185,6 +185,22 @@ impl Mempool {
             }
             self.backlog.remove_entry(&entry, other_count);
         }
+    }
+
+    /// Removes the transactions that can no longer execute after `executed`: those with the same
+    /// sender and nonce, and those signed by a key that it replaced.
+    pub fn remove_conflicting(&mut self, executed: &Transaction) {
+        let Some(queue) = self.queue_ids.get(&executed.from).map(|id| &self.queues[id]) else {
+            return;
+        };
+        let get_nonce = |entry: &Entry| entry.transaction.signed.transaction.nonce;
+        let later = queue.range(queue.partition_point(|entry| get_nonce(entry) < executed.nonce)..);
+        let mut entries =
+            Vec::from_iter(later.take_while(|entry| get_nonce(entry) == executed.nonce));
+        if let Operation::RotateKey { public_key } = executed.operation {
+            entries.extend(queue.iter().filter(|entry| entry.transaction.public_key != public_key));
+        }
+        self.remove(&Vec::from_iter(entries.iter().map(|entry| entry.transaction.hash)));
     }
 
     fn locate_entry(&mut self, queue_id: u64, key: EntryKey) -> (&mut VecDeque<Entry>, usize) {

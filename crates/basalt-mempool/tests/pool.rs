@@ -273,3 +273,25 @@ fn bounds_transactions_from_replicas() {
         Err(AdmissionError::ShardBacklog { shard: SHARD })
     );
 }
+
+#[test]
+fn removes_transactions_with_a_used_nonce_or_a_replaced_key() {
+    let mut producer = Producer::new(16, 2048, usize::MAX);
+    let sender = get_account(0, 1);
+    let transfers = [(1, 1), (1, 2), (2, 1)].map(|(nonce, amount)| {
+        producer.fixture.sign_operation(sender, nonce, build_transfer(AccountId(1), amount))
+    });
+    for transfer in &transfers {
+        assert_eq!(producer.pool.insert(transfer.clone(), Origin::Client), Ok(()));
+    }
+    producer.pool.remove_conflicting(&transfers[0].signed.transaction);
+    assert_eq!(
+        transfers.map(|transfer| producer.pool.contains(&transfer.hash)),
+        [false, false, true]
+    );
+
+    let rotation =
+        Operation::RotateKey { public_key: derive_account_key(AccountId(999)).get_public_key() };
+    producer.pool.remove_conflicting(&producer.fixture.build_transaction(sender, 3, rotation));
+    assert!(producer.pool.is_empty());
+}

@@ -15,6 +15,7 @@ use basalt_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::witness::Punctuality;
 use crate::{
     Action, Completion, Event, HeightMessage, HeightStep, Job, Lane, Message, Node, NodeSetup, Now,
     Priority, ProtocolConfig, Role,
@@ -73,6 +74,7 @@ pub(crate) struct Context {
     pub recent_blocks: VecDeque<RecentBlock>,
     pub rng: ChaCha8Rng,
     pub peers: PeerRecords,
+    pub punctuality: Punctuality,
     pub quotas: Quotas,
     pub actions: Vec<Action>,
     /// Messages to dispatch before the current input is complete.
@@ -93,6 +95,7 @@ impl Context {
             Role::Observer { .. } => None,
         };
         Self {
+            punctuality: Punctuality::new(&setup.spec),
             spec: setup.spec,
             config: setup.config,
             now: now.monotonic,
@@ -112,6 +115,9 @@ impl Context {
     }
 
     pub fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
+        if let Some(acknowledgements) = &finalized.block.body.acknowledgements {
+            self.punctuality.record_acknowledgements(acknowledgements);
+        }
         if head.height() == self.height() {
             if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
                 self.recent_blocks.pop_front();

@@ -3,7 +3,7 @@
 //! One job at a time syncs the pending blocks and then the vote record. A record for a new height
 //! replaces the lock of the previous one, so that height's block must be on disk first.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
@@ -110,16 +110,28 @@ pub(crate) struct WriteAhead {
     record: VoteRecord,
     pending: Batch,
     is_writing: bool,
+    /// Durations of the last two writes.
+    write_times: [Duration; 2],
 }
 
 impl WriteAhead {
     pub fn new(record: VoteRecord) -> Self {
-        Self { record, pending: Batch::default(), is_writing: false }
+        Self {
+            record,
+            pending: Batch::default(),
+            is_writing: false,
+            write_times: Default::default(),
+        }
     }
 
     /// The latest record, whether or not it is on disk yet.
     pub fn record(&self) -> &VoteRecord {
         &self.record
+    }
+
+    /// Returns how long a write currently takes. One slow write, as across a pause, does not count.
+    pub fn get_write_time(&self) -> Duration {
+        self.write_times[0].min(self.write_times[1])
     }
 
     pub fn is_full(&self) -> bool {
@@ -160,7 +172,10 @@ impl WriteAhead {
         self.is_writing = true;
         let batch = std::mem::take(&mut self.pending);
         let work = move |store: &Store| batch.write_synced(store).map(|()| batch.messages);
-        context.spawn_job(Lane::ConsensusDisk, "write_votes", work, |node, messages| {
+        let started_at = context.now;
+        context.spawn_job(Lane::ConsensusDisk, "write_votes", work, move |node, messages| {
+            node.write_ahead.write_times =
+                [node.write_ahead.write_times[1], node.context.now - started_at];
             node.write_ahead.is_writing = false;
             for (recipients, message) in messages {
                 node.context.send(recipients, message);

@@ -53,9 +53,10 @@ impl BorshSerialize for Reference {
 
 impl BorshDeserialize for Reference {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = vec![0; usize::from(u8::deserialize_reader(reader)?)];
-        reader.read_exact(&mut bytes)?;
-        str::from_utf8(&bytes).map_err(build_invalid_data)?.parse().map_err(build_invalid_data)
+        let mut buffer = [0; u8::MAX as usize];
+        let bytes = &mut buffer[..usize::from(u8::deserialize_reader(reader)?)];
+        reader.read_exact(bytes)?;
+        str::from_utf8(bytes).map_err(build_invalid_data)?.parse().map_err(build_invalid_data)
     }
 }
 

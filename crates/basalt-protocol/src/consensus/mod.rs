@@ -54,6 +54,9 @@ const TIMEOUT_STEP_MS: u32 = 250;
 /// Number of rounds after which timeouts grow even without a proposal.
 const ROUNDS_PER_TIMEOUT_STEP: u32 = 4;
 const MAX_TIMEOUT_STEPS: u32 = 6;
+const WRITES_BEFORE_PROPOSAL: u32 = 1;
+const WRITES_PER_ROUND: u32 = 4;
+const MAX_WRITE_ALLOWANCE_MS: u32 = 1500;
 /// Interval between repetitions of a timeout vote, before backoff.
 const TIMEOUT_REPEAT_MS: u32 = 700;
 
@@ -66,6 +69,8 @@ struct RoundState {
     /// The proposed block, and the earlier round that prevoted it.
     proposal: Option<(Hash, Option<Round>)>,
     has_relayed: bool,
+    /// When the proposer noticed that its deadline had passed.
+    overdue_since: Option<Duration>,
     own_proposal: Option<(HeightMessage, Retry)>,
     timeout_retry: Retry,
 }
@@ -78,6 +83,7 @@ impl RoundState {
             entry_certificate,
             proposal: None,
             has_relayed: false,
+            overdue_since: None,
             own_proposal: None,
             timeout_retry: Retry::default(),
         }
@@ -218,7 +224,7 @@ impl Consensus {
         {
             self.send_vote(context, write_ahead, kind);
         }
-        self.poll_timeout(context, proposal.is_some());
+        self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time());
     }
 
     /// Announces that this validator may not propose in its round, so that nobody waits for it.
@@ -335,13 +341,17 @@ impl Consensus {
                 && (self.round().0 > 0 || context.is_due(context.get_endorsement_deadline())))
     }
 
-    fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool) {
+    fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool, write_time: Duration) {
         let growth_ms = self.count_timeout_steps() * TIMEOUT_STEP_MS;
         let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
         let timeout_ms = PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms;
         self.monitor.poll(context, self.round());
         let is_skipped = !has_proposal && self.is_proposer_unavailable(context);
-        if (is_skipped || context.has_elapsed(self.get_proposal_deadline(context), timeout_ms))
+        // The proposal and each vote wait for a write, and other disks may be as slow as this one.
+        let write_count = if has_proposal { WRITES_PER_ROUND } else { WRITES_BEFORE_PROPOSAL };
+        let disk_time = write_count * write_time.min(context.scale_ms(MAX_WRITE_ALLOWANCE_MS));
+        if (is_skipped
+            || context.has_elapsed(self.get_proposal_deadline(context) + disk_time, timeout_ms))
             && let Some(attempt_index) =
                 self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
         {

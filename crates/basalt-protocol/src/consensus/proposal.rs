@@ -20,6 +20,8 @@ const RELAYS_PER_GROUP: usize = 2;
 /// Time without a prevote certificate after which the proposer chooses new relays.
 const RESEND_TIMEOUT_MS: u32 = 400;
 const MAX_SEND_COUNT: u32 = 3;
+const READ_GRACE_MS: u32 = 10;
+const VERIFICATION_GRACE_MS: u32 = 50;
 /// How far the chain may fall behind its schedule and still make up for it with early heights.
 const MAX_SCHEDULE_LAG_MS: u32 = 2000;
 
@@ -155,6 +157,16 @@ impl Consensus {
         }
     }
 
+    /// Returns whether certificates that met the deadline may still be unverified or, if the
+    /// process was stalled at the deadline, unread.
+    fn is_draining(&mut self, context: &mut Context, assembler: &Assembler) -> bool {
+        let noticed_at = *self.round_state.overdue_since.get_or_insert(context.now);
+        let was_stalled =
+            noticed_at > self.get_proposal_deadline(context) + context.scale_ms(READ_GRACE_MS);
+        (was_stalled && !context.has_elapsed(noticed_at, READ_GRACE_MS))
+            || (assembler.is_verifying() && !context.has_elapsed(noticed_at, VERIFICATION_GRACE_MS))
+    }
+
     /// Returns the valid block with the latest prevote certificate, or else a new block. Returns
     /// `None` while it is too early to decide.
     fn choose_block(
@@ -169,7 +181,7 @@ impl Consensus {
         }
         let deadline = self.get_proposal_deadline(context);
         let is_complete = self.round().0 == 0 && assembler.is_complete(context);
-        if !is_complete && !context.is_due(deadline) {
+        if !is_complete && (!context.is_due(deadline) || self.is_draining(context, assembler)) {
             return None;
         }
         let may_wait = !context.has_elapsed(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS);

@@ -262,7 +262,7 @@ fn finish_applying(node: &mut Node, shard: ShardId, view_height: Height, applied
     for (chunk, transaction_hashes) in applied.chunks {
         *position =
             Position { chunk: chunk.header.compute_pointer(), view_height: chunk.header.height };
-        replica.ingress.remove_executed(transaction_hashes.clone());
+        replica.ingress.remove_executed(&chunk, transaction_hashes.clone());
         context.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
         replica.details.add_chunk(context, &chunk, |id| replica.receipts.take_transfers(id));
     }

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use basalt_mempool::{AdmissionError, Mempool, Origin, check_transactions};
 use basalt_runtime::VerifiedTransaction;
 use basalt_store::Store;
-use basalt_types::{Hash, Height, ShardId, SignedTransaction, ValidatorId};
+use basalt_types::{Chunk, Hash, Height, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
 use crate::{Action, Lane, Message, RequestId, context::Context};
@@ -119,8 +119,10 @@ impl Ingress {
         );
     }
 
-    pub(super) fn remove_executed(&mut self, transaction_hashes: Arc<[Hash]>) {
-        self.mempool.remove(&transaction_hashes);
+    pub(super) fn remove_executed(&mut self, chunk: &Chunk, transaction_hashes: Arc<[Hash]>) {
+        for signed in &chunk.body.transactions {
+            self.mempool.remove_conflicting(&signed.transaction);
+        }
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);
         self.applied_chunk_count += 1;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use basalt_types::{Bitmap, ValidatorId};
+use rand::RngExt;
 
 use super::planner::Plan;
 use crate::{Event, HeightMessage, WitnessPart, context::Context};
@@ -27,7 +28,8 @@ const MAX_PULLED_WITNESS_COUNT: usize = 8;
 pub(crate) struct Distribution {
     parts: Vec<Arc<WitnessPart>>,
     relays: Vec<ValidatorId>,
-    relayed_count: usize,
+    /// Parts that no relay has been sent, the next one last.
+    unsent_indexes: Vec<usize>,
     /// When each of the remaining initial parts is due, latest first.
     send_times: Vec<Duration>,
     confirmation_timeout: Duration,
@@ -48,10 +50,13 @@ impl Distribution {
         let data_part_count = usize::from(manifest.layout.data_part_count);
         let min_timeout_ms = MIN_CONFIRMATION_TIMEOUT_MS
             + CONFIRMATION_MS_PER_MEGABYTE * (manifest.layout.witness_bytes >> 20);
+        let relays = duties.get_relays(manifest.shard, parts.len());
+        let mut unsent_indexes = Vec::from_iter((0..parts.len()).rev());
+        unsent_indexes.sort_by_key(|&index| !context.punctuality.is_unreliable(relays[index]));
         let mut distribution = Self {
-            relays: duties.get_relays(manifest.shard, parts.len()),
+            relays,
             parts,
-            relayed_count: 0,
+            unsent_indexes,
             send_times: Vec::new(),
             confirmation_timeout: context.scale_ms(min_timeout_ms).max(plan.typical_latency / 2),
             confirmation_deadlines: BTreeMap::new(),
@@ -70,8 +75,10 @@ impl Distribution {
             let part_count = (data_part_count + spare_count)
                 .clamp(MIN_RELAY_COUNT, distribution.parts.len())
                 as u32;
-            let compute_send_time =
-                |index| context.now + plan.pacing_time * index / (part_count - 1);
+            // A random phase keeps the parts of different shards from leaving together.
+            let interval = plan.pacing_time / part_count;
+            let first_time = context.now + interval.mul_f64(context.rng.random());
+            let compute_send_time = |index| first_time + interval * index;
             distribution.send_times = (0..part_count).rev().map(compute_send_time).collect();
             distribution.poll(context);
         }
@@ -115,8 +122,8 @@ impl Distribution {
     }
 
     fn relay_parts(&mut self, context: &mut Context, part_count: usize) {
-        let end_index = self.parts.len().min(self.relayed_count + part_count);
-        for index in std::mem::replace(&mut self.relayed_count, end_index)..end_index {
+        for _ in 0..part_count {
+            let Some(index) = self.unsent_indexes.pop() else { return };
             let relay = self.relays[index];
             let get_region = |id| context.head.topology().get_region_index(id);
             let is_local = get_region(relay) == get_region(context.identity().id);

@@ -1,6 +1,6 @@
 //! Relaying witness parts, and validating and endorsing the chunks of this node's committees.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::validate_witness;
@@ -86,16 +86,18 @@ impl Endorser {
         if context.now >= context.get_witness_expiry() {
             return;
         }
-        if !self.slots.contains_key(&shard) {
-            let Some(slot) = Slot::new(context, &part) else {
-                return context.ban_peer(from, "invalid witness manifest");
-            };
-            if slot.parts.is_some() {
-                context.report_step(HeightStep::FirstPartReceived);
+        let slot = match self.slots.entry(shard) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let Some(slot) = Slot::new(context, &part) else {
+                    return context.ban_peer(from, "invalid witness manifest");
+                };
+                if slot.parts.is_some() {
+                    context.report_step(HeightStep::FirstPartReceived);
+                }
+                entry.insert(slot)
             }
-            self.slots.insert(shard, slot);
-        }
-        let slot = self.slots.get_mut(&shard).expect("the slot exists");
+        };
         if (slot.manifest, slot.parts_root) != (part.manifest, part.parts_root) {
             return;
         }

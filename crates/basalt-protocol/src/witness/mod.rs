@@ -8,6 +8,7 @@ mod erasure;
 mod network_load;
 mod planner;
 mod producer;
+mod punctuality;
 mod redundancy;
 
 pub(crate) use aggregator::Aggregator;
@@ -17,3 +18,4 @@ pub use coding::{
 pub(crate) use endorser::{EndorsementWriter, Endorser};
 pub(crate) use planner::Planner;
 pub(crate) use producer::Producer;
+pub(crate) use punctuality::Punctuality;

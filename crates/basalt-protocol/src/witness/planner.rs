@@ -12,6 +12,7 @@ use super::redundancy::{Redundancy, RedundancyEstimator, count_omissions};
 use crate::context::Context;
 
 const MIN_BUDGET_BYTES: f64 = 32_000.0;
+const MIN_BYTES_PER_TRANSACTION: f64 = 200.0;
 /// The target for certificates, and the part of their time that smaller chunks would not save.
 const TARGET_TIME: f64 = 0.86;
 const FIXED_TIME: f64 = 0.25;
@@ -30,12 +31,15 @@ const CONGESTION_MEMORY_BLOCKS: u64 = 8;
 const PACED_MEDIAN_TIME: f64 = 0.68;
 const MAX_PACING_TIME: f64 = 0.4;
 const PACING_DECAY: f64 = 0.9;
+/// Smaller parts make each relay's burst shorter.
+const PACED_PART_COUNT: usize = 12;
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 
 /// How to build and send one chunk.
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub byte_budget: usize,
+    pub part_bytes: usize,
     pub redundancy: Redundancy,
     /// Expected time to build the chunk.
     pub build_time: Duration,
@@ -79,9 +83,15 @@ impl Planner {
     pub fn get_plan(&self, context: &Context) -> Plan {
         let convert_time =
             |time: f64| Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64);
+        let is_paced = self.pacing_time > MAX_PACING_TIME / 4.0;
         let expected_megabytes = self.get_used_bytes() / 1e6;
         Plan {
             byte_budget: self.byte_budget(),
+            part_bytes: context.config.part_bytes.min(if is_paced {
+                self.byte_budget() / PACED_PART_COUNT
+            } else {
+                usize::MAX
+            }),
             redundancy: self.redundancy,
             build_time: context.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(expected_megabytes),
             pacing_time: convert_time(self.pacing_time),
@@ -99,6 +109,12 @@ impl Planner {
         if block.body.chunks.is_empty() && block.body.acknowledgements.is_none() {
             return;
         }
+        // Nor does a block whose times a stalling proposer measured, unless most validators are late.
+        if context.punctuality.is_unreliable(block.header.proposer)
+            && context.punctuality.compute_missing_share(&context.spec) < 0.5
+        {
+            return self.set_redundancy(context);
+        }
         let is_running = |&shard: &ShardId| !context.head.ledger().is_stalled(shard);
         let load = NetworkLoad::measure(
             block,
@@ -107,15 +123,25 @@ impl Planner {
         );
         let chunk = block.body.find_chunk(self.shard);
         if let Some(chunk) = chunk {
-            self.last_witness_bytes = f64::from(chunk.witness_bytes).max(MIN_BUDGET_BYTES);
+            // Nobody endorses `witness_bytes`, so the header limits how far it can be understated.
+            let min_bytes = MIN_BYTES_PER_TRANSACTION * f64::from(chunk.header.transaction_count);
+            self.last_witness_bytes =
+                f64::from(chunk.witness_bytes).max(min_bytes).max(MIN_BUDGET_BYTES);
         }
         let byte_budget = self.compute_budget(context, &load, chunk);
         self.was_overloaded = load.is_congested() && load.has_many_omissions();
         self.update_pacing(&load);
-        let old_copy_count = self.redundancy.count_copies();
-        self.update_redundancy(context, block, &load);
+        self.update_estimator(context, block, &load);
+        self.byte_budget = byte_budget;
+        self.set_redundancy(context);
+    }
+
+    fn set_redundancy(&mut self, context: &Context) {
+        let old =
+            std::mem::replace(&mut self.redundancy, self.estimator.choose_redundancy(context));
         // More redundancy gives smaller chunks rather than more load.
-        let byte_budget = byte_budget * (old_copy_count / self.redundancy.count_copies()).min(1.0);
+        let byte_budget =
+            self.byte_budget * (old.count_copies() / self.redundancy.count_copies()).min(1.0);
         self.byte_budget =
             byte_budget.max(MIN_BUDGET_BYTES).min(context.config.max_chunk_bytes as f64);
     }
@@ -163,7 +189,9 @@ impl Planner {
     /// the parts avoids that loss. A network that is short of CPU has a slow median and is not paced.
     fn update_pacing(&mut self, load: &NetworkLoad) {
         self.median_time = load.median_time;
-        if !load.is_congested() {
+        let is_budget_limited =
+            self.pacing_time > 0.0 && load.median_bytes > MIN_FACTOR * self.byte_budget;
+        if !load.is_congested() && !is_budget_limited {
             self.pacing_time *= PACING_DECAY;
         } else if load.omitted_share < 1.0 {
             self.pacing_time = (self.pacing_time + PACED_MEDIAN_TIME - load.median_time)
@@ -171,7 +199,7 @@ impl Planner {
         }
     }
 
-    fn update_redundancy(&mut self, context: &Context, block: &Block, load: &NetworkLoad) {
+    fn update_estimator(&mut self, context: &Context, block: &Block, load: &NetworkLoad) {
         if load.is_congested() {
             self.congested_until = block.header.height.saturating_add(CONGESTION_MEMORY_BLOCKS);
         }
@@ -181,11 +209,6 @@ impl Planner {
         } else {
             block.header.height <= self.congested_until
         };
-        self.estimator.observe_block(
-            context,
-            block,
-            (!may_be_overloaded).then_some(load.omitted_share),
-        );
-        self.redundancy = self.estimator.choose_redundancy(context);
+        self.estimator.observe_block(context, (!may_be_overloaded).then_some(load.omitted_share));
     }
 }

@@ -87,7 +87,7 @@ impl Producer {
         let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
         let (view, chunk_context) =
             (replica.follower.view.clone(), context.head.get_chunk_context());
-        let (identity, part_bytes) = (context.identity().clone(), context.config.part_bytes);
+        let identity = context.identity().clone();
         let work = move || {
             let guard = view.read();
             let state = &guard.as_ref()?.state;
@@ -97,7 +97,7 @@ impl Producer {
                 || build_chunk(&chunk_context, state, &batches, &candidates, plan.byte_budget).ok();
             let mut built = is_current.then(build)??;
             drop(guard);
-            let layout = PartLayout::new(built.witness.len(), part_bytes);
+            let layout = PartLayout::new(built.witness.len(), plan.part_bytes);
             let manifest =
                 Manifest { height, shard, seat_count: plan.redundancy.seat_count, layout };
             let witness = std::mem::take(&mut built.witness);

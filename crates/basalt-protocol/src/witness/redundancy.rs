@@ -5,7 +5,7 @@
 //! network. The largest tolerates almost a third of them missing, at several times the work.
 
 use basalt_chain::sizing::compute_binomial_tail;
-use basalt_types::{Block, CommitteeSize, ShardId};
+use basalt_types::{CommitteeSize, ShardId};
 
 use crate::context::Context;
 
@@ -16,8 +16,7 @@ const MAX_OMISSION_RISK: f64 = 2e-4;
 /// Omissions up to this share of the shards do not raise the estimate.
 const TOLERATED_OMITTED_SHARE: f64 = 0.035;
 const MAX_UNEXPLAINED_SHARE: f64 = 0.2;
-/// Per-block factors by which the two estimates fall.
-const SILENT_DECAY: f64 = 0.7;
+/// Per-block factor by which the estimate falls.
 const UNEXPLAINED_DECAY: f64 = 0.9;
 /// Spare parts per unit of missing stake, in percent.
 const SPARE_PERCENT_PER_SHARE: f64 = 200.0;
@@ -43,24 +42,17 @@ pub(super) fn count_omissions(context: &Context, shard: ShardId) -> u64 {
 
 pub(super) struct RedundancyEstimator {
     shard: ShardId,
-    /// Share of stake that does not acknowledge blocks on time.
-    silent_share: f64,
-    /// Further share inferred from omissions, as from validators that acknowledge but do not endorse.
+    /// Share of stake inferred from omissions to be missing although it acknowledges blocks.
     unexplained_share: f64,
 }
 
 impl RedundancyEstimator {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, silent_share: 0.0, unexplained_share: 0.0 }
+        Self { shard, unexplained_share: 0.0 }
     }
 
-    /// `omitted_share` is `None` if overload may explain the omissions of `block`.
-    pub fn observe_block(&mut self, context: &Context, block: &Block, omitted_share: Option<f64>) {
-        if let Some(acknowledgements) = &block.body.acknowledgements {
-            let timely_share = acknowledgements.sum_timely_stake(&context.spec) as f64
-                / context.spec.total_stake() as f64;
-            self.silent_share = (1.0 - timely_share).max(SILENT_DECAY * self.silent_share);
-        }
+    /// `omitted_share` is `None` if overload may explain the omissions of the head.
+    pub fn observe_block(&mut self, context: &Context, omitted_share: Option<f64>) {
         self.unexplained_share *= UNEXPLAINED_DECAY;
         if let Some(omitted_share) = omitted_share {
             let is_failing = count_omissions(context, self.shard) > 1;
@@ -72,7 +64,8 @@ impl RedundancyEstimator {
     }
 
     pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
-        let missing_share = self.silent_share.max(self.unexplained_share);
+        let missing_share =
+            context.punctuality.compute_missing_share(&context.spec).max(self.unexplained_share);
         let is_sufficient = |size: &&CommitteeSize| {
             let blocking_seats = size.seat_count - size.quorum + 1;
             compute_binomial_tail(size.seat_count, blocking_seats, missing_share + BASE_LATE_SHARE)

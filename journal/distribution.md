@@ -1,0 +1,73 @@
+# Witness distribution and chunk budgets
+
+Each row is one run of 15 to 50 s. "Quarter" is the network of `committees.md`. Machines of one cluster
+differ by up to a factor of 2 in speed, and repeated runs by about 30 ms.
+
+## Structure, decided before the first run
+
+- **Relays are in the producer's region,** so a part crosses one wide-area link instead of two.
+- **Relays are evenly spaced by stake** rather than drawn independently, since a chunk waits for its
+  busiest relay. The first formula left some validators without duties, which a test found. The second
+  gave one validator a whole small witness, which the simulator found.
+- **Endorsements go to per-shard aggregators,** not to the proposer. The proposer then receives 128
+  messages instead of 8,000 and verifies certificates in 4 ms batches. One aggregator is in the
+  proposer's region, so the extra hop is local.
+- Regions come from the genesis. Choosing by measured round trip was not built: within a region all
+  round trips are 2 ms, and collectors in every region already let the fastest path win.
+
+## Parts
+
+| Quarter, 25,000/s, 76 seats | Certificate p50 / p99, ms | Credit p99, ms |
+|---|---|---|
+| 32 kB parts, 10% spares | 440 / 575 | 3,093 |
+| 58 kB parts | 395 / 505 | 2,762 |
+| 58 kB parts, no spares (kept) | 355 / 425 | 2,709 |
+| 58 kB parts, 10% spares, CUBIC instead of BBR | 370 / 450 | 2,728 |
+
+Without spares nobody decodes, and a silent relay costs one confirmation timeout. QUIC was not built: it
+uses 3 to 6 times the CPU per byte, and CPU is the limit.
+
+## Toward 100,000/s on the reference network
+
+| Change | Certificate p50 / p99 | Included | Credit p99 |
+|---|---|---|---|
+| 71 seats, no spares; at 90,000/s | 400 / 490 | 100% | 2.94 s |
+| The same at 100,000/s | 450 / 575 | 98.4% | 12.0 s |
+| Signature previews, with the next row's changes | 325 / 585 | 76% | collapsed to 35,000/s |
+| No previews; bodies and receipts wait for the certificate; the relay timeout follows the load | 420 / 555 | 97.1% | 6.1 s |
+| glibc keeps freed buffers | 405 / 495 | 99.9% | 2.94 s |
+| Building before the height starts, and the changes of `witness-cpu.md` | 355 / 455 | 100% | 2.93 s |
+
+A fixed relay timeout of 110 ms fired for 1.8 of 13 parts per chunk under load, which added bytes and
+forced decoding. Following the load cut that to 0.1.
+
+**Previews failed** (commit 497bda1, removed in 68a8dc4). The producer sent pending signatures to the
+committee 200 ms before the height. The guess was that this time is idle. At 100,000/s it is not: block
+verification, execution and voting fill it, the machines are 60% busy on average, and the slow ones 80%.
+Previews queued for 135 ms and ran into the window. After the first omissions they also carried the
+backlog, which multiplied the wasted checks. At 25,000/s they gained 15 ms (175 against 190 ms) and did
+not help the hot shard. That run also showed that refused retries cost more CPU than validation did, so a
+full mempool now refuses before it verifies signatures.
+
+## One hot shard
+
+A 2.3 MB witness took 400 to 560 ms and was omitted every fifth height, and each omission halved the
+budget. The guess was serial CPU time. Parallel signature checks and early building did not fix it. The
+clue was that 4.2 MB chunks took only 345 to 415 ms in the heights after repeated omissions, when spare
+parts were on: among 40 relays one is always slow. Witnesses above 16 parts now get spares, and no chunk
+was omitted in the next run (credit p99 3.0 s, from over 13 s). A single omission now cuts the budget by
+15% instead of half.
+
+## 200 Mbit/s per machine
+
+With 40 kB chunks the links were under 20% used, yet the median certificate took 250 ms, the 90th
+percentile 480 ms, and 8% of chunks were omitted. About 1% of packets needed a loss probe: all relays send
+in the same 10 ms and overflow the link's queue. Less client traffic and 30% spares both changed nothing.
+The producer now spreads its parts over the slack between the median certificate and 410 ms, when the tail
+is late. Chunks rose from 40 to 60 kB and inclusion from 90% to 96%. Members also pull only once parts have
+stopped arriving, and omissions now weigh four times more in the budget.
+
+## Loss of a region
+
+The first block after the loss omitted 76% of chunks, which the planner took for overload although the
+rest were on time. Budgets collapsed and credit p99 was 12.8 s. Overload now also requires late certificates.
