@@ -64,7 +64,7 @@ pub(crate) fn select_candidates<'a>(
 struct DestinationQuota {
     granted_credits: u16,
     /// The number of further transfers to list without a grant, so that the producer declares the
-    /// demand. A higher demand than `max_batch_credits` has no effect.
+    /// demand and can replace the candidates that are declined or invalid.
     ungranted_transfers: u16,
 }
 
@@ -80,7 +80,7 @@ struct Selection {
 impl Selection {
     fn new(spec: &ChainSpec, limits: &Limits, backlog: &Backlog) -> Self {
         let quotas = spec.iter_shards().zip(&limits.grants).map(|(destination, &grant)| {
-            let ungranted_transfers = spec.parameters().max_batch_credits - grant;
+            let ungranted_transfers = spec.parameters().max_batch_credits;
             let quota = DestinationQuota { granted_credits: grant, ungranted_transfers };
             (backlog.count_credits(destination) > grant.into()).then_some(quota)
         });

@@ -26,6 +26,8 @@ pub(crate) struct Assembler {
     covered: BTreeSet<ShardId>,
     verified: BTreeMap<ShardId, IncludedChunk>,
     job_count: usize,
+    /// Set once the endorsement deadline has passed, so that late certificates cannot delay the block.
+    pub is_closed: bool,
 }
 
 impl Assembler {
@@ -36,7 +38,8 @@ impl Assembler {
         mut chunk: IncludedChunk,
     ) {
         let shard = chunk.header.shard;
-        if shard.0 >= context.spec.shard_count()
+        if self.is_closed
+            || shard.0 >= context.spec.shard_count()
             || self.verified.contains_key(&shard)
             || !context.head.duties().get_aggregators(shard).contains(&from)
             || !self.received.insert((shard, from))

@@ -21,7 +21,7 @@ const RELAYS_PER_GROUP: usize = 2;
 const RESEND_TIMEOUT_MS: u32 = 400;
 const MAX_SEND_COUNT: u32 = 3;
 const READ_GRACE_MS: u32 = 10;
-const VERIFICATION_GRACE_MS: u32 = 50;
+
 /// How far the chain may fall behind its schedule and still make up for it with early heights.
 const MAX_SCHEDULE_LAG_MS: u32 = 2000;
 
@@ -159,12 +159,15 @@ impl Consensus {
 
     /// Returns whether certificates that met the deadline may still be unverified or, if the
     /// process was stalled at the deadline, unread.
-    fn is_draining(&mut self, context: &mut Context, assembler: &Assembler) -> bool {
+    fn is_draining(&mut self, context: &mut Context, assembler: &mut Assembler) -> bool {
         let noticed_at = *self.round_state.overdue_since.get_or_insert(context.now);
         let was_stalled =
             noticed_at > self.get_proposal_deadline(context) + context.scale_ms(READ_GRACE_MS);
-        (was_stalled && !context.has_elapsed(noticed_at, READ_GRACE_MS))
-            || (assembler.is_verifying() && !context.has_elapsed(noticed_at, VERIFICATION_GRACE_MS))
+        if was_stalled && !context.has_elapsed(noticed_at, READ_GRACE_MS) {
+            return true;
+        }
+        assembler.is_closed = self.round().0 == 0;
+        assembler.is_closed && assembler.is_verifying()
     }
 
     /// Returns the valid block with the latest prevote certificate, or else a new block. Returns
