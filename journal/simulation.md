@@ -85,10 +85,20 @@ committed, so the list above was the evidence for them.
 | The mutation target relays no parts | Too broad | Only parts that the test signed again are dropped |
 | No block rate check and 180 s for Byzantine seeds | Strictness lost, and never needed | 30 s like all seeds; 10 blocks in 11 s plus 3 s per Byzantine round |
 
-The review also changed two things that no second party has checked yet. Producers now send a chunk's body after its
+The review also changed two things. Producers now send a chunk's body after its
 certificate, so the checker, which learned bodies from that message, falsely failed 272 of 2,347 seeds. It now reads
 them from honest endorsers' disks, which is the actual guarantee. The adversary built its forgeries from the same
 message, up to 450 ms into the window. It now decodes the witness parts.
+
+A second model, which wrote neither change, judged both **at least as strict** as the originals:
+
+- The checker used to accept a body that any node had sent. An honest producer's body must now be on an honest
+  endorser's disk. With the endorser's `put` removed, 16 of 16 seeds fail with P1; unmodified, 16 of 16 pass. Two limits
+  predate the change: a body that the adversary sends counts as available, and one honest copy suffices. Each endorser's
+  own copy is checked only at its restart. An intermediate version also checked the first endorser's when it endorsed.
+- The adversary builds the same forgeries earlier, so more can arrive in time. If decoding failed, it would silently
+  withhold the chunk instead, but the tests require each behavior to occur and each invalid chunk to cause four bans.
+  This verdict rests on reading the code and those tests.
 
 ### Finality within 10 s with a third of stake stopped
 

@@ -19,6 +19,7 @@ const CHUNK_COUNT: u64 = 160;
 const TRANSFERS_PER_CHUNK: u64 = 7500;
 /// Receives half of all transfers.
 const MERCHANT: AccountId = AccountId(4);
+const MIN_SAMPLE_COUNT: usize = 7;
 const MAX_SAMPLE_COUNT: u64 = 101;
 const MAX_CASE_DURATION: Duration = Duration::from_secs(2);
 
@@ -46,6 +47,16 @@ fn build_cluster() -> Cluster {
     cluster
 }
 
+/// Reads a whole body, or an event stream through its first `height` event.
+async fn read_body(mut response: reqwest::Response) {
+    let is_stream = response.url().path() == routes::EVENTS;
+    while let Some(bytes) = response.chunk().await.unwrap() {
+        if is_stream && String::from_utf8_lossy(&bytes).contains("event: height") {
+            return;
+        }
+    }
+}
+
 /// Prints the median time of the requests that `build_path` returns for each sample index.
 async fn measure_case(
     cluster: &Cluster,
@@ -68,9 +79,11 @@ async fn measure_case(
                 None => cluster.client.get(url),
             };
             let started_at = Instant::now();
-            request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+            read_body(request.send().await.unwrap().error_for_status().unwrap()).await;
             durations.push(started_at.elapsed());
-            if durations.iter().sum::<Duration>() > MAX_CASE_DURATION {
+            if durations.len() >= MIN_SAMPLE_COUNT
+                && durations.iter().sum::<Duration>() > MAX_CASE_DURATION
+            {
                 break;
             }
         }
@@ -131,7 +144,7 @@ async fn main() {
     };
     let (account, statement) =
         (routes::format_account_path(MERCHANT), routes::format_statement_path(MERCHANT));
-    let cases: [(&str, &dyn Fn(u64) -> String); 14] = [
+    let cases: [(&str, &dyn Fn(u64) -> String); 17] = [
         ("head", &|_| "/v1/head?".into()),
         ("proved transaction, latest chunk", &|_| format_proof_path(CHUNK_COUNT)),
         ("proved transaction, uncached chunk", &|index| format_proof_path(1 + index)),
@@ -144,6 +157,9 @@ async fn main() {
         }),
         ("statement, 10 of 600,000 entries", &|_| format!("{statement}?limit=10")),
         ("statement, 1,000 of 600,000 entries", &|_| format!("{statement}?limit=1000")),
+        ("events of a block, none", &|_| format!("/v1/events?shard=1&from_height={CHUNK_COUNT}")),
+        ("events of a block, 15,000", &|_| format!("/v1/events?shard=0&from_height={CHUNK_COUNT}")),
+        ("1 block", &|index| format!("/v1/blocks/{}?", 1 + index)),
         ("160 blocks", &|_| "/v1/blocks?".into()),
         ("empty chunk, JSON", &|_| "/v1/shards/1/chunks/1?".into()),
         ("chunk of 7,500, JSON", &|index| format!("/v1/shards/0/chunks/{}?", 1 + index)),

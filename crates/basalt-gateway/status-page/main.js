@@ -87,7 +87,7 @@ async function fetchNextBlocks() {
     state.genesis.name,
     `${state.genesis.validators.length} validators`,
     `${state.genesis.shards.length} shards`,
-    `served by ${node.role} ${node.validator ?? ""} in region ${node.region}`,
+    node.role === "observer" ? "served by an observer" : `served by validator ${node.validator} in region ${node.region}`,
   ].join(" · ");
 
   const lastHeight = state.blocks.at(-1)?.height ?? 0;
@@ -137,7 +137,9 @@ async function describeStatement(id) {
   const parameters = { min_height: state.height, order: "descending", limit: STATEMENT_ENTRY_COUNT };
   const statement = await fetchJson(`accounts/${id}/statement`, parameters);
   const range = `since height ${statement.from_height}`;
-  if (!statement.entries.length) return createElement("p", [`No recent transfers ${range}.`]);
+  if (!statement.entries.length) {
+    return createElement("p", [statement.next_cursor ? "No recent transfers." : `No transfers ${range}.`]);
+  }
   const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, [cell])));
   const rows = statement.entries.map((entry) =>
     createRow("td", [

@@ -188,7 +188,7 @@ impl SealedSegment {
         searches: impl Iterator<Item = (&'a TransactionId, &'a mut Option<PackedExecution>)>,
     ) -> io::Result<()> {
         let cached_transactions = self.cached_transactions.read();
-        let mut open_file = None;
+        let (mut open_file, mut table) = (None, self.get_transaction_table());
         for (id, slot) in
             searches.filter(|(id, _)| id.expiry_height.0 <= self.header.max_expiry_height)
         {
@@ -203,7 +203,7 @@ impl SealedSegment {
                     Some(file) => file,
                     None => open_file.insert(File::open(&self.path)?),
                 };
-                self.get_transaction_table().find_records(file, fingerprint)?.pop()
+                table.find_records(file, fingerprint)?.pop()
             };
             *slot = record.map(|(_, execution)| execution);
         }
@@ -212,7 +212,7 @@ impl SealedSegment {
 
     pub fn find_activity(&self, leaf_index: u64) -> io::Result<Vec<Activity>> {
         let offset = self.get_transaction_table().get_end_offset();
-        let table = Table::<ActivityRecord>::new(offset, self.header.activity_count);
+        let mut table = Table::<ActivityRecord>::new(offset, self.header.activity_count);
         let records = table.find_records(&File::open(&self.path)?, leaf_index)?;
         Ok(records.iter().map(|record| record.unpack(Height(self.header.first_height))).collect())
     }

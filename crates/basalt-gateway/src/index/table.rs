@@ -1,6 +1,7 @@
 //! Sorted records in checksummed pages of a file. A search verifies each page that it reads, so
 //! corruption is an error and never a false "not found".
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::{fs::File, io, marker::PhantomData, os::unix::fs::FileExt};
 
 use basalt_types::encoding::build_invalid_data;
@@ -45,16 +46,22 @@ pub(super) fn append_table<R: Record>(file_bytes: &mut Vec<u8>, sorted_records: 
     sorted_records.chunks(PAGE_RECORD_COUNT).for_each(|records| append_page(file_bytes, records));
 }
 
-/// The position of a table within a file.
+/// A reader of one table of a file. It lives for one request, whose searches share its pages.
 pub(super) struct Table<R> {
     offset: usize,
     record_count: usize,
+    verified_pages: BTreeMap<usize, Vec<u8>>,
     record_type: PhantomData<R>,
 }
 
 impl<R: Record> Table<R> {
     pub fn new(offset: usize, record_count: u32) -> Self {
-        Self { offset, record_count: record_count as usize, record_type: PhantomData }
+        Self {
+            offset,
+            record_count: record_count as usize,
+            verified_pages: BTreeMap::new(),
+            record_type: PhantomData,
+        }
     }
 
     pub fn get_end_offset(&self) -> usize {
@@ -62,7 +69,7 @@ impl<R: Record> Table<R> {
     }
 
     /// Returns all records with `key`.
-    pub fn find_records(&self, file: &File, key: R::Key) -> io::Result<Vec<R>> {
+    pub fn find_records(&mut self, file: &File, key: R::Key) -> io::Result<Vec<R>> {
         // Finds the first page whose last key is at least `key`.
         let (mut low, mut high) = (0, self.count_pages());
         while low < high {
@@ -91,10 +98,15 @@ impl<R: Record> Table<R> {
         self.record_count.div_ceil(PAGE_RECORD_COUNT)
     }
 
-    fn read_records(&self, file: &File, page_index: usize) -> io::Result<Vec<u8>> {
+    fn read_records(&mut self, file: &File, page_index: usize) -> io::Result<&[u8]> {
         let first_record = page_index * PAGE_RECORD_COUNT;
         let offset = self.offset + first_record * R::BYTE_COUNT + page_index * CHECKSUM_BYTES;
         let record_count = PAGE_RECORD_COUNT.min(self.record_count - first_record);
-        read_page(file, offset, record_count * R::BYTE_COUNT)
+        Ok(match self.verified_pages.entry(page_index) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(read_page(file, offset, record_count * R::BYTE_COUNT)?)
+            }
+        })
     }
 }

@@ -14,6 +14,8 @@ use crate::{Gateway, concurrency::report_internal_error};
 
 /// Time without a read after which a replayed state is freed.
 const PAST_STATE_LIFETIME: Duration = Duration::from_secs(30);
+/// Number of heights by which a new [`Replay::base`] precedes the requested state.
+const BASE_STATE_AGE_BLOCKS: u64 = 16;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountQuery {
@@ -68,9 +70,15 @@ impl Query for AccountQuery {
     }
 }
 
-/// The one past state that a node keeps, with the time of its latest use. A past state takes as
-/// much memory as the current one.
-pub(crate) struct PastStateCache(Mutex<Option<(ShardState, Instant)>>);
+/// Two past states of one shard. Each takes at most as much memory as the current state.
+struct Replay {
+    /// An earlier state, so that reads at descending heights need not each start from a snapshot.
+    base: ShardState,
+    state: ShardState,
+}
+
+/// The one replay that a node keeps, with the time of its latest use.
+pub(crate) struct PastStateCache(Mutex<Option<(Replay, Instant)>>);
 
 impl PastStateCache {
     /// Creates the cache and the task that frees an unused state.
@@ -90,8 +98,8 @@ impl PastStateCache {
 
     fn find_reply(&self, replica: &Replica, query: &AccountQuery) -> Option<AccountReply> {
         let mut entry = self.0.lock();
-        let (state, used_at) = entry.as_mut()?;
-        query.build_reply(replica, state).inspect(|_| *used_at = Instant::now())
+        let (replay, used_at) = entry.as_mut()?;
+        query.build_reply(replica, &replay.state).inspect(|_| *used_at = Instant::now())
     }
 
     fn replay_state(
@@ -104,15 +112,9 @@ impl PastStateCache {
             return Ok(reply);
         }
         let height = query.summary.last_chunk.height;
-        let cached_state = self.0.lock().take().map(|(state, _)| state);
-        let state = match cached_state.and_then(|state| replica.advance_state(state, height)) {
-            Some(state) => Some(state),
-            None => replica
-                .get_store()
-                .load_state(&replica.spec, height)
-                .map_err(report_internal_error)?,
-        };
-        *self.0.lock() = state.map(|state| (state, Instant::now()));
+        let cached = self.0.lock().take().map(|(replay, _)| replay);
+        let replay = replica.build_replay(cached, height)?;
+        *self.0.lock() = replay.map(|replay| (replay, Instant::now()));
         self.find_reply(replica, query).ok_or_else(|| {
             let detail =
                 format!("the state of shard {} at height {height} is not retained", replica.shard);
@@ -122,19 +124,39 @@ impl PastStateCache {
 }
 
 impl Replica {
-    /// Applies the stored chunks through `height` to `state`, unless a snapshot is nearer.
-    fn advance_state(&self, mut state: ShardState, height: Height) -> Option<ShardState> {
-        let heights = state.summary().last_chunk.height.next()..=height;
-        let snapshots = self.get_store().snapshots().list_complete();
-        let has_nearer_snapshot =
-            snapshots.iter().any(|snapshot| heights.contains(&snapshot.last_chunk.height));
-        if state.shard() != self.shard || heights.is_empty() || has_nearer_snapshot {
-            return None;
-        }
-        for height in self.get_store().chunks().list_keys(heights) {
-            let chunk = self.get_store().chunks().get(&height).ok()??;
-            state.commit(state.execute_certified(&self.spec, &chunk).ok()?);
-        }
-        Some(state)
+    /// Replays the shard through `height`, from the nearest of the `cached` states and the snapshots.
+    fn build_replay(
+        &self,
+        cached: Option<Replay>,
+        height: Height,
+    ) -> Result<Option<Replay>, Problem> {
+        let store = self.get_store();
+        let snapshots = store.snapshots().list_complete().into_iter();
+        let snapshot_heights = snapshots.map(|snapshot| snapshot.last_chunk.height);
+        let snapshot_height =
+            snapshot_heights.filter(|&other| other <= height).max().unwrap_or_default();
+        let is_usable = |state: &ShardState| {
+            state.shard() == self.shard
+                && (snapshot_height..=height).contains(&state.summary().last_chunk.height)
+        };
+        let advance_state = |mut state: ShardState, through: Height| {
+            store
+                .replay_chunks(&self.spec, &mut state, through)
+                .map(|()| state)
+                .map_err(report_internal_error)
+        };
+        let base_height = height.saturating_sub(BASE_STATE_AGE_BLOCKS).max(snapshot_height);
+        let base = match cached {
+            Some(Replay { base, state }) if is_usable(&state) => {
+                return Ok(Some(Replay { base, state: advance_state(state, height)? }));
+            }
+            cached => cached.map(|replay| replay.base).filter(is_usable),
+        };
+        let base = match base {
+            Some(base) => Some(advance_state(base, base_height)?),
+            None => store.load_state(&self.spec, base_height).map_err(report_internal_error)?,
+        };
+        base.map(|base| Ok(Replay { state: advance_state(base.clone(), height)?, base }))
+            .transpose()
     }
 }

@@ -169,3 +169,26 @@ async fn serves_binary_blocks_chunks_snapshots_and_checkpoints() {
     cluster.nodes[OBSERVER].store.checkpoints().put(Height(1), &vec![1, 2]).unwrap();
     assert_eq!(get_bytes("/v1/checkpoints/1").await, vec![1, 2]);
 }
+
+#[tokio::test]
+async fn reads_past_balances_in_any_order_of_heights() {
+    let mut cluster = start_cluster();
+    for nonce in 0..49 {
+        let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 1, nonce);
+        cluster.finalize_block(&[transfer], &[]);
+        if nonce == 38 {
+            let snapshots = cluster.nodes[0].store.get_shard(ShardId(0)).unwrap().snapshots();
+            snapshots.write(&cluster.ledger.states[0].freeze()).unwrap();
+        }
+    }
+    let path = routes::format_account_path(AccountId(2));
+    for height in (1..=50).rev().chain(1..=50).chain((0..50).map(|index| 1 + index * 37 % 50)) {
+        let account: AccountResponse =
+            cluster.get_json(0, &format!("{path}?height={height}")).await.unwrap();
+        assert_eq!(
+            (account.height, account.balances["USD"]),
+            (Height(height), Amount(1_000_001 - height))
+        );
+    }
+    assert!(cluster.network.lock().queried_nodes.is_empty());
+}
