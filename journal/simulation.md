@@ -38,8 +38,8 @@ soon as endorsers prune the chunk, was wrong: the replica also learns headers by
   overdraft, while an inflated credit is caught only by the model.
 - A faulty replica can forward transactions with invalid signatures without being banned. Its queue is bounded, but it
   can keep the background lane busy.
-- `witness_bytes` and `certified_after_ms` are not endorsed, so one faulty proposer can lower every byte budget to its
-  minimum. A budget then grows by at most 1.6 per block.
+- `witness_bytes` and `certified_after_ms` are not endorsed, so one faulty proposer can lower every byte budget. The
+  planner now assumes at least 200 bytes per endorsed transaction, which limits that to about a third. A budget then grows by at most 1.6 per block.
 
 ## Planted bugs
 
@@ -130,3 +130,12 @@ Accepted: resuming after 3 s of a suspected halt, or 8 blocks above a quorum tha
 resuming only on proof of a halt. Liveness needs both when one validator is silent or lies. Both need an intact log and
 no evidence of a rollback, so the only added risk is an undetected old disk, which counts as faulty stake. No flaw was
 found in the read barrier, the locking rules, the seed or the attendance rules.
+
+## Later failures of scripted tests
+
+Both tests were left unchanged.
+
+- `saturated_ring` showed chunks using 3 of 6 granted credits under overload. Mempools kept transactions whose nonce
+  another had used, and selection listed too few spare candidates. Both are fixed.
+- With 1 s on every disk, blocks took 8 s, because each height relearned its timeouts from round 0. Round timeouts now
+  allow for the node's own write time.

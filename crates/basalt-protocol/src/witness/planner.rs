@@ -29,6 +29,8 @@ const BACKLOG_FACTOR: f64 = 5.0;
 const CONGESTION_MEMORY_BLOCKS: u64 = 8;
 /// Pacing fills the time between the median certificate and this one.
 const PACED_MEDIAN_TIME: f64 = 0.68;
+/// Packet loss starts abruptly, so a paced network keeps more slack.
+const PACED_TARGET_TIME: f64 = 0.77;
 const MAX_PACING_TIME: f64 = 0.4;
 const PACING_DECAY: f64 = 0.9;
 /// Smaller parts make each relay's burst shorter.
@@ -83,11 +85,11 @@ impl Planner {
     pub fn get_plan(&self, context: &Context) -> Plan {
         let convert_time =
             |time: f64| Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64);
-        let is_paced = self.pacing_time > MAX_PACING_TIME / 4.0;
+
         let expected_megabytes = self.get_used_bytes() / 1e6;
         Plan {
             byte_budget: self.byte_budget(),
-            part_bytes: context.config.part_bytes.min(if is_paced {
+            part_bytes: context.config.part_bytes.min(if self.is_paced() {
                 self.byte_budget() / PACED_PART_COUNT
             } else {
                 usize::MAX
@@ -146,6 +148,10 @@ impl Planner {
             byte_budget.max(MIN_BUDGET_BYTES).min(context.config.max_chunk_bytes as f64);
     }
 
+    fn is_paced(&self) -> bool {
+        self.pacing_time > MAX_PACING_TIME / 4.0
+    }
+
     fn get_used_bytes(&self) -> f64 {
         self.byte_budget.min(self.last_witness_bytes)
     }
@@ -174,9 +180,10 @@ impl Planner {
         }
         let variable_time =
             (own_time.max(load.estimate_slow_time()) - FIXED_TIME).max(f64::EPSILON);
+        let target_time = if self.is_paced() { PACED_TARGET_TIME } else { TARGET_TIME };
         // One sample is noisy, so the budget moves only half of the way.
         let factor =
-            ((TARGET_TIME - FIXED_TIME) / variable_time).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
+            ((target_time - FIXED_TIME) / variable_time).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
         factor
             * if factor < 1.0 {
                 self.byte_budget.min(self.last_witness_bytes / MIN_FACTOR)
