@@ -71,3 +71,25 @@ stopped arriving, and omissions now weigh four times more in the budget.
 
 The first block after the loss omitted 76% of chunks, which the planner took for overload although the
 rest were on time. Budgets collapsed and credit p99 was 12.8 s. Overload now also requires late certificates.
+
+## Two-minute runs that missed
+
+**200 Mbit/s.** Pacing alone gave 4,100/s and 93.1% of chunks, because all shards still sent their parts at the
+same instants. A random phase per shard and 12 smaller parts gave 5,290/s and 94.2% (95.1% after the first 15 s).
+
+**Stalling validators.** The largest validators, with 20% of stake, were paused for 330 of every 370 ms. Half of
+their acknowledgements were still on time, so they kept all duties.
+
+| Change | Included | Finalized | Credit p99 |
+|---|---|---|---|
+| None | 89.8% | 19,300/s | 20% unfinished |
+| Producers remember lateness for 16 blocks, avoid those relays and ignore those proposers' times | 95.5% | all | 21.6 s |
+
+What remained: stalled chunk producers cost 2% of chunks, and three proposers stalled inside a 50 ms verification
+grace and dropped 37 to 63 chunks each. The grace is now unbounded for certificates that met the deadline; that was
+not measured with this fault. A longer memory in the chain's attendance would fix the producers, but would let a
+faulty third of stake keep a shard's honest replicas out for good, and suppress honest seed reveals. It was not built.
+
+Several two-minute runs were discarded and repeated because one load partition was missing: its machine was lost,
+or its setup overran the start time. One history check of the hot receiver reported unsubmitted transfers. They were
+the previous flood's backlog, which executed in the run's first heights, so `--complete-for` did not hold.
