@@ -139,3 +139,6 @@ Both tests were left unchanged.
   another had used, and selection listed too few spare candidates. Both are fixed.
 - With 1 s on every disk, blocks took 8 s, because each height relearned its timeouts from round 0. Round timeouts now
   allow for the node's own write time.
+
+Seed 9084 then failed in the full run: an observer gave up a chunk's credit details after 60 requests during a 117 s
+partition, which left a gap in its statements. Details are now given up only beyond retention.

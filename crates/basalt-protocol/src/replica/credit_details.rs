@@ -16,7 +16,7 @@ use crate::{Event, Lane, Message, Request, context::Context, retry::Retry};
 
 /// Beyond this many incomplete chunks, the oldest is given up.
 const MAX_INCOMPLETE_CHUNKS: usize = 2048;
-/// Number of requests without progress after which the oldest chunks are given up.
+/// Number of requests without progress after which chunks beyond retention are given up.
 const MAX_ATTEMPT_COUNT: u32 = 60;
 /// The other replicas store their details at about the same time as this one.
 const FIRST_DELAY_MS: u32 = 100;
@@ -141,7 +141,14 @@ impl DetailsCollector {
         // The newest chunks go first, so that unavailable old details do not hold them up.
         let heights: Vec<_> =
             self.incomplete.keys().rev().take(MAX_REQUEST_ITEMS).copied().collect();
-        if attempt_index == MAX_ATTEMPT_COUNT {
+        // Unanswered requests may only mean a partition, so details within retention are kept.
+        let is_expired = |height: &Height| {
+            context.head.height().count_blocks_since(*height) > context.config.retention_blocks
+        };
+        if attempt_index >= MAX_ATTEMPT_COUNT
+            && !context.config.archive
+            && heights.iter().all(is_expired)
+        {
             self.retry = Retry::default();
             self.abandon_oldest();
         } else if attempt_index % 3 == 2 {
