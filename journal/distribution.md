@@ -93,3 +93,18 @@ faulty third of stake keep a shard's honest replicas out for good, and suppress 
 Several two-minute runs were discarded and repeated because one load partition was missing: its machine was lost,
 or its setup overran the start time. One history check of the hot receiver reported unsubmitted transfers. They were
 the previous flood's backlog, which executed in the run's first heights, so `--complete-for` did not hold.
+
+## MTU 1500
+
+The quarter network at 6,250/s, with the MTU set on each machine's route. One 50 s run each.
+
+| Congestion control, part size | Finalized | Included | Last certificate p50 |
+|---|---|---|---|
+| CUBIC, 40 kB | 4,800/s | 99.7% | 509 ms |
+| BBR, 40 kB | 5,100/s | 96.5% | 494 ms |
+| CUBIC, 13 kB | 5,886/s | 99.7% | 491 ms |
+
+With large packets the last certificate takes 212 ms. In the first run machines were only 33% busy, so the likely cost
+is slow start: a 40 kB part exceeds the initial window and needs a second round trip. The planner probably makes it
+worse by taking the resulting tail for burst loss: half of the parts were relayed after 75 ms instead of 25, which is
+what pacing does. Next to try: 13 kB parts by default, and pacing only after omissions.
