@@ -108,3 +108,12 @@ With large packets the last certificate takes 212 ms. In the first run machines 
 is slow start: a 40 kB part exceeds the initial window and needs a second round trip. The planner probably makes it
 worse by taking the resulting tail for burst loss: half of the parts were relayed after 75 ms instead of 25, which is
 what pacing does. Next to try: 13 kB parts by default, and pacing only after omissions.
+
+## Which commit each published run used
+
+27ddf97: power loss and stopped shard. 5fd5977: hot sender, hot shard, flood, random stragglers, stalling validators
+and 75,000/s. f01a1a5: hot receiver, largest stragglers, lost region and MTU 1500. 6d4f71d: peak, 100,000/s and 12 seats.
+
+The peak's last certificate missed 400 ms (p99 463 ms), although a 20 s run on fresh machines gave 331 ms. The first
+guess was needless pacing. The plot then showed certificates arriving before the proposer's height began, so the clocks
+had probably drifted during the 90 minutes. Nodes correct only errors above 400 ms. The offsets were not measured.
