@@ -117,3 +117,5 @@ and 75,000/s. f01a1a5: hot receiver, largest stragglers, lost region and MTU 150
 The peak's last certificate missed 400 ms (p99 463 ms), although a 20 s run on fresh machines gave 331 ms. The first
 guess was needless pacing. The plot then showed certificates arriving before the proposer's height began, so the clocks
 had probably drifted during the 90 minutes. Nodes correct only errors above 400 ms. The offsets were not measured.
+
+Rerun of the 200 Mbit/s row on 6d4f71d (paced target 0.77, one run): 3,663/s and 95.6% of chunks, with a clean history check and audit. 5fd5977 gave 5,290/s and 94.2%. Each setting meets one half of the target; a value between them is untested.
