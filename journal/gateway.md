@@ -101,3 +101,15 @@ Fault runs got the final `not_retained` from a freshly synced replica while thos
 were partitioned. That code now requires the same answer from every replica of the shard. The cost is
 that pruned history stays retryable while any replica is down. Comparing the height with
 `retention_blocks` was rejected, because that setting is local to each node.
+
+## False `not_retained` for blocks
+
+A node without a block asked the replicas of one random shard, although every validator stores blocks.
+With one archive among the validators, the answer depended on the draw. The search now covers all
+validators, in concurrent rounds of 1, 8, 64 and then 256: six round trips for 800. An unanswered
+validator makes the error the retryable `history_unavailable`.
+
+Asking 800 validators for each request would amplify a scan of pruned heights. A negative reply
+therefore names the whole missing range, which the node remembers for 30 s, and only one search at a
+time goes beyond 9 validators. A "first retained height" would not do: a node that synced from a
+checkpoint has old blocks below a gap. A validator restored from a backup can be overlooked for those 30 s.

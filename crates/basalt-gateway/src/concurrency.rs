@@ -59,6 +59,8 @@ pub(crate) struct Limits {
     pub downloads: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
+    /// Searches that ask many validators at once.
+    pub block_searches: Limit,
     pub incoming_queries: Limit,
     pub outgoing_queries: Limit,
 }
@@ -73,6 +75,7 @@ impl Default for Limits {
             downloads: Limit::new("concurrent downloads", 32),
             disk_reads: Limit::new("concurrent disk reads", 8),
             state_replays: Limit::new("concurrent replay of a past state", 1),
+            block_searches: Limit::new("concurrent search for a block", 1),
             incoming_queries: Limit::new("queries from peers", 2048),
             outgoing_queries: Limit::new("queries to peers", 1024),
         }

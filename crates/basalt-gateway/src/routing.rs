@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::Gateway;
 use crate::replica::{
     AccountQuery, BlockQuery, ChunkQuery, EventsQuery, OutcomesQuery, Query, QueryKind,
-    SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery,
+    SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery, read_block,
 };
 
 /// Maximum size of a query or a reply between two gateways. It fits the largest chunk.
@@ -62,6 +62,11 @@ impl<'a> Route<'a> {
     /// Creates a route that omits this node's own replica.
     pub fn new_remote(gateway: &'a Arc<Gateway>, shard: ShardId) -> Self {
         Self { has_tried_local: true, ..Self::new(gateway, shard) }
+    }
+
+    /// Creates a route that asks only `peer`, for a query whose shard is ignored.
+    pub fn new_to_peer(gateway: &'a Arc<Gateway>, peer: ValidatorId) -> Self {
+        Self { peers: Some(vec![peer].into_iter()), ..Self::new_remote(gateway, ShardId(0)) }
     }
 
     /// Returns the reply of the next replica that answers, or `None` once no attempt remains.
@@ -202,6 +207,10 @@ pub(crate) fn build_unavailable_problem(shard: ShardId) -> Problem {
     )
 }
 
+fn decode_query<Q: Query>(request: &[u8]) -> Result<(ShardId, Q), Problem> {
+    decode(request).map_err(|error| Problem::new(ErrorCode::MalformedRequest, error))
+}
+
 impl Gateway {
     /// Answers a query that another node sent through [`crate::Backend::query_peer`]. It uses only
     /// local data, so a query travels one hop at most.
@@ -228,7 +237,11 @@ impl Gateway {
             QueryKind::Account => self.answer_query::<AccountQuery>(request).await,
             QueryKind::Statement => self.answer_query::<StatementQuery>(request).await,
             QueryKind::Events => self.answer_query::<EventsQuery>(request).await,
-            QueryKind::Block => self.answer_query::<BlockQuery>(request).await,
+            QueryKind::Block => {
+                // A validator has blocks even if it stores no shard.
+                let (_, BlockQuery(height)) = decode_query(request)?;
+                Ok(encode(&read_block(self, height).await))
+            }
             QueryKind::Chunk => self.answer_query::<ChunkQuery>(request).await,
             QueryKind::SnapshotList => self.answer_query::<SnapshotListQuery>(request).await,
             QueryKind::SnapshotPart => self.answer_query::<SnapshotPartQuery>(request).await,
@@ -236,8 +249,7 @@ impl Gateway {
     }
 
     async fn answer_query<Q: Query>(self: &Arc<Self>, request: &[u8]) -> Result<Vec<u8>, Problem> {
-        let (shard, query): (ShardId, Q) =
-            decode(request).map_err(|error| Problem::new(ErrorCode::MalformedRequest, error))?;
+        let (shard, query) = decode_query::<Q>(request)?;
         let replica = self.replicas.get(&shard).ok_or_else(|| build_unavailable_problem(shard))?;
         let result = timeout(query.get_timeout(), query.answer(self, replica)).await;
         Ok(encode(&result.map_err(|_| build_unavailable_problem(shard))?))
@@ -248,7 +260,11 @@ impl Gateway {
     }
 
     fn select_peers(&self, shard: ShardId) -> std::vec::IntoIter<ValidatorId> {
-        let mut peers = Vec::from_iter(self.iter_peer_replicas(shard));
+        self.rank_connected_peers(self.iter_peer_replicas(shard).collect()).into_iter()
+    }
+
+    /// Returns the connected ones of `peers`, in the order in which to ask them.
+    pub(crate) fn rank_connected_peers(&self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
         peers.retain(|&peer| self.backend.is_peer_connected(peer.into()));
         peers.shuffle(&mut rand::rng());
         let (now, failures) = (Instant::now(), self.peer_failures.0.lock());
@@ -257,6 +273,6 @@ impl Gateway {
                 failures.get(peer).is_some_and(|failed_at| now - *failed_at < FAILURE_PENALTY);
             (has_failed, self.spec.get_validator(*peer).region != self.region)
         });
-        peers.into_iter()
+        peers
     }
 }

@@ -246,6 +246,14 @@ where
         entries.map(|(key, _)| key.clone()).take_while(|key| range.contains(key)).collect()
     }
 
+    /// Returns the largest key below `key`, and the smallest key above it.
+    pub fn find_adjacent_keys(&self, key: &K) -> (Option<K>, Option<K>) {
+        let locations = &self.index.read().locations;
+        let lower = locations.range(..key).next_back();
+        let higher = locations.range((Bound::Excluded(key), Bound::Unbounded)).next();
+        [lower, higher].map(|entry| entry.map(|(key, _)| key.clone())).into()
+    }
+
     /// Returns the smallest key.
     pub fn get_first_key(&self) -> Option<K> {
         self.index.read().locations.keys().next().cloned()

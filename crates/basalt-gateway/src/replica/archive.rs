@@ -1,6 +1,6 @@
 //! Stored blocks, chunks and snapshots.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_types::{Chunk, FinalizedBlock, Height, ShardSummary};
@@ -10,23 +10,26 @@ use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
 /// Returns the block at `height` from this node's memory or store.
-pub(crate) async fn read_block(
-    gateway: &Gateway,
-    height: Height,
-) -> Result<FinalizedBlock, Problem> {
+pub(crate) async fn read_block(gateway: &Gateway, height: Height) -> Result<BlockReply, Problem> {
     if let Some(view) = gateway.chain.find_recent_view(height) {
-        return Ok(view.finalized.clone());
+        return Ok(BlockReply::Found(view.finalized.clone()));
     }
     gateway.chain.wait_for_head(height, Duration::ZERO).await?;
     let store = gateway.store.clone();
     let read_record = move || store.blocks().get(&height).map_err(report_internal_error);
     let block = gateway.limits.disk_reads.run_blocking(read_record).await?;
-    block.ok_or_else(|| {
-        Problem::new(
-            ErrorCode::NotRetained,
-            format!("the block at height {height} is not retained"),
-        )
-    })
+    let find_missing_heights = || {
+        let (lower, higher) = gateway.store.blocks().find_adjacent_keys(&height);
+        BlockReply::Missing(lower.unwrap_or_default().next()..higher.unwrap_or(height.next()))
+    };
+    Ok(block.map_or_else(find_missing_heights, BlockReply::Found))
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum BlockReply {
+    Found(FinalizedBlock),
+    /// The node lacks all of these heights, which include the requested one.
+    Missing(Range<Height>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -34,7 +37,7 @@ pub(crate) struct BlockQuery(pub Height);
 
 impl Query for BlockQuery {
     const KIND: QueryKind = QueryKind::Block;
-    type Reply = FinalizedBlock;
+    type Reply = BlockReply;
 
     async fn answer(self, gateway: &Gateway, _: &Arc<Replica>) -> Result<Self::Reply, Problem> {
         read_block(gateway, self.0).await

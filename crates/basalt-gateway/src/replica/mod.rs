@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use archive::{
-    BlockQuery, ChunkQuery, SnapshotListQuery, SnapshotPartQuery, read_block,
+    BlockQuery, BlockReply, ChunkQuery, SnapshotListQuery, SnapshotPartQuery, read_block,
 };
 pub(crate) use events::{ChunkEvent, EventsQuery};
 pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, ProvedChunk};

@@ -8,7 +8,8 @@ use basalt_types::{BatchId, Block, Chunk, ChunkHeader, FinalizedBlock, Height, S
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use crate::replica::{BlockQuery, ChunkQuery, read_block};
+use super::block_search::MissingRanges;
+use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -18,6 +19,7 @@ const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
     views: Mutex<LruCache<Height, Arc<BlockView>>>,
+    pub(super) missing_ranges: MissingRanges,
 }
 
 impl Default for BlockCache {
@@ -25,6 +27,7 @@ impl Default for BlockCache {
         Self {
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
+            missing_ranges: MissingRanges::default(),
         }
     }
 }
@@ -56,25 +59,12 @@ impl Gateway {
             ));
         }
         self.select_head(Some(height)).await?;
-        let block = match read_block(self, height).await {
-            Err(problem) if problem.code == ErrorCode::NotRetained => {
-                Box::pin(self.fetch_block(height)).await?
-            }
-            result => result?,
+        let block = match read_block(self, height).await? {
+            BlockReply::Found(block) => block,
+            BlockReply::Missing(_) => Box::pin(self.search_block(height)).await?,
         };
         self.block_cache.blocks.lock().put(height, block.clone());
         Ok(block)
-    }
-
-    async fn fetch_block(self: &Arc<Self>, height: Height) -> Result<FinalizedBlock, Problem> {
-        let is_valid = |FinalizedBlock { block, commit }: &FinalizedBlock| {
-            block.header.height == height
-                && block.header.body_hash == block.body.compute_hash()
-                && self.spec.verify_commit(&block.header, commit).is_ok()
-        };
-        // Every validator stores blocks, so the replicas of any shard can answer.
-        let shard = ShardId(rand::random_range(0..self.spec.shard_count()));
-        Route::new_remote(self, shard).fetch_valid_reply(&BlockQuery(height), is_valid).await
     }
 
     /// Returns the block at `height` with the summary of every shard.

@@ -2,6 +2,7 @@
 //! against this node's finalized headers.
 
 mod account;
+mod block_search;
 mod blocks;
 mod history;
 mod refusal;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use basalt_api::{
-    AccountResponse, ChunkResponse, Disposition, ErrorCode, Problem, TransactionState, routes,
+    AccountResponse, BlockResponse, ChunkResponse, Disposition, ErrorCode, Problem,
+    TransactionState, routes,
 };
 use basalt_mempool::AdmissionError;
 use basalt_types::encoding::{decode, encode};
@@ -163,5 +164,38 @@ async fn fails_over_from_an_unavailable_replica_but_not_from_a_congested_one() {
             expected_code
         );
         assert_eq!(cluster.network.lock().queried_nodes.drain(..).count(), expected_query_count);
+    }
+}
+
+#[tokio::test]
+async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
+    const ARCHIVE: usize = 5;
+    let mut cluster = start_cluster();
+    cluster.finalize_blocks(70);
+    // The archive lacks two ranges, as after two syncs from checkpoints.
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        let is_archived = |height| index == ARCHIVE && (5..=20).contains(&height);
+        node.store.blocks().prune(|height| height.0 > 30 || is_archived(height.0)).unwrap();
+    }
+    let get_block = async |node, height: u64| {
+        cluster.get_json::<BlockResponse>(node, &format!("/v1/blocks/{height}")).await
+    };
+    for node in [0, OBSERVER] {
+        cluster.network.lock().disconnected_nodes.insert(ARCHIVE);
+        for height in 1..=30 {
+            assert_eq!(
+                get_error_code(get_block(node, height).await),
+                ErrorCode::HistoryUnavailable
+            );
+        }
+        cluster.network.lock().disconnected_nodes.clear();
+        for height in (1..=4).chain(21..=30) {
+            assert_eq!(get_error_code(get_block(node, height).await), ErrorCode::NotRetained);
+        }
+        for height in 5..=20 {
+            assert_eq!(get_block(node, height).await.unwrap().height, Height(height));
+        }
+        let queried_nodes = std::mem::take(&mut cluster.network.lock().queried_nodes);
+        assert_eq!(queried_nodes.iter().filter(|&&queried| queried == 1).count(), 1);
     }
 }

@@ -1,0 +1,99 @@
+//! The search for a block that this node does not retain. Every validator stores blocks, so the
+//! block is `NotRetained` only if all of them lack it.
+
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+
+use basalt_api::{ErrorCode, Problem};
+use basalt_types::{FinalizedBlock, Height, ValidatorId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::replica::{BlockQuery, BlockReply};
+use crate::{Gateway, routing::Route};
+
+/// Time for which a validator is not asked again about heights that it lacks. Only a restore from
+/// a backup, while it is stopped, can add them.
+const MISSING_RANGE_LIFETIME: Duration = Duration::from_secs(30);
+/// Each round of a search asks this many times as many validators as the previous one.
+const FAN_OUT_GROWTH_FACTOR: usize = 8;
+const MAX_FAN_OUT: usize = 256;
+
+/// The latest range of heights that each validator has reported as missing.
+#[derive(Default)]
+pub(super) struct MissingRanges(Mutex<HashMap<ValidatorId, (Range<Height>, Instant)>>);
+
+impl MissingRanges {
+    fn remove_peers_without_block(&self, peers: &mut Vec<ValidatorId>, height: Height) {
+        let (now, ranges) = (Instant::now(), self.0.lock());
+        peers.retain(|peer| {
+            ranges.get(peer).is_none_or(|(heights, reported_at)| {
+                !heights.contains(&height) || now - *reported_at >= MISSING_RANGE_LIFETIME
+            })
+        });
+    }
+}
+
+impl Gateway {
+    pub(super) async fn search_block(
+        self: &Arc<Self>,
+        height: Height,
+    ) -> Result<FinalizedBlock, Problem> {
+        let missing_ranges = &self.block_cache.missing_ranges;
+        let peers = self.spec.iter_validators().filter(|&peer| Some(peer) != self.validator);
+        let mut unconfirmed_peers = Vec::from_iter(peers);
+        missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);
+        let mut queue = self.rank_connected_peers(unconfirmed_peers.clone());
+        let (mut fan_out, mut permit) = (1, None);
+        while !queue.is_empty() {
+            if fan_out > FAN_OUT_GROWTH_FACTOR && permit.is_none() {
+                permit = Some(self.limits.block_searches.acquire().await?);
+                // The search that held the permit may have asked about the same range.
+                missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);
+                missing_ranges.remove_peers_without_block(&mut queue, height);
+            }
+            let peers = queue.drain(..fan_out.min(queue.len()));
+            let mut replies: FuturesUnordered<_> = peers
+                .map(|peer| async move { (peer, self.query_block(peer, height).await) })
+                .collect();
+            while let Some((peer, reply)) = replies.next().await {
+                match reply {
+                    Some(BlockReply::Found(block)) => return Ok(block),
+                    Some(BlockReply::Missing(heights)) => {
+                        missing_ranges.0.lock().insert(peer, (heights, Instant::now()));
+                        unconfirmed_peers.retain(|&other| other != peer);
+                    }
+                    None => {}
+                }
+            }
+            fan_out = (fan_out * FAN_OUT_GROWTH_FACTOR).min(MAX_FAN_OUT);
+        }
+        Err(match unconfirmed_peers.len() {
+            0 => Problem::new(
+                ErrorCode::NotRetained,
+                format!("no validator retains the block at height {height}"),
+            ),
+            peer_count => Problem::new(
+                ErrorCode::HistoryUnavailable,
+                format!("only {peer_count} unavailable validators may retain height {height}"),
+            ),
+        })
+    }
+
+    async fn query_block(
+        self: &Arc<Self>,
+        peer: ValidatorId,
+        height: Height,
+    ) -> Option<BlockReply> {
+        let is_valid = |reply: &BlockReply| match reply {
+            BlockReply::Found(FinalizedBlock { block, commit }) => {
+                block.header.height == height
+                    && block.header.body_hash == block.body.compute_hash()
+                    && self.spec.verify_commit(&block.header, commit).is_ok()
+            }
+            BlockReply::Missing(heights) => heights.contains(&height),
+        };
+        let route = Route::new_to_peer(self, peer);
+        route.fetch_valid_reply(&BlockQuery(height), is_valid).await.ok()
+    }
+}
