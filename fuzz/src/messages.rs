@@ -37,7 +37,6 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         block: block.clone(),
         entry_certificate: Some(certificate.clone()),
         earlier_prevotes: Some(certificate.clone()),
-        sent_at_ms: 2000,
     });
     let signature = derive_network_key(SENDER).sign(&block_hash);
     let part = build_parts(2, &[7; 100]).remove(3);
@@ -86,6 +85,8 @@ pub fn build_message_seeds() -> Seeds {
         Message::HeadQuery { nonce: 1 },
         Message::HeadReply(reply),
         Message::Head(height),
+        Message::Ping { nonce: 1 },
+        Message::Pong { nonce: 1, unix_ms: 2000 },
         Message::Blocks(vec![block.clone()]),
         Message::Checkpoint { block, state: chain::build_checkpoint_seeds().remove(0) },
         Message::SnapshotOffer { shard, summary: LEDGER.states[0].summary() },

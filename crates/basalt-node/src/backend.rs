@@ -167,7 +167,13 @@ mod tests {
             let height = shard_height.map(Height);
             let shards =
                 vec![ShardStatus { shard: ShardId(0), height, pending_count: 0, byte_budget: 0 }];
-            let status = NodeStatus { height: Height(100), standing, is_caught_up, shards };
+            let status = NodeStatus {
+                height: Height(100),
+                standing,
+                is_caught_up,
+                clock_offset_ms: 0,
+                shards,
+            };
             let phase = Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1));
             assert_eq!((phase, phase.is_ready()), expected, "{status:?}");
         }
@@ -176,6 +182,7 @@ mod tests {
     #[test]
     fn is_not_ready_once_the_head_stops_advancing() {
         let status = NodeStatus {
+            clock_offset_ms: 0,
             height: Height(100),
             standing: Standing::Voting,
             is_caught_up: true,

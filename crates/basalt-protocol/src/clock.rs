@@ -1,79 +1,76 @@
-//! Conversion of the schedule in the blocks to local time.
+//! Network time, and the conversion of the schedule in the blocks to local time.
+//!
+//! Network time is the stake-weighted median of the validators' wall clocks. It decides when heights
+//! start and which timestamps are proposed and prevoted. No safety rule reads it.
 
-use std::{collections::VecDeque, time::Duration};
-
-use basalt_types::Height;
+use std::time::Duration;
 
 use crate::context::Context;
 
-const SAMPLE_COUNT: usize = 9;
-/// Differences to the proposers' clocks below this value are attributed to transit time.
-const MAX_TRANSIT_MS: i64 = 400;
-const TYPICAL_TRANSIT_MS: i64 = 50;
-/// Added to each height while the schedule is in the future, so that the clocks catch up with it.
-const SLEW_MS: u32 = 20;
+/// A head whose timestamp is further in the future than this was finalized with wrong clocks.
+const MAX_ESTIMATE_ERROR_MS: u32 = 100;
+/// The block interval after such a head. It lets the clocks catch up with the timestamps.
+const SLEWED_INTERVAL_MS: u32 = 1020;
 
-/// Estimates the error of the wall clock from the clocks of recent proposers.
-#[derive(Default)]
-pub(crate) struct Clock {
-    /// Local arrival time minus the proposer's send time.
-    transit_samples_ms: VecDeque<i64>,
-    /// The height and arrival time of the latest proposal.
-    last_arrival: Option<(Height, Duration)>,
+/// Returns the lowest value that, with all lower ones, has more than half of the weight.
+fn find_weighted_median(mut weighted_values: Vec<(u64, u64)>) -> u64 {
+    weighted_values.sort_unstable();
+    let total_weight: u64 = weighted_values.iter().map(|&(_, weight)| weight).sum();
+    let mut cumulative_weight = 0;
+    let median = weighted_values.into_iter().find(|&(_, weight)| {
+        cumulative_weight += weight;
+        cumulative_weight > total_weight / 2
+    });
+    median.expect("total_weight is positive").0
 }
 
-impl Clock {
-    pub fn record_proposal(&mut self, context: &Context, sent_at_ms: u64) {
-        self.last_arrival = Some((context.height(), context.now));
-        if self.transit_samples_ms.len() == SAMPLE_COUNT {
-            self.transit_samples_ms.pop_front();
-        }
-        self.transit_samples_ms.push_back(context.unix_ms.wrapping_sub(sent_at_ms) as i64);
+impl Context {
+    /// Returns the network time, in milliseconds since the Unix epoch.
+    pub fn estimate_network_time_ms(&self) -> u64 {
+        let get_stake = |id| self.spec.get_validator(id).stake;
+        let own_clock = self.validator_id().map(|id| (id, self.unix_ms));
+        let known_clocks = self.iter_peer_clocks().chain(own_clock);
+        let mut clocks: Vec<_> =
+            known_clocks.map(|(id, time_ms)| (time_ms, get_stake(id))).collect();
+        // Faulty validators hold less than half of a quorum, so the median of one is within the
+        // range of the honest clocks. The local clock stands in for the stake that is missing.
+        let known_stake: u64 = clocks.iter().map(|&(_, stake)| stake).sum();
+        clocks.push((self.unix_ms, self.spec.quorum_stake().saturating_sub(known_stake)));
+        find_weighted_median(clocks)
     }
 
-    /// Returns when the height after the head starts: on schedule, but within one block interval
-    /// from now, whatever the clocks say.
-    pub fn compute_height_start(&self, context: &Context) -> Duration {
-        let network_time_ms = context.unix_ms.saturating_sub_signed(self.estimate_error_ms());
-        let delay_ms = context.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
-        let interval = Duration::from_millis(context.spec.parameters().block_interval_ms.into());
+    /// Returns by how much the local wall clock is ahead of the network time.
+    pub fn estimate_clock_offset_ms(&self) -> i64 {
+        self.unix_ms.wrapping_sub(self.estimate_network_time_ms()) as i64
+    }
+
+    /// Returns when the height after the head starts: on schedule, but within about one block
+    /// interval from now, whatever the clocks say. `height_start` must still be the head's.
+    pub fn compute_height_start(&self) -> Duration {
+        let network_time_ms = self.estimate_network_time_ms();
+        let delay_ms = self.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
         let delay = Duration::from_millis(delay_ms);
-        if delay <= interval {
-            return context.now + delay;
+        let interval = Duration::from_millis(self.spec.parameters().block_interval_ms.into());
+        if delay <= interval + self.scale_ms(MAX_ESTIMATE_ERROR_MS) {
+            return self.now + delay;
         }
-        // The head's own timestamp is in the future: this clock is slow, or a quorum's were fast.
-        // Waiting a whole interval after each block would add the voting time to every height.
-        let start = self.estimate_head_start(context).unwrap_or(context.now);
-        (start + interval + context.scale_ms(SLEW_MS)).clamp(context.now, context.now + interval)
+        // The timestamps are unusable, so heights start at multiples of the slewed interval.
+        let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
+        let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
+        let is_overdue =
+            self.now > self.height_start + phase + self.scale_ms(MAX_ESTIMATE_ERROR_MS);
+        if is_overdue { self.now } else { self.now + slewed_interval - phase }
     }
+}
 
-    /// Returns when the head's proposer started that height, without reading a wall clock.
-    fn estimate_head_start(&self, context: &Context) -> Option<Duration> {
-        let block = &context.recent_blocks.back()?.finalized.block;
-        let (_, arrival) =
-            self.last_arrival.filter(|&(height, _)| height == block.header.height)?;
-        let mut wait_ms = context.spec.parameters().endorsement_timeout_ms;
-        if block.body.chunks.len() == usize::from(context.spec.shard_count()) {
-            let certified_ms =
-                block.body.chunks.iter().map(|chunk| chunk.certified_after_ms).max()?;
-            wait_ms = wait_ms.min(certified_ms.into());
-        }
-        let get_region = |id| context.head.topology().get_region_index(id);
-        let is_remote = get_region(block.header.proposer) != get_region(context.validator_id()?);
-        let transit = context.scale_ms(if is_remote { TYPICAL_TRANSIT_MS as u32 } else { 0 });
-        arrival.checked_sub(Duration::from_millis(wait_ms.into()) + transit)
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    fn estimate_error_ms(&self) -> i64 {
-        let mut samples = Vec::from(self.transit_samples_ms.clone());
-        samples.sort_unstable();
-        let is_plausible = |sample: &i64| (-TYPICAL_TRANSIT_MS..MAX_TRANSIT_MS).contains(sample);
-        // A third of the proposers agreeing with the local clock outweighs slow or lying ones.
-        if samples.len() < 3
-            || 3 * samples.iter().filter(|sample| is_plausible(sample)).count() >= samples.len()
-        {
-            return 0;
-        }
-        samples[samples.len() / 2].saturating_sub(TYPICAL_TRANSIT_MS)
+    #[test]
+    fn median_follows_the_majority_of_the_weight() {
+        assert_eq!(find_weighted_median(vec![(u64::MAX, 33), (7, 1), (5, 33)]), 7);
+        assert_eq!(find_weighted_median(vec![(0, 33), (7, 33), (5, 1)]), 5);
+        assert_eq!(find_weighted_median(vec![(1, 0), (2, 1), (3, 1), (9, 3)]), 9);
     }
 }

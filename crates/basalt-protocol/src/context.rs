@@ -20,7 +20,7 @@ use crate::{
     Action, Completion, Event, HeightMessage, HeightStep, Job, Lane, Message, Node, NodeSetup, Now,
     Priority, ProtocolConfig, Role,
 };
-use crate::{peers::PeerRecords, quota::Quotas};
+use crate::{peers::PeerRecords, pings::Pings, quota::Quotas};
 
 /// Number of finalized blocks kept in memory.
 const RECENT_BLOCK_COUNT: usize = 16;
@@ -74,6 +74,7 @@ pub(crate) struct Context {
     pub recent_blocks: VecDeque<RecentBlock>,
     pub rng: ChaCha8Rng,
     pub peers: PeerRecords,
+    pub pings: Pings,
     pub punctuality: Punctuality,
     pub quotas: Quotas,
     pub actions: Vec<Action>,
@@ -95,6 +96,7 @@ impl Context {
             Role::Observer { .. } => None,
         };
         Self {
+            pings: Pings::new(&setup.spec),
             punctuality: Punctuality::new(&setup.spec),
             spec: setup.spec,
             config: setup.config,

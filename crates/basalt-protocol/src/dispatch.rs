@@ -64,6 +64,12 @@ impl Node {
                 self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
                 self.read_barrier.handle_reply(context, from, &reply);
             }
+            (Message::Ping { nonce }, Some(from)) => {
+                context.send([from], Message::Pong { nonce, unix_ms: context.unix_ms })
+            }
+            (Message::Pong { nonce, unix_ms }, Some(from)) => {
+                context.handle_pong(from, nonce, unix_ms)
+            }
             (Message::Head(height), Some(from)) => {
                 self.block_sync.record_claim(context, from, height)
             }
@@ -192,7 +198,6 @@ impl Node {
             HeightMessage::Proposal { proposal, signature, should_relay } => {
                 current.consensus.handle_proposal(
                     context,
-                    &mut self.clock,
                     from,
                     (proposal, signature),
                     should_relay,

@@ -20,6 +20,7 @@ mod job;
 mod message;
 mod node;
 mod peers;
+mod pings;
 mod quota;
 mod recovery;
 mod replica;

@@ -43,8 +43,6 @@ pub struct Proposal {
     pub entry_certificate: Option<VoteCertificate>,
     /// The prevotes of an earlier round for the same block, if it is proposed again.
     pub earlier_prevotes: Option<VoteCertificate>,
-    /// The proposer's wall clock, from which nodes estimate the error of their own.
-    pub sent_at_ms: u64,
 }
 
 impl Proposal {
@@ -159,6 +157,15 @@ pub enum Message {
         index: u32,
         bytes: Vec<u8>,
     },
+    /// Asks a validator for an immediate reply, to measure its round trip and its clock.
+    Ping {
+        nonce: u64,
+    },
+    /// Answers a `Ping` with the sender's wall clock.
+    Pong {
+        nonce: u64,
+        unix_ms: u64,
+    },
 }
 
 impl Message {
@@ -170,6 +177,8 @@ impl Message {
             | Self::HeadQuery { .. }
             | Self::HeadReply(_)
             | Self::Head(_)
+            | Self::Ping { .. }
+            | Self::Pong { .. }
             | Self::Request(_) => Priority::Consensus,
             Self::Transactions { .. } | Self::Receipts(_) | Self::Chunks(_) => {
                 Priority::Transactions

@@ -12,7 +12,7 @@ use crate::witness::{Aggregator, EndorsementWriter, Endorser, Producer};
 use crate::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
-    Standing, block_sync::BlockSync, clock::Clock, context::Context, early_messages::EarlyMessages,
+    Standing, block_sync::BlockSync, context::Context, early_messages::EarlyMessages,
     replica::Replica, retention::Retention, server::Server,
 };
 
@@ -82,7 +82,6 @@ pub struct Node {
     pub(crate) context: Context,
     pub(crate) current: CurrentHeight,
     pub(crate) early_messages: EarlyMessages,
-    pub(crate) clock: Clock,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) endorsement_writer: EndorsementWriter,
     pub(crate) recovery: Recovery,
@@ -118,7 +117,6 @@ impl Node {
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
             early_messages: EarlyMessages::default(),
-            clock: Clock::default(),
             endorsement_writer: EndorsementWriter::default(),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
@@ -163,6 +161,11 @@ impl Node {
         self.context.next_deadline
     }
 
+    /// Returns the monotonic time at which the height after the head starts.
+    pub fn get_height_start(&self) -> Duration {
+        self.context.height_start
+    }
+
     /// Returns the views of the stored shards.
     pub fn get_shard_views(&self) -> BTreeMap<ShardId, SharedShardView> {
         self.replicas
@@ -195,7 +198,7 @@ impl Node {
         self.server.publish_block(context, &finalized);
         self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
         context.advance_head(finalized.clone(), head.clone());
-        context.height_start = self.clock.compute_height_start(context);
+        context.height_start = context.compute_height_start();
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
@@ -229,6 +232,7 @@ impl Node {
     fn poll_duties(&mut self) {
         let (context, current) = (&mut self.context, &mut self.current);
         let round = current.consensus.round();
+        context.poll_pings();
         current.endorser.poll(context);
         self.endorsement_writer.poll(context);
         current.aggregators.values_mut().for_each(|aggregator| aggregator.poll(context, round));
@@ -308,6 +312,7 @@ impl Node {
                 height,
                 standing,
                 is_caught_up,
+                clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));
         }

@@ -1,6 +1,6 @@
 //! Metrics derived from the protocol's events.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_mempool::AdmissionError;
@@ -46,6 +46,7 @@ macro_rules! define_protocol_metrics {
 define_protocol_metrics! {
     height: Gauge, "Height of the latest finalized block";
     ready: Gauge, "1 if the node has caught up and, as a validator, votes";
+    clock_offset_seconds: Gauge<f64, AtomicU64>, "Local wall clock minus the validators' median";
     height_step_seconds: Labeled<Histogram> = Labeled::new_with_constructor(create_step_histogram),
         "Time from the start of a height to each step";
     chunk_certified_seconds: Histogram = create_step_histogram(),
@@ -150,6 +151,7 @@ impl ProtocolMetrics {
 
     fn record_status(&self, status: &NodeStatus) {
         self.height.set(status.height.0 as i64);
+        self.clock_offset_seconds.set(status.clock_offset_ms as f64 / 1000.0);
         for shard in &status.shards {
             let labels = &[("shard", shard.shard.0)];
             let lag_blocks = status.height.count_blocks_since(shard.height.unwrap_or_default());

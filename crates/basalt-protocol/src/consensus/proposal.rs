@@ -10,8 +10,7 @@ use rand::seq::SliceRandom;
 
 use super::{AcknowledgementPool, Assembler, Consensus, TIMEOUT_STEP_MS};
 use crate::{
-    HeightMessage, HeightStep, Proposal, clock::Clock, context::Context, retry::Retry,
-    write_ahead::WriteAhead,
+    HeightMessage, HeightStep, Proposal, context::Context, retry::Retry, write_ahead::WriteAhead,
 };
 
 /// Up to this many validators, the proposer sends to each of them itself.
@@ -29,7 +28,6 @@ impl Consensus {
     pub fn handle_proposal(
         &mut self,
         context: &mut Context,
-        clock: &mut Clock,
         from: ValidatorId,
         (proposal, signature): (Arc<Proposal>, Signature),
         should_relay: bool,
@@ -83,7 +81,6 @@ impl Consensus {
         }
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
-            clock.record_proposal(context, proposal.sent_at_ms);
             let prevoted_round =
                 proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
             self.round_state.proposal =
@@ -106,7 +103,9 @@ impl Consensus {
             None => {
                 header.proposer == self.round_state.proposer
                     && header.timestamp_ms
-                        <= context.unix_ms.max(context.head.get_next_timestamp_ms())
+                        <= context
+                            .estimate_network_time_ms()
+                            .max(context.head.get_next_timestamp_ms())
             }
         }
     }
@@ -130,13 +129,11 @@ impl Consensus {
         {
             context.report_step(HeightStep::BlockProposed);
             let entry_certificate = self.round_state.entry_certificate.clone();
-            let sent_at_ms = context.unix_ms;
             let proposal = Arc::new(Proposal {
                 round: self.round(),
                 block,
                 entry_certificate,
                 earlier_prevotes,
-                sent_at_ms,
             });
             let signature = context
                 .identity()
@@ -237,8 +234,8 @@ fn build_block(
         let share = identity.sign_statement(Statement::SeedReveal { height: context.height() });
         body.seed_reveal = context.spec.scheme().aggregate_shares(&[share]);
     }
-    let lagging_ms =
-        context.unix_ms.saturating_sub(context.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64);
+    let max_lag_ms = context.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
+    let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);
     let timestamp_ms = context.head.get_next_timestamp_ms().max(lagging_ms);
     context
         .head

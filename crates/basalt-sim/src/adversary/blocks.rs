@@ -61,17 +61,14 @@ impl Adversary {
         let (proposer, header) =
             (head.duties().get_proposer(original.round), &original.block.header);
         let (mut body, mut timestamp_ms) = (original.block.body.clone(), header.timestamp_ms);
-        let mut sent_at_ms = original.sent_at_ms;
         match behavior {
             Behavior::Equivocate => drop(body.chunks.pop()),
             Behavior::FalseAbsence => {
                 body.acknowledgements.iter_mut().for_each(|record| self.mark_late(record))
             }
             Behavior::FalseTime => {
-                let offset_ms = self.rng.random_range(-MAX_FALSE_OFFSET_MS..MAX_FALSE_OFFSET_MS);
-                sent_at_ms = sent_at_ms.saturating_add_signed(offset_ms);
                 if self.rng.random_bool(0.3) {
-                    timestamp_ms = timestamp_ms.max(sent_at_ms);
+                    timestamp_ms = timestamp_ms.max(self.falsify_time(timestamp_ms));
                 }
             }
             _ => {
@@ -86,7 +83,12 @@ impl Adversary {
             is_base_proposer.then(|| self.sign_jointly([proposer].into_iter(), reveal));
         let block =
             head.build_block(proposer, timestamp_ms, body).expect("only signatures are invalid");
-        Proposal { block: Arc::new(block), earlier_prevotes: None, sent_at_ms, ..original.clone() }
+        Proposal { block: Arc::new(block), earlier_prevotes: None, ..original.clone() }
+    }
+
+    pub(super) fn falsify_time(&mut self, time_ms: u64) -> u64 {
+        let offset_ms = self.rng.random_range(-MAX_FALSE_OFFSET_MS..MAX_FALSE_OFFSET_MS);
+        time_ms.saturating_add_signed(offset_ms)
     }
 
     /// Gives `chunk` a false state root, endorsed only by the Byzantine members of its committee.

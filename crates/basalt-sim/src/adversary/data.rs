@@ -29,6 +29,7 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
         },
         Message::Chunks(_) | Message::Receipts(_) => &[CorruptData, WithholdData],
         Message::HeadReply(_) | Message::Head(_) => &[FalseHead],
+        Message::Pong { .. } => &[FalseTime],
         Message::Blocks(_)
         | Message::Checkpoint { .. }
         | Message::ChunkHeaders(_)
@@ -92,6 +93,7 @@ impl Adversary {
                 message => mutate_value(&mut self.rng, message),
             },
             (_, Message::HeadReply(reply)) => self.falsify_reply(reply),
+            (_, Message::Pong { unix_ms, .. }) => *unix_ms = self.falsify_time(*unix_ms),
             (_, Message::Head(height)) => *height = self.falsify_height(*height),
             (_, message) => mutate_value(&mut self.rng, message),
         }

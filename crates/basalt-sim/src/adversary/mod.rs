@@ -57,7 +57,7 @@ pub enum Behavior {
     SelectiveCollector,
     /// Proposes blocks that record honest validators as late.
     FalseAbsence,
-    /// Proposes with a false clock reading or a future timestamp.
+    /// Answers pings with a false clock, and proposes future timestamps.
     FalseTime,
     /// Serves changed blocks, checkpoints, chunk headers and snapshots, or none.
     FalseSyncData,

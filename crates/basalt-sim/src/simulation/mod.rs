@@ -152,6 +152,11 @@ impl Simulation {
         self.machines[node.as_index()].process.as_ref()?.status.as_ref()
     }
 
+    /// Returns when `node` starts the height after its head, or `None` while it is stopped.
+    pub fn get_height_start(&self, node: PeerId) -> Option<Duration> {
+        Some(self.machines[node.as_index()].process.as_ref()?.node.get_height_start())
+    }
+
     /// Returns the total size of the files of `node`.
     pub fn count_disk_bytes(&self, node: PeerId) -> u64 {
         self.machines[node.as_index()].disk.count_used_bytes()
