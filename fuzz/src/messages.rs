@@ -47,7 +47,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::Endorsement { shard, chunk_hash: header.compute_hash(), share },
         HeightMessage::ChunkAnnouncement { header, seat_count: 4, witness_bytes: 100 },
         HeightMessage::CertifiedChunk(Box::new(included)),
-        HeightMessage::Acknowledgement(share),
+        HeightMessage::Acknowledgement { share, is_stalling: false },
         HeightMessage::Proposal { proposal, signature, should_relay: false },
         HeightMessage::Vote(signed),
         HeightMessage::Certificate(certificate),

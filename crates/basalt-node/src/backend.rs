@@ -171,6 +171,7 @@ mod tests {
                 height: Height(100),
                 standing,
                 is_caught_up,
+                is_stalling: false,
                 clock_offset_ms: 0,
                 shards,
             };
@@ -182,6 +183,7 @@ mod tests {
     #[test]
     fn is_not_ready_once_the_head_stops_advancing() {
         let status = NodeStatus {
+            is_stalling: false,
             clock_offset_ms: 0,
             height: Height(100),
             standing: Standing::Voting,

@@ -192,8 +192,8 @@ impl Node {
             HeightMessage::CertifiedChunk(chunk) => {
                 current.assembler.handle_chunk(context, from, *chunk)
             }
-            HeightMessage::Acknowledgement(share) => {
-                current.acknowledgements.handle_share(context, from, share)
+            HeightMessage::Acknowledgement { share, is_stalling } => {
+                current.acknowledgements.handle_share(context, from, share, is_stalling)
             }
             HeightMessage::Proposal { proposal, signature, should_relay } => {
                 current.consensus.handle_proposal(

@@ -88,6 +88,8 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// Whether the node has reached the head that a quorum reported after its start.
     pub is_caught_up: bool,
+    /// Whether the node's timers have repeatedly fired late. A validator then declines its duties.
+    pub is_stalling: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
     pub clock_offset_ms: i64,
     /// The stored shards.

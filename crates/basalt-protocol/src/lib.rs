@@ -27,6 +27,7 @@ mod replica;
 mod retention;
 mod retry;
 mod server;
+mod stall_detector;
 mod tally;
 mod witness;
 mod write_ahead;

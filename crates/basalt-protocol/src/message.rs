@@ -68,8 +68,9 @@ pub enum HeightMessage {
     Endorsement { shard: ShardId, chunk_hash: Hash, share: SignatureShare },
     /// Aggregator to block proposers.
     CertifiedChunk(Box<IncludedChunk>),
-    /// Validator to block proposers: its acknowledgement of the parent block.
-    Acknowledgement(SignatureShare),
+    /// Validator to block proposers: its acknowledgement of the parent block. With `is_stalling`
+    /// it asks to be recorded as late, and so to be passed over for duties.
+    Acknowledgement { share: SignatureShare, is_stalling: bool },
     /// Block proposer to relays, and relay to its group.
     Proposal { proposal: Arc<Proposal>, signature: Signature, should_relay: bool },
     /// Voter to collectors.

@@ -13,7 +13,7 @@ use crate::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
     Standing, block_sync::BlockSync, context::Context, early_messages::EarlyMessages,
-    replica::Replica, retention::Retention, server::Server,
+    replica::Replica, retention::Retention, server::Server, stall_detector::StallDetector,
 };
 
 /// The node is polled at least this often.
@@ -82,6 +82,7 @@ pub struct Node {
     pub(crate) context: Context,
     pub(crate) current: CurrentHeight,
     pub(crate) early_messages: EarlyMessages,
+    stall_detector: StallDetector,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) endorsement_writer: EndorsementWriter,
     pub(crate) recovery: Recovery,
@@ -117,6 +118,7 @@ impl Node {
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
             early_messages: EarlyMessages::default(),
+            stall_detector: StallDetector::default(),
             endorsement_writer: EndorsementWriter::default(),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
@@ -210,7 +212,9 @@ impl Node {
 
     fn poll(&mut self) {
         let context = &mut self.context;
+        let timer_deadline = context.next_deadline;
         context.next_deadline = context.now + context.scale_ms(MAX_POLL_INTERVAL_MS);
+        self.stall_detector.poll(context, timer_deadline);
         self.recovery.poll(context, self.write_ahead.record());
         if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
             self.write_ahead.invalidate_log();
@@ -291,7 +295,10 @@ impl Node {
         self.write_ahead.send_after_sync(
             context,
             proposers.to_vec(),
-            HeightMessage::Acknowledgement(share),
+            HeightMessage::Acknowledgement {
+                share,
+                is_stalling: self.stall_detector.is_stalling(context),
+            },
         );
     }
 
@@ -312,6 +319,7 @@ impl Node {
                 height,
                 standing,
                 is_caught_up,
+                is_stalling: self.stall_detector.is_stalling(&self.context),
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));

@@ -46,6 +46,7 @@ macro_rules! define_protocol_metrics {
 define_protocol_metrics! {
     height: Gauge, "Height of the latest finalized block";
     ready: Gauge, "1 if the node has caught up and, as a validator, votes";
+    stalling: Gauge, "1 if the process is repeatedly suspended";
     clock_offset_seconds: Gauge<f64, AtomicU64>, "Local wall clock minus the validators' median";
     height_step_seconds: Labeled<Histogram> = Labeled::new_with_constructor(create_step_histogram),
         "Time from the start of a height to each step";
@@ -151,6 +152,7 @@ impl ProtocolMetrics {
 
     fn record_status(&self, status: &NodeStatus) {
         self.height.set(status.height.0 as i64);
+        self.stalling.set(status.is_stalling.into());
         self.clock_offset_seconds.set(status.clock_offset_ms as f64 / 1000.0);
         for shard in &status.shards {
             let labels = &[("shard", shard.shard.0)];

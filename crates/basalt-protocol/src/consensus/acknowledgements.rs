@@ -18,6 +18,8 @@ pub(crate) struct AcknowledgementPool {
     first_arrival: Option<Duration>,
     late_after: Option<Duration>,
     late_signers: Vec<ValidatorId>,
+    /// Signers that have asked to be recorded as late.
+    stalling_signers: Vec<ValidatorId>,
     next_aggregation: Duration,
     latest: Option<Acknowledgements>,
 }
@@ -29,6 +31,7 @@ impl AcknowledgementPool {
             first_arrival: None,
             late_after: None,
             late_signers: Vec::new(),
+            stalling_signers: Vec::new(),
             next_aggregation: context.now,
             latest: None,
         }
@@ -50,10 +53,17 @@ impl AcknowledgementPool {
         self.tally.has_share(signer)
     }
 
-    pub fn handle_share(&mut self, context: &Context, from: ValidatorId, share: SignatureShare) {
+    pub fn handle_share(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        share: SignatureShare,
+        is_stalling: bool,
+    ) {
         if !self.tally.add_share(from, share, context.spec.get_validator(from).stake) {
             return;
         }
+        self.stalling_signers.extend(is_stalling.then_some(from));
         self.first_arrival.get_or_insert(context.now);
         if self.tally.weight() >= context.spec.quorum_stake()
             && context.now
@@ -81,14 +91,15 @@ impl AcknowledgementPool {
         self.next_aggregation = context.now + context.scale_ms(AGGREGATION_INTERVAL_MS);
         if let Some(verified) = self.tally.finish_aggregation(context, output) {
             let validator_count = context.spec.validator_count();
-            let late = Bitmap::from_indexes(
-                validator_count,
-                self.late_signers.iter().map(|id| id.as_index()),
-            );
-            self.latest = Some(Acknowledgements {
+            let build_record = |late: &[ValidatorId]| Acknowledgements {
                 aggregate: verified.to_aggregate_signature(validator_count),
-                late,
-            });
+                late: Bitmap::from_indexes(validator_count, late.iter().map(|id| id.as_index())),
+            };
+            // If over a third of stake stalls, the network is overloaded and nobody can take over
+            // the duties. A record without a timely quorum would also hide stopped validators.
+            let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
+            let has_quorum = record.sum_timely_stake(&context.spec) >= context.spec.quorum_stake();
+            self.latest = Some(if has_quorum { record } else { build_record(&self.late_signers) });
         }
     }
 }

@@ -20,7 +20,7 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             }
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],
-            HeightMessage::Acknowledgement(_) => &[InvalidShares, FalseSnapshotOffers],
+            HeightMessage::Acknowledgement { .. } => &[InvalidShares, FalseSnapshotOffers],
             HeightMessage::CertifiedChunk(_) => {
                 &[ShortCertificate, ForgedCertificate, SelectiveCollector]
             }
@@ -68,7 +68,7 @@ impl Adversary {
             }
             (_, Message::AtHeight(height, message)) => match message {
                 HeightMessage::Endorsement { share, .. }
-                | HeightMessage::Acknowledgement(share)
+                | HeightMessage::Acknowledgement { share, .. }
                 | HeightMessage::Vote(basalt_protocol::SignedVote { share, .. }) => {
                     // The first byte makes the share invalid, and the last one makes it malformed.
                     share.0[if self.rng.random() { 0 } else { 95 }] ^= 2;

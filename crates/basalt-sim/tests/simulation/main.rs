@@ -8,4 +8,5 @@ mod flooding;
 mod mutation;
 mod recovery;
 mod seeds;
+mod stalls;
 mod support;

@@ -1,0 +1,77 @@
+use std::time::Duration;
+
+use basalt_sim::{BlockRecord, Fault, FaultKind, Outage, Scenario, Simulation};
+use basalt_types::{PeerId, ValidatorId};
+
+use crate::support::*;
+
+const STALLS_START: Duration = Duration::from_secs(6);
+const STALLS_END: Duration = Duration::from_secs(60);
+const STALL_PERIOD: Duration = Duration::from_millis(370);
+
+/// Pauses the first `stalling_count` validators for `pause_ms` of every period, at different phases,
+/// and runs until 6 s after the first pause.
+fn start_stalls(mut scenario: Scenario, stalling_count: u16, pause_ms: u64) -> Simulation {
+    let duration = Duration::from_millis(pause_ms);
+    for index in 0..stalling_count {
+        let first_start = STALLS_START + STALL_PERIOD * index.into() / stalling_count.into();
+        let starts = (0..).map(|period_index| first_start + STALL_PERIOD * period_index);
+        for start in starts.take_while(|&start| start < STALLS_END) {
+            let nodes = vec![PeerId(index)];
+            scenario.faults.push(Fault { start, duration, nodes, kind: FaultKind::Pause });
+        }
+    }
+    let mut simulation = Simulation::new(scenario);
+    assert_eq!(simulation.run_for(STALLS_START + 6 * SECOND), Ok(()));
+    simulation
+}
+
+fn list_absent_ids(record: &BlockRecord) -> Vec<u16> {
+    let validators = record.head.spec().iter_validators();
+    validators.filter(|&id| !record.head.duties().is_present(id)).map(|id| id.0).collect()
+}
+
+#[test]
+fn stalling_validators_decline_their_duties_until_the_stalls_end() -> TestResult {
+    let mut scenario = Scenario::new(1, 18, 4);
+    scenario.stakes[..2].fill(2000);
+    scenario.config.max_direct_bytes = 0;
+    let mut simulation = start_stalls(scenario, 2, 330);
+    let blocks = finalize_blocks(&mut simulation, 45)?;
+    assert_eq!(count_chunks(blocks), 4 * 45);
+    for record in blocks {
+        assert_eq!(list_absent_ids(record), [0, 1], "height {}", record.head.height());
+    }
+    // Their acknowledgements still confirm that chunks are durable.
+    let head = simulation.head();
+    let acknowledged_height = head.state().get_acknowledged_height(ValidatorId(0));
+    assert!(head.height().count_blocks_since(acknowledged_height) <= 8);
+
+    simulation.run_for(STALLS_END + 14 * SECOND - simulation.now())?;
+    assert!(list_absent_ids(&finalize_blocks(&mut simulation, 1)?[0]).is_empty());
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn stalls_of_all_validators_keep_their_duties_and_reveal_a_stopped_one() -> TestResult {
+    let mut simulation =
+        start_stalls(Scenario { region_count: 1, ..Scenario::new(1, 10, 2) }, 9, 200);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(9)], STALLS_END);
+    simulation.run_for(15 * SECOND)?;
+    assert!((0..9).all(|index| simulation.get_status(PeerId(index)).unwrap().is_stalling));
+    for record in finalize_blocks(&mut simulation, 20)? {
+        assert_eq!(list_absent_ids(record), [9], "height {}", record.head.height());
+    }
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn two_long_pauses_are_not_stalling() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+    for expected in [false, false, true] {
+        simulation.inject_fault(FaultKind::Pause, [PeerId(0)], SECOND);
+        simulation.run_for(3 * SECOND)?;
+        assert_eq!(simulation.get_status(PeerId(0)).unwrap().is_stalling, expected);
+    }
+    Ok(())
+}
