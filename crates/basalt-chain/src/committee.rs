@@ -1,9 +1,11 @@
 //! Committees: the seats that certify one shard's chunk at one height.
 //!
-//! Seats are drawn independently, in proportion to stake, and each has equal weight. A smaller
-//! committee is a prefix of the seats of a larger one. The draw ignores attendance.
+//! Validators are drawn in proportion to stake, and each seat has equal weight. A smaller committee
+//! is a prefix of the draws of a larger one. The draw ignores attendance.
 
-use basalt_types::{Bitmap, CommitteeSize, Hash, ShardId, ValidatorId};
+use basalt_types::{
+    Bitmap, CommitteeSize, Hash, SeatDraw, ShardId, ValidatorId, count_stake_seats,
+};
 
 use crate::draw::{Purpose, generate_fractions};
 use crate::topology::Topology;
@@ -43,17 +45,31 @@ impl Committee {
         if !excludes_replicas(spec.sum_stake(excluded.iter().copied()), spec.total_stake()) {
             excluded = &[];
         }
-        let seats = generate_fractions(seed, Purpose::Committee(shard))
+        let mut draws = generate_fractions(seed, Purpose::Committee(shard))
             .map(|fraction| topology.all_validators.select_validator(fraction))
             .filter(|validator| !excluded.contains(validator));
         let mut members: Vec<Member> = Vec::new();
         let mut member_indexes: Vec<Option<u16>> = vec![None; spec.validator_count()];
-        for validator in seats.take(size.seat_count.into()) {
+        let mut free_seats = size.seat_count;
+        while free_seats > 0 {
+            let validator = draws.next().expect("the stream is infinite");
+            let seat_count = match (size.get_draw(), member_indexes[validator.as_index()]) {
+                (SeatDraw::WithReplacement, _) => 1,
+                (SeatDraw::WithoutReplacement, Some(_)) => 0,
+                (SeatDraw::WithoutReplacement, None) => {
+                    let stake = spec.get_validator(validator).stake;
+                    count_stake_seats(stake, spec.total_stake()).min(free_seats)
+                }
+            };
+            if seat_count == 0 {
+                continue;
+            }
             let member_index = *member_indexes[validator.as_index()].get_or_insert_with(|| {
                 members.push(Member { validator, seat_count: 0 });
                 members.len() as u16 - 1
             });
-            members[usize::from(member_index)].seat_count += 1;
+            members[usize::from(member_index)].seat_count += seat_count;
+            free_seats -= seat_count;
         }
         Self { size, members }
     }

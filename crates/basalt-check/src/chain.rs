@@ -18,6 +18,9 @@ const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
 const STALL_BLOCKS: u64 = 4;
 /// An endorser count is a violation if it can hold a quorum with at most this probability.
 const MAX_FALSE_ALARM_PROBABILITY: f64 = 1e-12;
+/// In a larger committee, a seat stands for `1 / TOTAL_STAKE_SEATS` of the stake.
+const MAX_INDEPENDENT_SEATS: u32 = 4096;
+const TOTAL_STAKE_SEATS: u128 = 20_000;
 
 #[derive(Deserialize)]
 pub struct ChunkHeader {
@@ -113,7 +116,11 @@ impl Chain {
                 u64::from(quorum) * 3 > u64::from(seat_count) * 2,
                 "quorum {quorum} does not exceed 2/3 of seat_count {seat_count}"
             );
-            permitted_counts.push(compute_min_endorser_count(&stakes, size)..=seat_count);
+            let min_count = match seat_count {
+                ..=MAX_INDEPENDENT_SEATS => compute_min_endorser_count(&stakes, size),
+                _ => count_largest_holders(&stakes, quorum),
+            };
+            permitted_counts.push(min_count..=seat_count);
         }
         for Block { height, chunks, .. } in &self.blocks {
             for ChunkHeader { shard, seat_count, endorser_count, .. } in chunks {
@@ -129,6 +136,18 @@ impl Chain {
         let chunk_count: usize = self.blocks.iter().map(|block| block.chunks.len()).sum();
         report.add_coverage(format!("blocks: hashes of heights {:?}; seat and endorser counts of {chunk_count} chunks, without signatures", self.heights));
     }
+}
+
+/// Returns the fewest validators whose stake is worth `seat_count` seats.
+fn count_largest_holders(ascending_stakes: &[u64], seat_count: u32) -> u32 {
+    let stakes = ascending_stakes.iter().rev().map(|&stake| u128::from(stake));
+    let required = stakes.clone().sum::<u128>() * u128::from(seat_count);
+    let mut held = 0;
+    let is_insufficient = |stake: &u128| {
+        held += TOTAL_STAKE_SEATS * stake;
+        held < required
+    };
+    stakes.take_while(is_insufficient).count() as u32 + 1
 }
 
 /// The API shows the number of endorsers but not their seats. This returns the fewest validators

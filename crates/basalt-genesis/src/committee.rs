@@ -3,7 +3,7 @@
 use std::fmt;
 
 use basalt_chain::sizing;
-use basalt_types::{CommitteeSize, Genesis};
+use basalt_types::{CommitteeSize, Genesis, SeatDraw};
 
 use crate::PlanError;
 
@@ -34,8 +34,7 @@ impl Default for CommitteePolicy {
 impl CommitteePolicy {
     /// Fixes one size of `seat_count` seats, whose quorum is more than two-thirds of them.
     pub fn set_seat_count(&mut self, seat_count: u16) {
-        let quorum = (2 * u32::from(seat_count) / 3 + 1) as u16;
-        self.sizes = vec![CommitteeSize { seat_count, quorum }];
+        self.sizes = vec![CommitteeSize::new(seat_count)];
     }
 
     /// Sets `genesis.committee_sizes`.
@@ -82,7 +81,12 @@ impl CommitteeReport {
 impl fmt::Display for CommitteeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let describe_size =
-            |size: &CommitteeSize| format!("{} seats (quorum {})", size.seat_count, size.quorum);
+            |size @ CommitteeSize { seat_count, quorum }: &CommitteeSize| match size.get_draw() {
+                SeatDraw::WithReplacement => format!("{seat_count} seats (quorum {quorum})"),
+                SeatDraw::WithoutReplacement => {
+                    format!("{seat_count} seats without replacement (quorum {quorum})")
+                }
+            };
         write!(
             formatter,
             "{}; tolerates {:.1}% faulty stake; yearly capture risk {:.1e} at 33.3%",

@@ -52,6 +52,26 @@ impl Default for Parameters {
     }
 }
 
+/// Number of seats that the whole stake is worth in a draw without replacement.
+pub const TOTAL_STAKE_SEATS: u16 = 20_000;
+/// Committees with more seats are drawn without replacement.
+pub const MAX_INDEPENDENT_SEATS: u16 = 4096;
+
+/// How validators, drawn in proportion to stake, fill the seats of a committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeatDraw {
+    /// Each draw fills one seat.
+    WithReplacement,
+    /// A validator is drawn at most once, and fills the seats that its stake is worth.
+    WithoutReplacement,
+}
+
+/// Returns the seats that `stake` is worth in a draw without replacement. It rounds down, so no set
+/// of validators holds more than its share of [`TOTAL_STAKE_SEATS`].
+pub fn count_stake_seats(stake: u64, total_stake: u64) -> u16 {
+    (u128::from(stake) * u128::from(TOTAL_STAKE_SEATS) / u128::from(total_stake)) as u16
+}
+
 /// A permitted committee size and the number of its seats that certify a chunk.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -61,6 +81,23 @@ impl Default for Parameters {
 pub struct CommitteeSize {
     pub seat_count: u16,
     pub quorum: u16,
+}
+
+impl CommitteeSize {
+    /// Returns `seat_count` seats with the lowest quorum above two-thirds.
+    pub const fn new(seat_count: u16) -> Self {
+        let quorum = (2 * seat_count as u32 / 3 + 1) as u16;
+        Self { seat_count, quorum }
+    }
+
+    /// Returns how the seats are filled.
+    pub fn get_draw(self) -> SeatDraw {
+        if self.seat_count <= MAX_INDEPENDENT_SEATS {
+            SeatDraw::WithReplacement
+        } else {
+            SeatDraw::WithoutReplacement
+        }
+    }
 }
 
 /// A currency with a fixed supply.
@@ -116,7 +153,7 @@ pub struct Genesis {
     pub name: String,
     /// Limits and timings.
     pub parameters: Parameters,
-    /// Permitted committee sizes, in ascending order.
+    /// Permitted committee sizes, in ascending order of `seat_count`.
     pub committee_sizes: Vec<CommitteeSize>,
     /// Indexed by `CurrencyId`.
     pub currencies: Vec<Currency>,
@@ -180,7 +217,8 @@ impl Genesis {
         check_range("first_registrar_account", self.first_registrar_account.0, 0, last_start)?;
         self.validate_parameters()?;
         self.validate_currencies()?;
-        self.validate_validators()
+        self.validate_validators()?;
+        self.validate_committee_sizes()
     }
 
     /// Checks every proof of possession, at about 1 ms per validator.
@@ -211,11 +249,21 @@ impl Genesis {
             1 << 15,
         )?;
         check_range("max_batch_credits", parameters.max_batch_credits, 1, min_applied_credits)?;
+        Ok(())
+    }
+
+    fn validate_committee_sizes(&self) -> Result<(), GenesisError> {
         check_range("committee_sizes length", self.committee_sizes.len(), 1, 8)?;
+        let stakes = self.validators.iter().map(|validator| validator.stake);
+        let total_stake = stakes.clone().sum();
+        let held_seats: u16 = stakes.map(|stake| count_stake_seats(stake, total_stake)).sum();
+        // A draw without replacement may leave out replicas with up to an eighth of the stake.
+        let max_seat_count =
+            held_seats.saturating_sub(TOTAL_STAKE_SEATS / 8).max(MAX_INDEPENDENT_SEATS);
         let mut min_seat_count = 1;
         for size in &self.committee_sizes {
             let seat_count = u64::from(size.seat_count);
-            check_range("seat_count", seat_count, min_seat_count, 4096)?;
+            check_range("seat_count", seat_count, min_seat_count, max_seat_count.into())?;
             check_range("quorum", size.quorum, 2 * seat_count / 3 + 1, seat_count)?;
             min_seat_count = seat_count + 1;
         }

@@ -29,8 +29,9 @@ pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
 pub use ed25519::{PublicKey, SecretKey, Signature};
 pub use genesis::{
     CommitteeSize, Currency, GENESIS_VERSION, Genesis, GenesisError, GenesisShard,
-    GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT, MAX_SHARD_COUNT,
-    MAX_VALIDATOR_COUNT, Parameters,
+    GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS,
+    MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw, TOTAL_STAKE_SEATS,
+    count_stake_seats,
 };
 pub use hash::{Hash, HashDomain};
 pub use ids::{

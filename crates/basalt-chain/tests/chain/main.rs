@@ -6,3 +6,4 @@ mod duties;
 mod fixture;
 mod seed_bias;
 mod sizing;
+mod without_replacement;

@@ -1,5 +1,5 @@
 use basalt_chain::sizing::*;
-use basalt_types::CommitteeSize;
+use basalt_types::{CommitteeSize, SeatDraw};
 
 use crate::fixture::build_genesis;
 
@@ -19,7 +19,9 @@ fn derives_safe_sizes_and_rates_a_dozen_seats_as_unsafe() {
 
     genesis.committee_sizes = derive_committee_sizes(&genesis, 1.0 / 3.0).unwrap();
     assert_eq!(genesis.validate(), Ok(()));
-    assert!((144..=156).contains(&genesis.committee_sizes.last().unwrap().seat_count));
+    let largest =
+        genesis.committee_sizes.iter().rfind(|size| size.get_draw() == SeatDraw::WithReplacement);
+    assert!((144..=156).contains(&largest.unwrap().seat_count));
     assert!(compute_yearly_risk(&genesis, 1.0 / 3.0) <= MAX_YEARLY_RISK);
     assert_eq!(compute_tolerated_stake(&genesis), 1.0 / 3.0);
     assert_eq!(derive_committee_sizes(&genesis, 0.7), Err(SizingError { faulty_stake: 0.7 }));

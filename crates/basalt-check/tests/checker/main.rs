@@ -37,6 +37,18 @@ fn requires_one_chain() {
 }
 
 #[test]
+fn requires_over_a_third_of_stake_in_a_committee_without_replacement() {
+    for (endorser_count, expected) in [(10, &[P2][..]), (11, &[])] {
+        assert_violations(expected, |fixture| {
+            let sizes = fixture.genesis["committee_sizes"].as_array_mut().unwrap();
+            sizes.push(json!({ "seat_count": 9000, "quorum": 6667 }));
+            let chunk = &mut fixture.get_block(4)["chunks"][1];
+            (chunk["seat_count"], chunk["endorser_count"]) = (json!(9000), json!(endorser_count));
+        });
+    }
+}
+
+#[test]
 fn requires_a_quorum() {
     assert_violations(&[P2], |fixture| fixture.genesis["committee_sizes"][0]["quorum"] = json!(60));
     assert_violations(&[P2], |fixture| fixture.get_block(4)["chunks"][1]["seat_count"] = json!(12));

@@ -67,7 +67,7 @@ pub(crate) struct Planner {
 impl Planner {
     pub fn new(context: &Context, shard: ShardId) -> Self {
         let (estimator, byte_budget) =
-            (RedundancyEstimator::new(shard), context.config.max_chunk_bytes as f64);
+            (RedundancyEstimator::new(context, shard), context.config.max_chunk_bytes as f64);
         Self {
             shard,
             timeout_ms: context.spec.parameters().endorsement_timeout_ms.into(),

@@ -4,8 +4,8 @@
 //! estimate costs only time. A small committee needs nearly all of its seats and suits a healthy
 //! network. The largest tolerates almost a third of them missing, at several times the work.
 
-use basalt_chain::sizing::compute_binomial_tail;
-use basalt_types::{CommitteeSize, ShardId};
+use basalt_chain::CommitteeProfile;
+use basalt_types::{SeatDraw, ShardId};
 
 use crate::context::Context;
 
@@ -25,12 +25,13 @@ const SPARE_PERCENT_PER_SHARE: f64 = 200.0;
 #[derive(Clone, Copy)]
 pub(crate) struct Redundancy {
     pub seat_count: u16,
+    member_count: f64,
     pub spare_part_percent: usize,
 }
 
 impl Redundancy {
     pub fn count_copies(self) -> f64 {
-        f64::from(self.seat_count) * (1.0 + self.spare_part_percent as f64 / 100.0)
+        self.member_count * (1.0 + self.spare_part_percent as f64 / 100.0)
     }
 }
 
@@ -42,13 +43,24 @@ pub(super) fn count_omissions(context: &Context, shard: ShardId) -> u64 {
 
 pub(super) struct RedundancyEstimator {
     shard: ShardId,
+    /// One per committee size, fewest members first.
+    profiles: Vec<CommitteeProfile>,
     /// Share of stake inferred from omissions to be missing although it acknowledges blocks.
     unexplained_share: f64,
 }
 
 impl RedundancyEstimator {
-    pub fn new(shard: ShardId) -> Self {
-        Self { shard, unexplained_share: 0.0 }
+    pub fn new(context: &Context, shard: ShardId) -> Self {
+        let genesis = context.spec.genesis();
+        let mut sizes = &genesis.committee_sizes[..];
+        if let Some(seat_count) = context.config.fixed_seat_count {
+            let index = sizes.partition_point(|size| size.seat_count < seat_count);
+            sizes = &sizes[index.min(sizes.len() - 1)..][..1];
+        }
+        let mut profiles =
+            Vec::from_iter(sizes.iter().map(|&size| CommitteeProfile::new(genesis, size)));
+        profiles.sort_by(|left, right| left.member_count.total_cmp(&right.member_count));
+        Self { shard, profiles, unexplained_share: 0.0 }
     }
 
     /// `omitted_share` is `None` if overload may explain the omissions of the head.
@@ -66,18 +78,18 @@ impl RedundancyEstimator {
     pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
         let missing_share =
             context.punctuality.compute_missing_share(&context.spec).max(self.unexplained_share);
-        let is_sufficient = |size: &&CommitteeSize| {
-            let blocking_seats = size.seat_count - size.quorum + 1;
-            compute_binomial_tail(size.seat_count, blocking_seats, missing_share + BASE_LATE_SHARE)
-                <= MAX_OMISSION_RISK
+        let is_sufficient = |profile: &&CommitteeProfile| {
+            profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= MAX_OMISSION_RISK
         };
-        let sizes = &context.spec.genesis().committee_sizes;
-        let size = match context.config.fixed_seat_count {
-            Some(seat_count) => sizes.iter().find(|size| size.seat_count >= seat_count),
-            None => sizes.iter().find(is_sufficient),
-        };
+        // Independent seats give every height a chance of a quorum, however much stake is missing.
+        let largest = self.profiles.iter().max_by_key(|CommitteeProfile { size, .. }| {
+            (size.get_draw() == SeatDraw::WithReplacement, size.seat_count)
+        });
+        let profile =
+            self.profiles.iter().find(is_sufficient).or(largest).expect("a genesis has a size");
         Redundancy {
-            seat_count: size.unwrap_or(&sizes[sizes.len() - 1]).seat_count,
+            seat_count: profile.size.seat_count,
+            member_count: profile.member_count,
             spare_part_percent: context
                 .config
                 .spare_part_percent
