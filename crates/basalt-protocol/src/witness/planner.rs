@@ -35,6 +35,8 @@ const MAX_PACING_TIME: f64 = 0.4;
 const PACING_DECAY: f64 = 0.9;
 /// Smaller parts make each relay's burst shorter.
 const PACED_PART_COUNT: usize = 12;
+/// Up to this height, chunks are omitted because validators are still starting.
+const LAST_STARTUP_HEIGHT: Height = Height(3);
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 
 /// How to build and send one chunk.
@@ -107,8 +109,10 @@ impl Planner {
 
     /// Takes note of `block`, which has just become the head.
     pub fn observe_block(&mut self, context: &Context, block: &Block) {
-        // The empty block that ends a halt says nothing about capacity.
-        if block.body.chunks.is_empty() && block.body.acknowledgements.is_none() {
+        // The first blocks and the empty block that ends a halt say nothing about capacity.
+        if block.header.height <= LAST_STARTUP_HEIGHT
+            || (block.body.chunks.is_empty() && block.body.acknowledgements.is_none())
+        {
             return;
         }
         // Nor does a block whose times a stalling proposer measured, unless most validators are late.
@@ -168,10 +172,13 @@ impl Planner {
                 * if self.was_overloaded { REPEATED_FAILURE_FACTOR } else { OMISSION_FACTOR };
         }
         let Some(chunk) = chunk else {
-            let is_repeated = count_omissions(context, self.shard) > 1;
-            let factor = if is_repeated { REPEATED_FAILURE_FACTOR } else { OMISSION_FACTOR };
+            if count_omissions(context, self.shard) > 1 {
+                // Overdue credits soon make a small chunk invalid, so the backlog has to wait.
+                return (REPEATED_FAILURE_FACTOR * self.byte_budget).min(self.last_witness_bytes);
+            }
             let backlog_factor = if load.is_congested() { MAX_FACTOR } else { BACKLOG_FACTOR };
-            return (factor * self.byte_budget).min(backlog_factor * self.last_witness_bytes);
+            return (OMISSION_FACTOR * self.byte_budget)
+                .min(backlog_factor * self.last_witness_bytes);
         };
         let mut own_time = f64::from(chunk.certified_after_ms) / self.timeout_ms;
         // A chunk of ordinary size that is late on its own had a slow producer or relay.

@@ -109,7 +109,8 @@ impl Adversary {
     fn send_chunk(&mut self, head: &ChainHead, built: BuiltChunk) {
         let header = built.chunk.header.clone();
         let (height, shard, chunk_hash) = (header.height, header.shard, header.compute_hash());
-        let committee = self.find_captured(head, shard).or(iter_committees(head, shard).last());
+        let largest = iter_committees(head, shard).max_by_key(|committee| committee.members.len());
+        let committee = self.find_captured(head, shard).or(largest);
         let committee = committee.expect("the genesis has a committee size");
         let (producer, seat_count) =
             (head.duties().get_chunk_producer(shard), committee.size.seat_count);

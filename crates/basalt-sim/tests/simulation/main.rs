@@ -6,6 +6,7 @@ mod congestion;
 mod delivery;
 mod flooding;
 mod mutation;
+mod planning;
 mod recovery;
 mod seeds;
 mod stalls;
