@@ -11,6 +11,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+use crate::nonces::{HeapRanges, RangeList};
 use crate::{NonceError, NonceSet, append_encoded};
 
 /// An account's balances, indexed by currency, without trailing zeros.
@@ -39,6 +40,22 @@ impl Balances {
         let nonzero = self.0.iter().enumerate().filter(|(_, amount)| **amount > 0);
         nonzero.map(|(index, &amount)| (CurrencyId(index as u8), Amount(amount)))
     }
+
+    /// Decodes into `self`, which must be empty. Moving a just-decoded value would stall the CPU.
+    #[inline]
+    pub(crate) fn read_in_place(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        let balance_count: usize = read_varint(reader)?;
+        if balance_count > MAX_CURRENCY_COUNT {
+            return Err(build_invalid_data("balance_count exceeds MAX_CURRENCY_COUNT"));
+        }
+        for _ in 0..balance_count {
+            self.0.push(read_varint(reader)?);
+        }
+        if self.0.last() == Some(&0) {
+            return Err(build_invalid_data("the last balance must not be zero"));
+        }
+        Ok(())
+    }
 }
 
 impl BorshSerialize for Balances {
@@ -51,30 +68,26 @@ impl BorshSerialize for Balances {
 impl BorshDeserialize for Balances {
     #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let balance_count: usize = read_varint(reader)?;
-        if balance_count > MAX_CURRENCY_COUNT {
-            return Err(build_invalid_data("balance_count exceeds MAX_CURRENCY_COUNT"));
-        }
-        let mut amounts = SmallVec::new();
-        for _ in 0..balance_count {
-            amounts.push(read_varint(reader)?);
-        }
-        if amounts.last() == Some(&0) {
-            return Err(build_invalid_data("the last balance must not be zero"));
-        }
-        Ok(Self(amounts))
+        let mut balances = Self::default();
+        balances.read_in_place(reader).map(|()| balances)
     }
 }
 
 /// The part of an account that only its own transactions read. A credit needs only its hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
-pub struct Authority {
+pub struct Authority<Ranges: RangeList = HeapRanges> {
     pub public_key: PublicKey,
-    pub nonces: NonceSet,
+    #[borsh(bound(serialize = "", deserialize = ""))]
+    pub nonces: NonceSet<Ranges>,
 }
 
-impl Authority {
+impl<Ranges: RangeList> Authority<Ranges> {
+    /// Returns a copy with another storage of the nonce ranges.
+    pub(crate) fn convert_storage<Other: RangeList>(&self) -> Authority<Other> {
+        Authority { public_key: self.public_key, nonces: self.nonces.convert_storage() }
+    }
+
     /// Uses the nonce of `transaction` at `height`, and replaces the key if it is a rotation.
     pub(crate) fn apply_transaction(
         &mut self,
@@ -142,18 +155,20 @@ fn hash_padded<T: BorshSerialize>(
     hasher.finalize()
 }
 
-pub(crate) fn hash_authorities<'a>(authorities: impl Iterator<Item = &'a Authority>) -> Vec<Hash> {
+pub(crate) fn hash_authorities<'a, Ranges: RangeList + 'a>(
+    authorities: impl Iterator<Item = &'a Authority<Ranges>>,
+) -> Vec<Hash> {
     hash_padded(HashDomain::AccountAuthority, authorities)
 }
 
 /// Returns the leaf hash of each pair of authority hash and balances.
-pub(crate) fn hash_leaves<'a>(leaves: impl Iterator<Item = (Hash, &'a Balances)>) -> Vec<Hash> {
+pub(crate) fn hash_leaves<'a>(leaves: impl Iterator<Item = (&'a Hash, &'a Balances)>) -> Vec<Hash> {
     hash_padded(HashDomain::AccountLeaf, leaves)
 }
 
 pub(crate) fn hash_accounts(accounts: &[Account]) -> Vec<Hash> {
     let authority_hashes = hash_authorities(accounts.iter().map(|account| &account.authority));
-    hash_leaves(authority_hashes.into_iter().zip(accounts.iter().map(|account| &account.balances)))
+    hash_leaves(authority_hashes.iter().zip(accounts.iter().map(|account| &account.balances)))
 }
 
 /// An account that is not proved by its [`AccountProof`].

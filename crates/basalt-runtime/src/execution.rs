@@ -13,9 +13,10 @@ use basalt_types::{
     HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch,
     ShardId, ShardSummary, SignedTransaction, Transaction,
 };
+use foldhash::HashMap;
 
 use crate::hashing::{hash_large_value, hash_transactions, hash_values};
-use crate::partial_state::{Leaf, LeafAuthority, PartialState, find_leaf_index};
+use crate::partial_state::{PartialState, find_leaf_index};
 use crate::receipts::OutgoingReceipts;
 use crate::{
     Account, HeaderError, LedgerState, TransactionError, validate_expiry, validate_transaction,
@@ -129,7 +130,7 @@ pub(crate) struct Execution {
     /// The unverified signature of each transaction, with the key that its sender had at the time.
     pub signature_claims: Vec<SignatureClaim>,
     pub outgoing: OutgoingReceipts,
-    pub leaves: Vec<Leaf>,
+    pub state: PartialState,
 }
 
 impl Execution {
@@ -168,8 +169,8 @@ pub(crate) fn apply_chunk(
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {
         input,
-        leaf_indexes: state.list_indexes(),
-        leaves: &mut state.leaves,
+        leaf_positions: state.leaves.iter().map(|leaf| leaf.index).zip(0..).collect(),
+        state: &mut state,
         account_count: input.before.account_count,
         signature_claims: Vec::with_capacity(input.transactions.len()),
     };
@@ -215,24 +216,23 @@ pub(crate) fn apply_chunk(
         credit_demands: input.credit_demands.to_vec(),
         applied_ages,
     };
-    let leaves = state.leaves;
-    Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, leaves })
+    Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, state })
 }
 
 struct Executor<'a> {
     input: &'a ChunkInput<'a>,
-    /// The index of each leaf that existed before the chunk, in a compact array for searching.
-    leaf_indexes: Vec<u32>,
-    leaves: &'a mut Vec<Leaf>,
+    /// Maps the index of each leaf that existed before the chunk to its position in `state`.
+    leaf_positions: HashMap<u32, u32>,
+    state: &'a mut PartialState,
     account_count: u32,
     signature_claims: Vec<SignatureClaim>,
 }
 
 impl Executor<'_> {
-    /// Returns the position of `account` in `self.leaves`.
+    /// Returns the position of `account` in `self.state.leaves`.
     fn find_position(&self, account: AccountId) -> Option<usize> {
-        let position = self.leaf_indexes.binary_search(&self.input.find_leaf_index(account)?);
-        Some(position.expect("the partial state has every existing account that the input names"))
+        let position = self.leaf_positions.get(&self.input.find_leaf_index(account)?);
+        Some(*position.expect("the partial state has every existing account of the input") as usize)
     }
 
     /// Applies all incoming batches and returns the header's `applied_ages`.
@@ -255,7 +255,7 @@ impl Executor<'_> {
         let mut add_amount = || {
             self.input.spec.genesis().currencies.get(credit.currency.as_index())?;
             let position = self.find_position(credit.account)?;
-            let balances = &mut self.leaves[position].balances;
+            let balances = &mut self.state.leaves[position].balances;
             let sum = balances.get(credit.currency).0.checked_add(credit.amount.0)?;
             balances.set(credit.currency, Amount(sum));
             Some(())
@@ -291,9 +291,9 @@ impl Executor<'_> {
         validate_transaction(spec, transaction)?;
         validate_expiry(spec, transaction.expiry_height, height)?;
         let position = self.find_position(from).ok_or(TransactionError::UnknownSender { from })?;
-        let LeafAuthority::Full(authority) = &mut self.leaves[position].authority else {
-            unreachable!("the partial state has the full authority of every sender");
-        };
+        let authority_position = self.state.leaves[position].authority_position;
+        let authority_position = authority_position.expect("every sender has its authority");
+        let (_, authority) = &mut self.state.authorities[authority_position as usize];
         let public_key = authority.public_key;
         authority.apply_transaction(transaction, height, spec.parameters())?;
         Ok((position, public_key))
@@ -304,7 +304,7 @@ impl Executor<'_> {
         sender_position: usize,
         credit: Credit,
     ) -> Result<Outcome, ExecutionError> {
-        let balances = &mut self.leaves[sender_position].balances;
+        let balances = &mut self.state.leaves[sender_position].balances;
         let Some(remainder) = balances.get(credit.currency).0.checked_sub(credit.amount.0) else {
             return Ok(Outcome::Declined(DeclineReason::InsufficientFunds));
         };
@@ -320,8 +320,7 @@ impl Executor<'_> {
         if index >= MAX_ACCOUNTS_PER_SHARD {
             return Outcome::Declined(DeclineReason::ShardFull);
         }
-        let Account { authority, balances } = Account::new(public_key, []);
-        self.leaves.push(Leaf { index, authority: LeafAuthority::Full(authority), balances });
+        self.state.push_account(index, Account::new(public_key, []).authority.convert_storage());
         self.account_count += 1;
         let shard_count = self.input.spec.shard_count();
         Outcome::Opened(AccountId::from_leaf_index(self.input.shard, index, shard_count))
@@ -348,23 +347,19 @@ mod tests {
         let last_index = MAX_ACCOUNTS_PER_SHARD - 1;
         let mut input = ChunkInput::new(&fixture.context, shard, &[0; 4], &[], &transactions);
         input.before.account_count = last_index;
-        let leaves = list_leaf_accesses(&input).into_iter().map(|access| Leaf {
-            index: access.index,
-            authority: LeafAuthority::Full(account.authority.clone()),
-            balances: account.balances.clone(),
-        });
-        let state = PartialState { leaves: leaves.collect() };
+        let mut state = PartialState::with_capacity(&[]);
+        for access in list_leaf_accesses(&input) {
+            state.push_account(access.index, account.authority.convert_storage());
+        }
 
         let execution = apply_chunk(&input, state, |_, _| Ok(Hash::default())).unwrap();
         let opened = Outcome::Opened(AccountId::from_leaf_index(shard, last_index, 4));
         assert_eq!(execution.outcomes, [opened, Outcome::Declined(DeclineReason::ShardFull)]);
         assert_eq!(execution.header.account_count, MAX_ACCOUNTS_PER_SHARD);
         assert_eq!(fixture.ledger().validate_header(fixture.spec(), &execution.header), Ok(()));
-        let indexes = Vec::from_iter(execution.leaves.iter().map(|leaf| leaf.index));
+        let indexes = Vec::from_iter(execution.state.leaves.iter().map(|leaf| leaf.index));
         assert_eq!(indexes, [0, last_index - 1, last_index]);
-        let LeafAuthority::Full(authority) = &execution.leaves[0].authority else {
-            panic!("the registrar must keep its full authority");
-        };
+        let authority = execution.state.get_authority(&execution.state.leaves[0]).unwrap();
         assert_eq!(authority.nonces.floor(), Nonce(2));
     }
 }

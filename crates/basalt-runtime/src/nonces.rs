@@ -6,10 +6,12 @@
 //! can remain valid. After that, the floor moves over it.
 
 use std::io::{self, Read, Write};
+use std::ops::DerefMut;
 
 use basalt_types::encoding::{build_invalid_data, read_varint, write_varint};
 use basalt_types::{Height, Nonce};
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use thin_vec::ThinVec;
 
 /// Maximum number of used ranges above the floor. A nonce that needs one more is deferred.
@@ -34,21 +36,70 @@ pub enum NonceError {
 
 /// The used nonces `start..end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct UsedRange {
+pub struct UsedRange {
     start: u64,
     end: u64,
     /// The height at which the gap below `start` opened. It never decreases along a set.
     gap_opened_at: Height,
 }
 
-/// The nonces that an account can no longer use.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct NonceSet {
-    floor: u64,
-    ranges: ThinVec<UsedRange>,
+/// The storage of a set's ranges.
+pub trait RangeList: DerefMut<Target = [UsedRange]> + for<'a> From<&'a [UsedRange]> {
+    fn with_capacity(range_count: usize) -> Self;
+    fn insert(&mut self, index: usize, range: UsedRange);
+    fn truncate(&mut self, range_count: usize);
+
+    /// Removes `removed_count` ranges, starting at `index`.
+    fn remove_ranges(&mut self, index: usize, removed_count: usize) {
+        self[index..].rotate_left(removed_count);
+        self.truncate(self.len() - removed_count);
+    }
 }
 
-impl NonceSet {
+/// Takes 8 bytes in each account of a shard's state.
+pub type HeapRanges = ThinVec<UsedRange>;
+/// Takes 32 bytes, and saves execution an allocation for each sender with one gap.
+pub type InlineRanges = SmallVec<[UsedRange; 1]>;
+
+macro_rules! impl_range_list {
+    ($($list:ty),*) => {$(
+        impl RangeList for $list {
+            fn with_capacity(range_count: usize) -> Self {
+                Self::with_capacity(range_count)
+            }
+
+            fn insert(&mut self, index: usize, range: UsedRange) {
+                self.insert(index, range);
+            }
+
+            fn truncate(&mut self, range_count: usize) {
+                self.truncate(range_count);
+            }
+        }
+    )*};
+}
+
+impl_range_list!(HeapRanges, InlineRanges);
+
+/// The nonces that an account can no longer use.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NonceSet<Ranges = HeapRanges> {
+    floor: u64,
+    ranges: Ranges,
+}
+
+impl Default for NonceSet {
+    fn default() -> Self {
+        Self { floor: 0, ranges: HeapRanges::new() }
+    }
+}
+
+impl<Ranges: RangeList> NonceSet<Ranges> {
+    /// Returns a copy with another storage and no spare capacity.
+    pub(crate) fn convert_storage<Other: RangeList>(&self) -> NonceSet<Other> {
+        NonceSet { floor: self.floor, ranges: self.ranges[..].into() }
+    }
+
     /// Every nonce below the floor is unusable.
     pub fn floor(&self) -> Nonce {
         Nonce(self.floor)
@@ -103,12 +154,13 @@ impl NonceSet {
         self.validate(nonce, height, max_expiry_blocks)?;
         let closed_count = self.count_closed_gaps(height, max_expiry_blocks);
         self.floor = self.get_gap_start(closed_count);
-        self.ranges.drain(..closed_count);
+        self.ranges.remove_ranges(0, closed_count);
 
         let (index, start, end) = (self.find_gap(nonce), nonce.0, nonce.0 + 1);
         match self.check_adjacency(index, nonce) {
             (true, is_last_of_gap) => {
-                let end = if is_last_of_gap { self.ranges.remove(index).end } else { end };
+                let end = if is_last_of_gap { self.ranges[index].end } else { end };
+                self.ranges.remove_ranges(index, is_last_of_gap.into());
                 match index.checked_sub(1) {
                     Some(lower_index) => self.ranges[lower_index].end = end,
                     None => self.floor = end,
@@ -145,13 +197,13 @@ impl NonceSet {
     }
 }
 
-impl BorshSerialize for NonceSet {
+impl<Ranges: RangeList> BorshSerialize for NonceSet<Ranges> {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         write_varint(&self.floor, writer)?;
         write_varint(&(self.ranges.len() as u64), writer)?;
         let (mut previous_end, mut previous_height) = (self.floor, 0);
-        for range in &self.ranges {
+        for range in self.ranges.iter() {
             write_varint(&(range.start - previous_end), writer)?;
             write_varint(&(range.end - range.start), writer)?;
             write_varint(&(range.gap_opened_at.0 - previous_height), writer)?;
@@ -167,20 +219,20 @@ fn read_offset(reader: &mut impl Read, base: u64, min_delta: u64) -> io::Result<
     value.ok_or_else(|| build_invalid_data("a nonce range or gap is empty or exceeds 64 bits"))
 }
 
-impl BorshDeserialize for NonceSet {
+impl<Ranges: RangeList> BorshDeserialize for NonceSet<Ranges> {
     #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (floor, range_count): (u64, usize) = (read_varint(reader)?, read_varint(reader)?);
         if range_count > MAX_NONCE_RANGES {
             return Err(build_invalid_data("range_count exceeds MAX_NONCE_RANGES"));
         }
-        let mut ranges = ThinVec::with_capacity(range_count);
+        let mut ranges = Ranges::with_capacity(range_count);
         let (mut end, mut height) = (floor, 0);
-        for _ in 0..range_count {
+        for index in 0..range_count {
             let start = read_offset(reader, end, 1)?;
             end = read_offset(reader, start, 1)?;
             height = read_offset(reader, height, 0)?;
-            ranges.push(UsedRange { start, end, gap_opened_at: Height(height) });
+            ranges.insert(index, UsedRange { start, end, gap_opened_at: Height(height) });
         }
         Ok(Self { floor, ranges })
     }

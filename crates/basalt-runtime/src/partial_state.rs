@@ -4,6 +4,7 @@ use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId};
 
 use crate::account::{hash_authorities, hash_leaves};
 use crate::execution::ChunkInput;
+use crate::nonces::InlineRanges;
 use crate::{Authority, Balances};
 
 /// Returns the leaf index of `account` if it is among the first `account_count` of `shard`.
@@ -48,47 +49,80 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
     keys.iter().map(|key| LeafAccess { index: key >> 1, is_sender: key & 1 == 0 }).collect()
 }
 
-/// The key and nonces of a sender, or their hash for any other touched account.
-#[derive(Clone, Debug)]
-pub(crate) enum LeafAuthority {
-    Full(Authority),
-    Hashed(Hash),
-}
-
 /// A touched account.
 #[derive(Clone, Debug)]
 pub(crate) struct Leaf {
     pub index: u32,
-    pub authority: LeafAuthority,
+    /// The position of the account in [`PartialState::authorities`].
+    pub authority_position: Option<u32>,
+    /// With an `authority_position`, valid only after [`PartialState::compute_leaf_hashes`].
+    pub authority_hash: Hash,
     pub balances: Balances,
 }
 
-/// The touched leaves in index order.
+/// The touched leaves. Two lists keep unpredictable branches out of the loops that hash them.
 #[derive(Clone, Debug)]
 pub(crate) struct PartialState {
+    /// In index order.
     pub leaves: Vec<Leaf>,
+    /// For each sender and opened account, its position in `leaves`, and its key and nonces.
+    pub authorities: Vec<(usize, Authority<InlineRanges>)>,
 }
 
 impl PartialState {
+    /// Creates a state with capacity for `accesses`.
+    pub fn with_capacity(accesses: &[LeafAccess]) -> Self {
+        let sender_count = accesses.iter().filter(|access| access.is_sender).count();
+        Self {
+            leaves: Vec::with_capacity(accesses.len()),
+            authorities: Vec::with_capacity(sender_count),
+        }
+    }
+
+    /// Appends a leaf that only receives credits, and returns its balances, which are empty.
+    #[inline]
+    pub fn push_recipient(&mut self, index: u32, authority_hash: Hash) -> &mut Balances {
+        &mut self.push_leaf(index, authority_hash).balances
+    }
+
+    /// Appends a leaf with its `authority`, and returns its balances, which are empty.
+    #[inline]
+    pub fn push_account(
+        &mut self,
+        index: u32,
+        authority: Authority<InlineRanges>,
+    ) -> &mut Balances {
+        let authority_position = self.authorities.len() as u32;
+        self.authorities.push((self.leaves.len(), authority));
+        let leaf = self.push_leaf(index, Hash::default());
+        leaf.authority_position = Some(authority_position);
+        &mut leaf.balances
+    }
+
+    #[inline]
+    fn push_leaf(&mut self, index: u32, authority_hash: Hash) -> &mut Leaf {
+        let balances = Balances::default();
+        self.leaves.push_mut(Leaf { index, authority_position: None, authority_hash, balances })
+    }
+
+    /// Returns the key and nonces of `leaf`, unless it only receives credits.
+    pub fn get_authority(&self, leaf: &Leaf) -> Option<&Authority<InlineRanges>> {
+        Some(&self.authorities[leaf.authority_position? as usize].1)
+    }
+
     /// Returns the index of each leaf.
     pub fn list_indexes(&self) -> Vec<u32> {
         self.leaves.iter().map(|leaf| leaf.index).collect()
     }
 
-    /// Returns the index and the current hash of each leaf.
-    pub fn compute_leaf_hashes(&self) -> Vec<(u32, Hash)> {
-        let senders = self.leaves.iter().filter_map(|leaf| match &leaf.authority {
-            LeafAuthority::Full(authority) => Some(authority),
-            LeafAuthority::Hashed(_) => None,
-        });
-        let mut sender_hashes = hash_authorities(senders).into_iter();
-        let hashes = hash_leaves(self.leaves.iter().map(|leaf| {
-            let authority_hash = match leaf.authority {
-                LeafAuthority::Full(_) => sender_hashes.next().expect("each sender has a hash"),
-                LeafAuthority::Hashed(hash) => hash,
-            };
-            (authority_hash, &leaf.balances)
-        }));
-        self.leaves.iter().map(|leaf| leaf.index).zip(hashes).collect()
+    /// Updates every `authority_hash`, and returns the index and the current hash of each leaf.
+    pub fn compute_leaf_hashes(&mut self) -> Vec<(u32, Hash)> {
+        let hashes = hash_authorities(self.authorities.iter().map(|(_, authority)| authority));
+        for ((position, _), hash) in self.authorities.iter().zip(hashes) {
+            self.leaves[*position].authority_hash = hash;
+        }
+        let hashes =
+            hash_leaves(self.leaves.iter().map(|leaf| (&leaf.authority_hash, &leaf.balances)));
+        self.leaves.iter().zip(&hashes).map(|(leaf, hash)| (leaf.index, *hash)).collect()
     }
 }

@@ -1,12 +1,17 @@
 //! Derivation and verification of receipt batches.
 
-use basalt_trie::{ProofError, Trie, compute_root};
+use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
 use basalt_types::{
     BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Operation, Outcome, ReceiptBatch,
     ReceiptDelivery, ShardId, SignedTransaction, Transaction,
 };
+use smallvec::SmallVec;
 
+use crate::append_encoded;
 use crate::hashing::{hash_transactions, hash_values};
+
+/// A batch with up to this many transfers lists them without an allocation.
+const INLINE_TRANSFER_COUNT: usize = 14;
 
 /// A batch that its source chunk did not emit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,7 +106,7 @@ pub(crate) struct OutgoingReceipts {
     /// In destination order.
     batches: Vec<ReceiptBatch>,
     /// For each destination, the indexes of its transfers in the chunk.
-    transfer_indexes: Vec<Vec<usize>>,
+    transfer_indexes: Vec<SmallVec<[u32; INLINE_TRANSFER_COUNT]>>,
     trie: Trie,
 }
 
@@ -116,26 +121,33 @@ impl OutgoingReceipts {
         transaction_hashes: &[Hash],
     ) -> Self {
         let shard_count = usize::from(spec.shard_count());
-        let create_list = |_| Vec::with_capacity(2 * transactions.len() / shard_count);
+        let create_list = |_| SmallVec::with_capacity(2 * transactions.len() / shard_count);
         let mut transfer_indexes = Vec::from_iter((0..shard_count).map(create_list));
         for (index, (signed, outcome)) in transactions.iter().zip(outcomes).enumerate() {
             if let Operation::Transfer { to, .. } = signed.transaction.operation
                 && *outcome == Outcome::Applied
                 && spec.get_shard(to) != source
             {
-                transfer_indexes[spec.get_shard(to).as_index()].push(index);
+                transfer_indexes[spec.get_shard(to).as_index()].push(index as u32);
             }
         }
         let groups = spec.iter_shards().zip(&transfer_indexes);
         let groups = Vec::from_iter(groups.filter(|(_, indexes)| !indexes.is_empty()));
-        let details = groups.iter().map(|(_, indexes)| {
-            Vec::from_iter(indexes.iter().map(|&index| &transaction_hashes[index]))
-        });
-        let details_hashes = hash_values(HashDomain::ReceiptDetails, details);
+        let mut details_hasher = LeafHasher::with_capacity(groups.len());
+        for (_, indexes) in &groups {
+            // This is the input of `compute_details_hash`, without a temporary list.
+            details_hasher.push_unpadded(|buffer| {
+                append_encoded(buffer, &(HashDomain::ReceiptDetails as u8, indexes.len() as u32));
+                for &index in indexes.iter() {
+                    append_encoded(buffer, &transaction_hashes[index as usize]);
+                }
+            });
+        }
+        let details_hashes = details_hasher.finalize();
         let mut batches = Vec::with_capacity(groups.len());
         for ((destination, indexes), details_hash) in groups.into_iter().zip(details_hashes) {
             let credits =
-                sum_credits(indexes.iter().map(|&index| &transactions[index].transaction));
+                sum_credits(indexes.iter().map(|&index| &transactions[index as usize].transaction));
             batches.push(ReceiptBatch {
                 id: BatchId { height, source, destination },
                 credits,
@@ -174,7 +186,7 @@ impl OutgoingReceipts {
 
     /// Returns the delivery of each batch. `transactions` are those of the chunk.
     pub fn build_deliveries(&self, transactions: &[SignedTransaction]) -> Vec<ReceiptDelivery> {
-        let copy_transfer = |&index: &usize| transactions[index].transaction.clone();
+        let copy_transfer = |&index: &u32| transactions[index as usize].transaction.clone();
         let deliveries = self.batches.iter().map(|batch| ReceiptDelivery {
             id: batch.id,
             transfers: self.transfer_indexes[batch.id.destination.as_index()]

@@ -11,12 +11,10 @@ use basalt_types::{
 use crate::account::{hash_accounts, hash_authorities};
 use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
 use crate::header_rules::validate_previous;
-use crate::partial_state::{
-    Leaf, LeafAuthority, PartialState, find_leaf_index, list_leaf_accesses,
-};
+use crate::partial_state::{PartialState, find_leaf_index, list_leaf_accesses};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
-use crate::{Account, AccountProof, ChunkContext, ExecutionError, HeaderError};
+use crate::{Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError};
 
 /// Number of accounts in a page, the unit of copy-on-write. Smaller pages make `freeze` slower, and
 /// larger ones make `commit` slower while a frozen state exists.
@@ -58,7 +56,7 @@ impl std::fmt::Debug for ShardState {
 pub struct StateUpdate {
     before: ShardSummary,
     after: ShardSummary,
-    leaves: Vec<Leaf>,
+    state: PartialState,
     /// `None` if the chunk touches no leaf.
     trie_update: Option<TrieUpdate>,
     transaction_hashes: Vec<Hash>,
@@ -139,16 +137,18 @@ impl ShardState {
         let recipients = accesses.iter().filter(|access| !access.is_sender);
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
-        let leaves = accesses.iter().map(|access| {
+        let mut state = PartialState::with_capacity(&accesses);
+        for access in accesses {
             let account = self.get_leaf(access.index);
-            let authority = if access.is_sender {
-                LeafAuthority::Full(account.authority.clone())
+            let balances = if access.is_sender {
+                state.push_account(access.index, account.authority.convert_storage())
             } else {
-                LeafAuthority::Hashed(recipient_hashes.next().expect("each recipient has a hash"))
+                let hash = recipient_hashes.next().expect("each recipient has a hash");
+                state.push_recipient(access.index, hash)
             };
-            Leaf { index: access.index, authority, balances: account.balances.clone() }
-        });
-        PartialState { leaves: leaves.collect() }
+            balances.clone_from(&account.balances);
+        }
+        state
     }
 
     /// Re-executes `chunk`, which a committee has certified, and compares every derived field.
@@ -213,9 +213,9 @@ impl ShardState {
             Ok(trie_update.insert(compute_update(leaf_count, leaves, proof)?).root())
         })?;
         execution.validate_results(chunk)?;
-        let Execution { header, leaves, transaction_hashes, signature_claims, .. } = execution;
+        let Execution { header, state, transaction_hashes, signature_claims, .. } = execution;
         let (before, after) = (input.before, header.compute_summary());
-        let update = StateUpdate { before, after, leaves, trie_update, transaction_hashes };
+        let update = StateUpdate { before, after, state, trie_update, transaction_hashes };
         Ok((update, signature_claims))
     }
 
@@ -248,16 +248,14 @@ impl ShardState {
     pub fn commit(&mut self, update: StateUpdate) {
         assert_eq!(update.before, self.summary(), "the update was computed from another state");
         let mut opened_accounts = Vec::new();
-        for Leaf { index, authority, balances } in update.leaves {
-            match authority {
-                LeafAuthority::Hashed(_) => self.get_leaf_mut(index).balances = balances,
-                LeafAuthority::Full(authority) if index >= update.before.account_count => {
+        for leaf in &update.state.leaves {
+            let balances = leaf.balances.clone();
+            match update.state.get_authority(leaf).map(Authority::convert_storage) {
+                None => self.get_leaf_mut(leaf.index).balances = balances,
+                Some(authority) if leaf.index >= update.before.account_count => {
                     opened_accounts.push(Account { authority, balances });
                 }
-                // Cloning releases the spare capacity of the nonce ranges.
-                LeafAuthority::Full(ref authority) => {
-                    *self.get_leaf_mut(index) = Account { authority: authority.clone(), balances };
-                }
+                Some(authority) => *self.get_leaf_mut(leaf.index) = Account { authority, balances },
             }
         }
         if !opened_accounts.is_empty() {

@@ -4,7 +4,7 @@
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
 //! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness.
 
-use std::io;
+use std::{convert::identity, io};
 
 use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes, count_path_hashes};
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::account::validate_state_root;
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::hashing::hash_values;
-use crate::partial_state::{Leaf, LeafAuthority, PartialState, list_leaf_accesses};
+use crate::partial_state::{PartialState, list_leaf_accesses};
 use crate::receipts::validate_receipts_root;
 use crate::signatures::verify_signatures;
 use crate::witness_size::HASH_BYTES;
@@ -117,9 +117,9 @@ pub(crate) fn write_witness(
     append_encoded(buffer, &Varint(input.transactions.len() as u32));
     input.transactions.iter().for_each(|transaction| append_encoded(buffer, transaction));
     for leaf in &state.leaves {
-        match &leaf.authority {
-            LeafAuthority::Full(authority) => append_encoded(buffer, authority),
-            LeafAuthority::Hashed(hash) => append_encoded(buffer, hash),
+        match state.get_authority(leaf) {
+            Some(authority) => append_encoded(buffer, authority),
+            None => append_encoded(buffer, &leaf.authority_hash),
         }
         append_encoded(buffer, &leaf.balances);
     }
@@ -179,11 +179,12 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
     let incoming = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
     let Varint(transaction_count) = reader.read()?;
-    let transactions: Vec<SignedTransaction> = reader.read_list(transaction_count as usize)?;
+    let transactions: Vec<SignedTransaction> =
+        reader.read_list(transaction_count as usize, identity)?;
 
     let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
-    let state = reader.read_partial_state(&input)?;
-    let proof = reader.read_state_proof(&input, &state)?;
+    let mut state = reader.read_partial_state(&input)?;
+    let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
     let execution = apply_chunk(&input, state, |leaf_count, leaves| {
         compute_root_from_bytes(leaf_count, leaves, proof)
@@ -206,12 +207,16 @@ impl<'a> WitnessReader<'a> {
         T::deserialize(&mut self.remaining)
     }
 
-    fn read_list<T: BorshDeserialize>(&mut self, element_count: usize) -> io::Result<Vec<T>> {
+    fn read_list<Packed: BorshDeserialize, T>(
+        &mut self,
+        element_count: usize,
+        unpack: impl Fn(Packed) -> T,
+    ) -> io::Result<Vec<T>> {
         // `element_count` is untrusted, so the input length limits the initial allocation.
         let capacity = element_count.min(self.remaining.len() / size_of::<T>());
         let mut elements = Vec::with_capacity(capacity);
         for _ in 0..element_count {
-            elements.push(self.read()?);
+            elements.push(unpack(self.read()?));
         }
         Ok(elements)
     }
@@ -255,28 +260,27 @@ impl<'a> WitnessReader<'a> {
 
     fn read_batch(&mut self, entry: &InboxEntry) -> Result<ReceiptBatch, WitnessError> {
         let (shard, shard_count) = (entry.id.destination, self.spec.shard_count());
-        let packed_credits = self.read_list(entry.credit_count.into())?;
-        let credits = packed_credits.into_iter().map(|(Varint(index), currency, amount)| Credit {
-            account: AccountId::from_leaf_index(shard, index, shard_count),
-            currency,
-            amount,
-        });
-        Ok(ReceiptBatch { id: entry.id, credits: credits.collect(), details_hash: self.read()? })
+        let credits =
+            self.read_list(entry.credit_count.into(), |(Varint(index), currency, amount)| {
+                let account = AccountId::from_leaf_index(shard, index, shard_count);
+                Credit { account, currency, amount }
+            })?;
+        Ok(ReceiptBatch { id: entry.id, credits, details_hash: self.read()? })
     }
 
     /// Reads the leaves that `input` touches.
     fn read_partial_state(&mut self, input: &ChunkInput) -> io::Result<PartialState> {
         let accesses = list_leaf_accesses(input);
-        let mut leaves = Vec::with_capacity(accesses.len());
+        let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
-            let authority = if access.is_sender {
-                LeafAuthority::Full(self.read()?)
+            let balances = if access.is_sender {
+                state.push_account(access.index, self.read()?)
             } else {
-                LeafAuthority::Hashed(self.read()?)
+                state.push_recipient(access.index, Hash(self.read_hashes(1)?[0]))
             };
-            leaves.push(Leaf { index: access.index, authority, balances: self.read()? });
+            balances.read_in_place(&mut self.remaining)?;
         }
-        Ok(PartialState { leaves })
+        Ok(state)
     }
 
     /// Borrows all remaining hashes but the last, and verifies that they prove `state` against the
@@ -284,7 +288,7 @@ impl<'a> WitnessReader<'a> {
     fn read_state_proof(
         &mut self,
         input: &ChunkInput,
-        state: &PartialState,
+        state: &mut PartialState,
     ) -> Result<&'a [[u8; HASH_BYTES]], WitnessError> {
         let hash_count = (self.remaining.len() / HASH_BYTES).saturating_sub(1);
         let proof = self.read_hashes(hash_count)?;

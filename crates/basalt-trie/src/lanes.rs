@@ -9,7 +9,7 @@ use blake3::BLOCK_LEN;
 pub(crate) const LANE_COUNT: usize = 16;
 
 // The initialization vector, domain flags and message permutation of the BLAKE3 specification.
-const IV: [u32; 8] = [
+pub(crate) const IV: [u32; 8] = [
     0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
 ];
 pub(crate) const CHUNK_START: u8 = 1;

@@ -2,6 +2,7 @@
 
 use basalt_types::Hash;
 
+use crate::hashing::{GROUP_SIZE, write_node_hashes};
 use crate::{TrieUpdate, hash_nodes};
 
 /// The base-2 logarithm of the number of bits in a bitmap word.
@@ -42,7 +43,7 @@ pub fn compute_root(
     sorted_leaves: &[(u32, Hash)],
     proof: &[Hash],
 ) -> Result<Hash, ProofError> {
-    evaluate_proof(leaf_count, sorted_leaves, proof.iter().map(|hash| &hash.0), |_, _| {})
+    evaluate_proof(leaf_count, sorted_leaves, proof, |hash| &hash.0, |_, _| {})
 }
 
 /// Like [`compute_root`], for a `proof` that is borrowed from an encoded message.
@@ -51,7 +52,7 @@ pub fn compute_root_from_bytes(
     sorted_leaves: &[(u32, Hash)],
     proof: &[[u8; 32]],
 ) -> Result<Hash, ProofError> {
-    evaluate_proof(leaf_count, sorted_leaves, proof.iter(), |_, _| {})
+    evaluate_proof(leaf_count, sorted_leaves, proof, |bytes| bytes, |_, _| {})
 }
 
 /// Like [`compute_root`], but also returns every computed node, for [`crate::Trie::apply_update`].
@@ -64,17 +65,23 @@ pub fn compute_update(
     proof: &[Hash],
 ) -> Result<TrieUpdate, ProofError> {
     let mut levels = Vec::new();
-    let siblings = proof.iter().map(|hash| &hash.0);
-    let root = evaluate_proof(leaf_count, sorted_leaves, siblings, |indexes, hashes| {
-        levels.push(indexes.iter().copied().zip(hashes.iter().copied().map(Hash)).collect());
-    })?;
+    let root = evaluate_proof(
+        leaf_count,
+        sorted_leaves,
+        proof,
+        |hash| &hash.0,
+        |indexes, hashes| {
+            levels.push(indexes.iter().copied().zip(hashes.iter().copied().map(Hash)).collect());
+        },
+    )?;
     Ok(TrieUpdate { root, levels })
 }
 
-fn evaluate_proof<'a>(
+fn evaluate_proof<Sibling>(
     leaf_count: u32,
     sorted_leaves: &[(u32, Hash)],
-    mut siblings: impl ExactSizeIterator<Item = &'a [u8; 32]>,
+    proof: &[Sibling],
+    get_bytes: impl Fn(&Sibling) -> &[u8; 32],
     mut visit_level: impl FnMut(&[u32], &[[u8; 32]]),
 ) -> Result<Hash, ProofError> {
     if sorted_leaves.is_empty() {
@@ -85,39 +92,70 @@ fn evaluate_proof<'a>(
     validate_indexes(leaf_count, &indexes)?;
     visit_level(&indexes, &hashes);
 
-    let hash_count = siblings.len();
-    let mut pairs = vec![[[0; 32]; 2]; indexes.len()];
+    let (hash_count, mut expected_count) = (proof.len(), 0);
+    let mut group = PairGroup([[[0; 32]; 2]; GROUP_SIZE]);
     let mut level_width = leaf_count;
     while level_width > 1 {
-        let (mut position, mut parent_count) = (0, 0);
-        while let Some(&index) = indexes.get(position) {
-            // Indexing by `side` avoids a branch that would be mispredicted for half of the nodes.
-            let (pair, side) = (&mut pairs[parent_count], index as usize & 1);
-            pair[side] = hashes[position];
-            position += 1;
-            if indexes.get(position) == Some(&(index ^ 1)) {
-                pair[1] = hashes[position];
-                position += 1;
-            } else if index ^ 1 < level_width {
-                pair[side ^ 1] =
-                    *siblings.next().ok_or(ProofError::MissingHashes { hash_count })?;
-            } else {
-                pair[1] = [0; 32];
-            }
-            indexes[parent_count] = index / 2;
-            parent_count += 1;
+        let siblings = &proof[expected_count..];
+        let get_sibling = |position| siblings.get(position).map_or(&[0; 32], &get_bytes);
+        expected_count +=
+            hash_level(&mut indexes, &mut hashes, level_width, get_sibling, &mut group);
+        if expected_count > hash_count {
+            return Err(ProofError::MissingHashes { hash_count });
         }
-        indexes.truncate(parent_count);
-        hash_nodes(pairs[..parent_count].as_flattened().as_flattened().as_chunks().0, &mut hashes);
         visit_level(&indexes, &hashes);
         level_width = level_width.div_ceil(2);
     }
-    match hash_count - siblings.len() {
-        expected_count if expected_count < hash_count => {
-            Err(ProofError::SurplusHashes { hash_count, expected_count })
-        }
-        _ => Ok(Hash(hashes[0])),
+    if expected_count < hash_count {
+        return Err(ProofError::SurplusHashes { hash_count, expected_count });
     }
+    Ok(Hash(hashes[0]))
+}
+
+/// The children of as many nodes as are hashed together, one pair per cache line.
+#[repr(align(64))]
+struct PairGroup([[[u8; 32]; 2]; GROUP_SIZE]);
+
+/// Replaces the nodes in `indexes` and `hashes` with their parents. Returns the number of siblings
+/// that this requires.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn hash_level<'a, GetSibling: Fn(usize) -> &'a [u8; 32]>(
+    indexes: &mut Vec<u32>,
+    hashes: &mut Vec<[u8; 32]>,
+    level_width: u32,
+    get_sibling: GetSibling,
+    group: &mut PairGroup,
+) -> usize {
+    let node_count = indexes.len();
+    let (level_indexes, level_hashes) = (&mut indexes[..], &mut hashes[..node_count]);
+    let lacks_last_sibling = level_indexes[node_count - 1] ^ 1 == level_width;
+    let (mut position, mut parent_count, mut previous_parent) = (0, 0_usize, u32::MAX);
+    while position < node_count {
+        let group_start = parent_count;
+        // This loop has no branch on the indexes, which are unpredictable. The first node of a pair
+        // always copies a sibling, which a second node overwrites. No counter exceeds `node_count`.
+        while let Some(&index) = level_indexes.get(position) {
+            let (parent, side) = (index / 2, index as usize & 1);
+            let is_first = usize::from(parent != previous_parent);
+            let parent_position = parent_count.wrapping_add(is_first).wrapping_sub(1);
+            let Some(pair) = group.0.get_mut(parent_position.wrapping_sub(group_start)) else {
+                break;
+            };
+            pair[side ^ is_first] = *get_sibling((parent_count << 1).wrapping_sub(position));
+            pair[side] = level_hashes[position];
+            (level_indexes[parent_position], previous_parent) = (parent, parent);
+            (position, parent_count) = (position + 1, parent_position + 1);
+        }
+        let pairs = &mut group.0[..parent_count - group_start];
+        if lacks_last_sibling && position == node_count {
+            pairs[pairs.len() - 1][1] = [0; 32];
+        }
+        let children = pairs.as_flattened().as_flattened().as_chunks().0;
+        write_node_hashes(children, &mut level_hashes[group_start..parent_count]);
+    }
+    indexes.truncate(parent_count);
+    hashes.truncate(parent_count);
+    2 * parent_count - node_count - usize::from(lacks_last_sibling)
 }
 
 /// Returns the root that each of `leaves` implies at `index` in its own trie of `leaf_count` leaves.

@@ -54,6 +54,19 @@ fn rejects_malformed_leaf_lists() {
     assert_eq!(evaluate(&[0, 1, 2, 3]), Ok(build_trie(4).root()));
 }
 
+#[test]
+fn evaluates_levels_that_span_several_hashing_groups() {
+    for leaf_count in (125..132).chain(255..260).chain([1001]) {
+        let trie = build_trie(leaf_count);
+        for min_byte in [0, 10, 128, 200] {
+            let is_selected = |&index: &u32| build_leaf(index + leaf_count).0[0] >= min_byte;
+            let indexes = Vec::from_iter((0..leaf_count).filter(is_selected));
+            let root = compute_root(leaf_count, &select_leaves(&indexes), &trie.prove(&indexes));
+            assert_eq!(root, Ok(trie.root()), "leaf_count={leaf_count}, min_byte={min_byte}");
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn accepts_only_the_exact_proof((leaf_count, indexes) in generate_selection()) {

@@ -27,14 +27,33 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
 }
 
 /// Writes `value` as an unsigned LEB128 varint.
-#[inline]
+#[inline(always)]
 pub fn write_varint<T: Copy + Into<u64>, W: Write>(value: &T, writer: &mut W) -> io::Result<()> {
     let mut remaining: u64 = (*value).into();
-    while remaining >= 0x80 {
-        writer.write_all(&[remaining as u8 | 0x80])?;
-        remaining >>= 7;
+    // Each write has a constant length and so compiles to one capacity check and one or two stores.
+    loop {
+        if remaining < 1 << 7 {
+            return writer.write_all(&[remaining as u8]);
+        }
+        let [first, second, third, fourth] = [0, 7, 14, 21].map(|shift| (remaining >> shift) as u8);
+        if remaining < 1 << 14 {
+            return writer.write_all(&[first | 0x80, second]);
+        }
+        if remaining < 1 << 21 {
+            return writer.write_all(&[first | 0x80, second | 0x80, third]);
+        }
+        remaining >>= 28;
+        let continuation_bit = u8::from(remaining > 0) << 7;
+        writer.write_all(&[
+            first | 0x80,
+            second | 0x80,
+            third | 0x80,
+            fourth | continuation_bit,
+        ])?;
+        if remaining == 0 {
+            return Ok(());
+        }
     }
-    writer.write_all(&[remaining as u8])
 }
 
 /// Reads an unsigned LEB128 varint. Rejects padded encodings and values outside the range of `T`.
@@ -55,6 +74,7 @@ pub fn read_varint<T: TryFrom<u64>, R: Read>(reader: &mut R) -> io::Result<T> {
 }
 
 /// Writes a varint element count followed by each element as a varint.
+#[inline]
 pub fn write_varints<T: Copy + Into<u64>, W: Write>(
     values: &[T],
     writer: &mut W,

@@ -3,6 +3,7 @@
 use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,7 +16,7 @@ pub const MAX_REFERENCE_BYTES: usize = 64;
 
 /// The client's text attached to a transfer. Its binary form is one length byte and UTF-8.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Reference(Box<str>);
+pub struct Reference(CompactString);
 
 impl Reference {
     /// Returns the text.
@@ -30,14 +31,19 @@ impl fmt::Display for Reference {
     }
 }
 
+#[inline]
+fn validate_reference_length(byte_count: usize) -> Result<(), ParseError> {
+    if byte_count > MAX_REFERENCE_BYTES {
+        return Err(ParseError::ReferenceTooLong { byte_count, max_bytes: MAX_REFERENCE_BYTES });
+    }
+    Ok(())
+}
+
 impl FromStr for Reference {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        if text.len() > MAX_REFERENCE_BYTES {
-            let (byte_count, max_bytes) = (text.len(), MAX_REFERENCE_BYTES);
-            return Err(ParseError::ReferenceTooLong { byte_count, max_bytes });
-        }
+        validate_reference_length(text.len())?;
         Ok(Self(text.into()))
     }
 }
@@ -52,11 +58,13 @@ impl BorshSerialize for Reference {
 }
 
 impl BorshDeserialize for Reference {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut buffer = [0; u8::MAX as usize];
-        let bytes = &mut buffer[..usize::from(u8::deserialize_reader(reader)?)];
+        let byte_count = u8::deserialize_reader(reader)?.into();
+        validate_reference_length(byte_count).map_err(build_invalid_data)?;
+        let bytes = &mut [0; MAX_REFERENCE_BYTES][..byte_count];
         reader.read_exact(bytes)?;
-        str::from_utf8(bytes).map_err(build_invalid_data)?.parse().map_err(build_invalid_data)
+        CompactString::from_utf8(bytes).map(Self).map_err(build_invalid_data)
     }
 }
 

@@ -7,10 +7,12 @@
 //! only those is several times faster than the library's FFT decoder.
 
 use reed_solomon_simd::ReedSolomonEncoder;
-use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, tables, utils};
+use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, tables};
 
 /// Number of bytes of each part that are coded in one step, so that the step stays in the cache.
 const STRIPE_BYTES: usize = 2048;
+/// The same for interpolation, where only the running sum must stay in the cache.
+const SUM_BYTES: usize = 12 << 10;
 
 /// Returns the recovery parts of `data_parts`, whose common length must be a multiple of 64.
 pub(super) fn compute_recovery_parts(
@@ -40,6 +42,12 @@ fn sum_difference_logs(point: usize, other_points: &[usize]) -> i32 {
     let logs = &tables::get_exp_log().log;
     let distinct_points = other_points.iter().filter(|&&other| other != point);
     distinct_points.map(|other| i32::from(logs[point ^ other])).sum()
+}
+
+/// Adds the start of `addend` to `sum`. The library's `xor` is limited to SSE2.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn xor_bytes(sum: &mut [u8], addend: &[u8]) {
+    sum.iter_mut().zip(addend).for_each(|(byte, other)| *byte ^= other);
 }
 
 /// Restores data parts from any `data_part_count` distinct parts.
@@ -81,11 +89,10 @@ impl<'a> Interpolator<'a> {
 
         let start = output.len();
         output.resize(start + self.parts[0].1.len(), 0);
-        for (stripe_index, stripe) in output[start..].chunks_mut(STRIPE_BYTES).enumerate() {
-            let sum = stripe.as_chunks_mut().0;
+        for (stripe_index, sum) in output[start..].chunks_mut(SUM_BYTES).enumerate() {
             for ((_, part), &ratio_log) in self.parts.iter().zip(&ratio_logs) {
-                utils::xor(sum, &part[stripe_index * STRIPE_BYTES..].as_chunks().0[..sum.len()]);
-                self.engine.mul(sum, ratio_log);
+                xor_bytes(sum, &part[stripe_index * SUM_BYTES..]);
+                self.engine.mul(sum.as_chunks_mut().0, ratio_log);
             }
         }
     }
@@ -103,7 +110,7 @@ mod tests {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         for data_part_count in 1..=128 {
             let recovery_part_count = data_part_count.max(4);
-            let part_bytes = 64 * random.random_range(1..80);
+            let part_bytes = 64 * random.random_range(1..250);
             let mut generate_part = || Vec::from_iter((0..part_bytes).map(|_| random.random()));
             let data: Vec<Vec<u8>> = (0..data_part_count).map(|_| generate_part()).collect();
             let recovery = compute_recovery_parts(&data, recovery_part_count).unwrap();
