@@ -258,18 +258,18 @@ fn apply_chunks(
 
 fn finish_applying(node: &mut Node, shard: ShardId, view_height: Height, applied: AppliedChunks) {
     let (context, replica) = node.split_replica(shard);
-    let position = replica.follower.position.as_mut().expect("a state is never removed");
     for (chunk, transaction_hashes) in applied.chunks {
-        *position =
-            Position { chunk: chunk.header.compute_pointer(), view_height: chunk.header.height };
+        let pointer = chunk.header.compute_pointer();
+        replica.follower.position = Some(Position { chunk: pointer, view_height: pointer.height });
         replica.ingress.remove_executed(&chunk, transaction_hashes.clone());
         context.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
-        replica.details.add_chunk(context, &chunk, |id| replica.receipts.take_transfers(id));
+        replica.collect_credits(context, &chunk);
     }
     if let Some((height, reason)) = applied.failure {
         // `is_applying` stays set, so the state never advances past the invalid chunk.
         return context.report_event(Event::InvalidChunkFinalized { shard, height, reason });
     }
+    let position = replica.follower.position.as_mut().expect("a state is never removed");
     position.view_height = position.view_height.max(view_height);
     replica.follower.is_applying = false;
     if let Some(frozen) = applied.snapshot {

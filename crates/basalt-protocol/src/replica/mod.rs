@@ -1,5 +1,6 @@
 //! Everything that a node does for one shard that it stores.
 
+mod credit_check;
 mod credit_details;
 mod follower;
 mod header_chain;
@@ -8,13 +9,17 @@ mod receipts;
 mod snapshots;
 
 use basalt_runtime::ShardState;
-use basalt_types::{Block, ReceiptDelivery, ShardId, ValidatorId};
+use basalt_types::{Block, Chunk, ReceiptDelivery, ShardId, ValidatorId};
 
 use self::{
-    credit_details::DetailsCollector, follower::Follower, ingress::Ingress, receipts::ReceiptPool,
+    credit_check::{CreditChecker, FalseCredit},
+    credit_details::DetailsCollector,
+    follower::Follower,
+    ingress::Ingress,
+    receipts::ReceiptPool,
     snapshots::Snapshots,
 };
-use crate::{ShardStatus, context::Context, witness::Planner};
+use crate::{Event, ShardStatus, context::Context, witness::Planner};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -24,6 +29,7 @@ pub(crate) struct Replica {
     pub details: DetailsCollector,
     pub ingress: Ingress,
     pub planner: Planner,
+    credit_checker: CreditChecker,
 }
 
 impl Replica {
@@ -36,6 +42,7 @@ impl Replica {
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(context, shard),
+            credit_checker: CreditChecker::default(),
         };
         replica.observe_head(context);
         replica
@@ -51,6 +58,7 @@ impl Replica {
 
     fn observe_head(&mut self, context: &Context) {
         self.receipts.observe_head(context);
+        self.credit_checker.observe_ledger(context.head.ledger(), self.shard);
         self.ingress.mempool.advance(context.head.ledger(), self.planner.byte_budget());
     }
 
@@ -61,9 +69,27 @@ impl Replica {
         delivery: ReceiptDelivery,
     ) {
         if self.details.is_missing(delivery.id) {
+            let result = self.credit_checker.check_delivery(&context.spec, &delivery);
+            self.report_false_credit(context, result);
             self.details.handle_delivery(context, delivery);
         } else {
             self.receipts.handle_delivery(context, from, delivery);
+        }
+    }
+
+    fn collect_credits(&mut self, context: &mut Context, chunk: &Chunk) {
+        let result = self.credit_checker.check_chunk(chunk, |id| self.receipts.find_verified(id));
+        self.report_false_credit(context, result);
+        self.details.add_chunk(context, chunk, |id| self.receipts.take_transfers(id));
+    }
+
+    fn report_false_credit(&self, context: &mut Context, result: Result<(), FalseCredit>) {
+        if let Err(FalseCredit { height, reason }) = result {
+            context.report_event(Event::InvalidChunkFinalized {
+                shard: self.shard,
+                height,
+                reason,
+            });
         }
     }
 

@@ -66,6 +66,10 @@ impl ReceiptPool {
             .collect()
     }
 
+    pub(super) fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
+        self.verified.get(&id).map(Arc::as_ref)
+    }
+
     /// Removes an applied batch and returns its transfers.
     pub(super) fn take_transfers(&mut self, id: BatchId) -> Option<Vec<Transaction>> {
         self.verified.remove(&id).map(|batch| batch.delivery().transfers.clone())
