@@ -59,3 +59,27 @@ Rust SDK does would remove them, but needs a decoder of chunk bodies, so it was 
 | Derive nonces from the rows | Not built: scattered nonces exceed the 1,024 gaps |
 | Also record the rows in a per-user registry | Built. It misses other machines |
 | Compare with the sender's statement | Built. It misses pruned and unfinalized transfers. A 3-row payout takes 6.1 s after 200,000 debits; 100,000 rows take 10.4 s with no history and 11.4 s after 100,000 debits |
+
+## Payouts without a journal, second attempt
+
+Process tests reproduced both remaining double payments. Two machines that started one file together
+each paid all 20,000 rows. A rerun paid again as soon as the answering replica had synced from a
+snapshot, although the other replicas still had the history.
+
+**Missing history.** The check now requests the statement from height 1, so routing finds any replica
+that has it, and an incomplete statement is a refusal. A file's modification time was rejected as a
+lower bound, because copying resets it. Debits are matched with the journal by id instead of by count,
+which also catches an outdated copy of a journal.
+
+**Unfinalized transfers.** No read can show them, so the ledger must refuse the second one.
+
+| Option | Assessment |
+|---|---|
+| Wait until earlier signatures have expired | Not built: 48 s per payout, and two runs can wait together |
+| Claim the account's lowest usable nonce first | Not built: one more block, and it never wins against a busy sender of the same account |
+| One nonce residue modulo 2^32 per row, consecutive from a hash of all rows | Built. Consecutive residues avoid the 1,024 gaps that ruled out a hash per row |
+
+A run that loses a nonce to an equal transaction adopts it. Stopping instead would leave two journals
+that each lack the other's rows, and neither could continue. If the unpaid rows of a resumed run are
+scattered over more than 512 gaps, it derives new residues from them, and only the statement protects
+it against a run with another journal.

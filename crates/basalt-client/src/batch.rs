@@ -4,21 +4,22 @@
 //! one proof per transaction. The responses to submissions only schedule resubmissions.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     error::Error,
     io,
 };
 
 use basalt_api::{BatchItem, ReadQuery, TransactionState};
-use basalt_types::{Height, Operation, SignedTransaction, TransactionId};
+use basalt_types::{Height, Operation, SignedTransaction, Transaction, TransactionId};
 use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, NodeError, Receipt, Rejection, Sender,
+    Attempt, Client, ClientError, Deduplication, NodeError, Receipt, Rejection, Sender,
     node_pool::Failover,
+    nonce_schedule::NonceSchedule,
     submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
-    tracker::Tracker,
+    tracker::{Tracker, find_destination},
 };
 
 /// Maximum number of signed transactions that have not executed. Further entries wait unsigned.
@@ -59,10 +60,14 @@ impl Client {
     ///
     /// A receipt's state is final, or `Unknown` if no node retains the history of a resumed
     /// attempt. After an error, call this again with the entries that follow from `journal`.
+    ///
+    /// With `deduplication`, an entry that a concurrent run executes is journaled and reported as
+    /// if this run had signed it.
     pub async fn execute_batch(
         &self,
         sender: &Sender,
         entries: &[BatchEntry],
+        deduplication: Option<Deduplication>,
         journal: &mut impl BatchJournal,
     ) -> Result<Vec<Receipt>, ClientError> {
         let account = sender.account();
@@ -74,12 +79,18 @@ impl Client {
                 return Err(Rejection::InvalidOperation(cause).into());
             }
         }
+        let schedule = deduplication.map(|deduplication| {
+            let operations = entries.iter().map(|entry| entry.get_operation().clone());
+            let cause = "deduplication needs an account proof and a distinct residue per entry";
+            NonceSchedule::new(&self.spec, deduplication, operations)
+                .ok_or_else(|| Rejection::InvalidOperation(cause.to_owned()))
+        });
         let run = BatchRun {
             client: self,
             sender,
             entries,
             journal,
-            tracker: Tracker::new(account, Height(0)),
+            tracker: Tracker::new(account, Height(0)).with_schedule(schedule.transpose()?),
             unsigned: VecDeque::new(),
             pending: HashMap::new(),
             entry_indexes: HashMap::new(),
@@ -136,7 +147,7 @@ impl<J: BatchJournal> BatchRun<'_, J> {
 
     /// Brings the tracker to the head, which resolves or resumes the attempts of an earlier run.
     async fn resume_attempts(&mut self) -> Result<(), Interruption> {
-        let (client, account) = (self.client, self.sender.account());
+        let client = self.client;
         let head_height = client.get_head_height().await?;
         let mut attempts = Vec::new();
         for (index, entry) in self.entries.iter().enumerate() {
@@ -145,8 +156,11 @@ impl<J: BatchJournal> BatchRun<'_, J> {
                 BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
             }
         }
+        if let Some(schedule) = &self.tracker.schedule {
+            self.unsigned.make_contiguous().sort_by_key(|&index| schedule.residues[index]);
+        }
         let heights = attempts.iter().map(|(_, attempt)| attempt.created_after);
-        self.tracker = Tracker::new(account, heights.fold(head_height, Height::min));
+        self.reset_tracker(heights.fold(head_height, Height::min));
         self.track_attempts(attempts.clone()).await?;
         let result = self.tracker.advance_to(client, head_height).await;
         self.collect_receipts().await?;
@@ -166,8 +180,13 @@ impl<J: BatchJournal> BatchRun<'_, J> {
                 receipts.push(Receipt::from_state(id, state));
             }
         }
-        self.tracker = Tracker::new(account, head_height);
+        self.reset_tracker(head_height);
         self.apply_receipts(receipts).await
+    }
+
+    fn reset_tracker(&mut self, height: Height) {
+        let schedule = self.tracker.schedule.take();
+        self.tracker = Tracker::new(self.sender.account(), height).with_schedule(schedule);
     }
 
     async fn start_attempts(&mut self) -> Result<(), Interruption> {
@@ -177,13 +196,23 @@ impl<J: BatchJournal> BatchRun<'_, J> {
         if indexes.is_empty() {
             return Ok(());
         }
+        let spec = &self.client.spec;
         // A destination that is out of capacity then leaves one gap in the used nonces, not many.
-        indexes.sort_by_key(|&index| match self.entries[index].get_operation() {
-            Operation::Transfer { to, .. } => Some(self.client.spec.get_shard(*to)),
-            _ => None,
-        });
+        indexes.sort_by_key(|&index| find_destination(spec, self.entries[index].get_operation()));
         let operations = indexes.iter().map(|&index| self.entries[index].get_operation().clone());
-        let attempts = self.client.prepare_attempts(self.sender, operations.collect()).await?;
+        let attempts = if let Some(schedule) = &self.tracker.schedule {
+            let from = self.sender.account();
+            let expiry_height =
+                self.client.choose_expiry_height(self.client.get_head_height().await?);
+            let build_attempt = |(operation, nonce)| Attempt {
+                transaction: Transaction { from, nonce, expiry_height, operation },
+                // Another process may have executed the same transaction at any later height.
+                created_after: schedule.height,
+            };
+            operations.zip(schedule.select_nonces(&indexes)?).map(build_attempt).collect()
+        } else {
+            self.client.prepare_attempts(self.sender, operations.collect()).await?
+        };
         let attempts: Vec<_> = indexes.into_iter().zip(attempts).collect();
         self.journal.record_attempts(&attempts)?;
         self.track_attempts(attempts).await
@@ -271,8 +300,27 @@ impl<J: BatchJournal> BatchRun<'_, J> {
     }
 
     async fn collect_receipts(&mut self) -> Result<(), Interruption> {
-        let receipts = self.tracker.take_receipts();
+        self.adopt_foreign_attempts()?;
+        let mut receipts = self.tracker.take_receipts();
+        receipts.retain(|receipt| self.entry_indexes.contains_key(&receipt.id));
         self.apply_receipts(receipts).await
+    }
+
+    /// Replaces the attempts of the entries that another process executed. Those have lost their nonces.
+    fn adopt_foreign_attempts(&mut self) -> io::Result<()> {
+        let attempts = std::mem::take(&mut self.tracker.foreign_attempts);
+        if attempts.is_empty() {
+            return Ok(());
+        }
+        self.journal.record_attempts(&attempts)?;
+        let indexes: HashSet<_> = attempts.iter().map(|&(index, _)| index).collect();
+        self.unsigned.retain(|index| !indexes.contains(index));
+        self.entry_indexes.retain(|_, index| !indexes.contains(index));
+        self.pending.retain(|id, _| self.entry_indexes.contains_key(id));
+        for (index, Attempt { transaction, .. }) in attempts {
+            self.entry_indexes.insert(transaction.compute_id(self.client.spec.chain_id()), index);
+        }
+        Ok(())
     }
 
     async fn apply_receipts(&mut self, receipts: Vec<Receipt>) -> Result<(), Interruption> {

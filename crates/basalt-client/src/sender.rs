@@ -89,7 +89,7 @@ impl Sender {
     }
 }
 
-fn get_proved_nonces(account: &AccountResponse) -> Option<&NonceSet> {
+pub(crate) fn get_proved_nonces(account: &AccountResponse) -> Option<&NonceSet> {
     account.proof.as_ref().map(|proof| &proof.account.0.authority.nonces)
 }
 
@@ -133,10 +133,7 @@ impl Client {
         operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
         let created_after = self.get_head_height().await?;
         let first_nonce = sender.allocate_nonces(self, operations.len() as u64).await?;
-        let max_lifetime =
-            self.options.expiry_blocks.min(self.spec.parameters().max_expiry_blocks / 2);
-        let lifetime = max_lifetime - rand::random_range(0..=max_lifetime / 3);
-        let expiry_height = created_after.saturating_add(lifetime.into());
+        let expiry_height = self.choose_expiry_height(created_after);
         let attempts =
             operations.into_iter().zip(first_nonce..=u64::MAX).map(|(operation, nonce)| {
                 let transaction =
@@ -144,6 +141,13 @@ impl Client {
                 Attempt { transaction, created_after }
             });
         Ok(attempts.collect())
+    }
+
+    pub(crate) fn choose_expiry_height(&self, head_height: Height) -> Height {
+        let max_lifetime =
+            self.options.expiry_blocks.min(self.spec.parameters().max_expiry_blocks / 2);
+        let lifetime = max_lifetime - rand::random_range(0..=max_lifetime / 3);
+        head_height.saturating_add(lifetime.into())
     }
 
     /// Checks the rules that do not depend on the ledger's state.

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, Height, Nonce, Operation, Outcome, TransactionId,
+    AccountId, BatchId, Block, ChainSpec, Chunk, Height, Nonce, Operation, Outcome, ShardId,
+    TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::{Client, ClientError};
+use crate::{Attempt, Client, ClientError, nonce_schedule::NonceSchedule};
 
 /// Number of heights that are downloaded concurrently.
 const PREFETCH_BLOCK_COUNT: usize = 4;
@@ -34,6 +35,11 @@ impl Receipt {
     }
 }
 
+pub(crate) fn find_destination(spec: &ChainSpec, operation: &Operation) -> Option<ShardId> {
+    let Operation::Transfer { to, .. } = operation else { return None };
+    Some(spec.get_shard(*to))
+}
+
 pub(crate) struct Tracker {
     sender: AccountId,
     /// The blocks through this height have been applied.
@@ -43,13 +49,32 @@ pub(crate) struct Tracker {
     pending_by_nonce: HashMap<Nonce, TransactionId>,
     uncredited: BTreeMap<BatchId, Vec<TransactionId>>,
     receipts: Vec<Receipt>,
+    pub schedule: Option<NonceSchedule>,
+    /// Entries of `schedule` that another process executed. Their receipts are reported too.
+    pub foreign_attempts: Vec<(usize, Attempt)>,
 }
 
 impl Tracker {
     /// Creates a tracker of transactions that cannot have executed at or below `height`.
     pub fn new(sender: AccountId, height: Height) -> Self {
         let (pending, pending_by_nonce, uncredited, receipts) = Default::default();
-        Self { sender, height, pending, pending_by_nonce, uncredited, receipts }
+        let (schedule, foreign_attempts) = Default::default();
+        Self {
+            sender,
+            height,
+            pending,
+            pending_by_nonce,
+            uncredited,
+            receipts,
+            schedule,
+            foreign_attempts,
+        }
+    }
+
+    /// Makes the tracker apply every block above the height of `schedule` to it.
+    pub fn with_schedule(self, schedule: Option<NonceSchedule>) -> Self {
+        let height = schedule.iter().map(|schedule| schedule.height).fold(self.height, Height::min);
+        Self { height, schedule, ..self }
     }
 
     pub fn height(&self) -> Height {
@@ -88,7 +113,7 @@ impl Tracker {
                 Ok::<_, ClientError>((block, chunk))
             })
             .buffered(PREFETCH_BLOCK_COUNT);
-        while !self.is_idle()
+        while (self.schedule.is_some() || !self.is_idle())
             && let Some((block, chunk)) = blocks.try_next().await?
         {
             if let Some(chunk) = chunk {
@@ -108,16 +133,17 @@ impl Tracker {
                 continue;
             }
             let id = transaction.compute_id(spec.chain_id());
+            let entry_index = (self.schedule.as_mut())
+                .and_then(|schedule| schedule.record_transaction(transaction, outcome, height));
             if !self.remove_pending(&id) {
                 if let Some(&conflicting_id) = self.pending_by_nonce.get(&transaction.nonce) {
                     self.expire_transaction(conflicting_id);
                 }
-                continue;
+                let Some(entry_index) = entry_index else { continue };
+                let (transaction, created_after) = (transaction.clone(), height.saturating_sub(1));
+                self.foreign_attempts.push((entry_index, Attempt { transaction, created_after }));
             }
-            let destination = match transaction.operation {
-                Operation::Transfer { to, .. } => Some(spec.get_shard(to)),
-                _ => None,
-            };
+            let destination = find_destination(spec, &transaction.operation);
             let credit_height = (destination == Some(source)).then_some(height);
             let status = TransactionStatus::from_outcome(
                 outcome,
@@ -148,6 +174,16 @@ impl Tracker {
         }
         while let Some(&id) = self.pending.keys().next().filter(|id| id.expiry_height <= height) {
             self.expire_transaction(id);
+        }
+        if let Some(schedule) = self.schedule.as_mut().filter(|schedule| schedule.height <= height)
+        {
+            schedule.height = height;
+            // A scheduled nonce may be in an old gap, which closes before the transaction expires.
+            let unusable =
+                self.pending_by_nonce.iter().filter(|(nonce, _)| schedule.is_unusable(**nonce));
+            for id in Vec::from_iter(unusable.map(|(_, &id)| id)) {
+                self.expire_transaction(id);
+            }
         }
         self.height = height;
     }

@@ -1,7 +1,9 @@
 use std::{io, sync::Arc};
 
 use basalt_api::{Disposition, ErrorCode, TransactionState};
-use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, Receipt};
+use basalt_client::{
+    Attempt, BatchEntry, BatchJournal, Client, Deduplication, Receipt, derive_nonce_residues,
+};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
 use basalt_types::AccountId;
 
@@ -22,8 +24,17 @@ impl BatchJournal for MockJournal {
 }
 
 async fn execute_batch(client: Client, entries: Vec<BatchEntry>) -> Vec<TransactionState> {
+    execute_deduplicated(client, entries, None).await
+}
+
+async fn execute_deduplicated(
+    client: Client,
+    entries: Vec<BatchEntry>,
+    deduplication: Option<Deduplication>,
+) -> Vec<TransactionState> {
     let task = tokio::spawn(async move {
-        client.execute_batch(&create_sender(), &entries, &mut MockJournal { is_full: false }).await
+        let mut journal = MockJournal { is_full: false };
+        client.execute_batch(&create_sender(), &entries, deduplication, &mut journal).await
     });
     task.await.unwrap().unwrap().iter().map(|receipt| receipt.status.state).collect()
 }
@@ -96,8 +107,49 @@ async fn submits_nothing_if_the_journal_cannot_be_written() {
     let network = MockNetwork::new();
     let client = network.create_client(&[Honest]).await;
     let entries = [BatchEntry::New(build_transfer(RECIPIENT, 1))];
-    let result =
-        client.execute_batch(&create_sender(), &entries, &mut MockJournal { is_full: true }).await;
+    let result = client
+        .execute_batch(&create_sender(), &entries, None, &mut MockJournal { is_full: true })
+        .await;
     assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
     assert!(network.submissions.lock().is_empty());
+}
+
+/// Reads the sender's account now, and returns a run that pays `amounts` once it is awaited.
+async fn prepare_run(
+    network: &Arc<MockNetwork>,
+    amounts: [u64; 3],
+) -> impl Future<Output = Vec<TransactionState>> + use<> {
+    let client = network.create_client(&[Honest]).await;
+    let operations = amounts.map(|amount| build_transfer(RECIPIENT, amount));
+    let account = client.get_sender_account(&create_sender()).await.unwrap();
+    let residues = derive_nonce_residues(client.spec(), &operations);
+    let entries = operations.map(BatchEntry::New).into();
+    execute_deduplicated(client, entries, Some(Deduplication { account, residues }))
+}
+
+#[tokio::test]
+async fn simultaneous_and_delayed_runs_of_a_reordered_batch_pay_once() {
+    for block_count in [0, 5, 40] {
+        let network = MockNetwork::new();
+        let delayed = prepare_run(&network, [1, 1, 10]).await;
+        let runs =
+            [prepare_run(&network, [1, 10, 1]).await, prepare_run(&network, [10, 1, 1]).await];
+        assert_eq!(futures::future::join_all(runs).await, [[TransactionState::Credited; 3]; 2]);
+        network.chain.lock().finalize_blocks(block_count);
+        assert_eq!(delayed.await, [TransactionState::Credited; 3]);
+        assert_eq!(network.get_received_amount(), 12, "block_count={block_count}");
+    }
+}
+
+#[tokio::test]
+async fn deduplicated_batch_pays_once_before_and_after_the_gap_of_its_nonces_closes() {
+    for block_count in 12..20 {
+        let network = MockNetwork::new();
+        let distant = network.chain.lock().ledger.sign_transfer(SENDER, RECIPIENT, 100, 1 << 62);
+        network.chain.lock().mempool.push(distant);
+        network.chain.lock().finalize_blocks(block_count);
+        let runs = [prepare_run(&network, [1, 2, 4]).await, prepare_run(&network, [1, 2, 4]).await];
+        assert_eq!(futures::future::join_all(runs).await, [[TransactionState::Credited; 3]; 2]);
+        assert_eq!(network.get_received_amount(), 107, "block_count={block_count}");
+    }
 }

@@ -7,6 +7,7 @@
 use std::{
     fs::{File, TryLockError},
     io::{self, ErrorKind, Read},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -121,6 +122,8 @@ impl JournalEntry {
 pub struct JournalState {
     pub header: Option<Header>,
     pub entries: Vec<JournalEntry>,
+    /// The indexes in `entries` of each `Payments` record.
+    pub groups: Vec<Range<usize>>,
     /// Length of the complete lines.
     byte_count: u64,
 }
@@ -153,6 +156,7 @@ impl JournalState {
         match record {
             Record::Header(header) => self.header = Some(header),
             Record::Payments(payments) => {
+                self.groups.push(self.entries.len()..self.entries.len() + payments.len());
                 self.entries.extend(payments.into_iter().map(|payment| JournalEntry {
                     payment,
                     attempt: None,

@@ -3,6 +3,7 @@
 mod input;
 mod journal;
 mod matching;
+mod nonces;
 mod repeats;
 mod report;
 
@@ -14,8 +15,11 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use basalt_client::{Attempt, BatchEntry, BatchJournal, ClientError, Receipt, Sender};
-use basalt_types::{AccountId, Amount, CurrencyId};
+use basalt_api::AccountResponse;
+use basalt_client::{
+    Attempt, BatchEntry, BatchJournal, ClientError, Deduplication, Receipt, Sender,
+};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Nonce};
 use clap::Args;
 use serde_json::json;
 
@@ -57,6 +61,9 @@ pub struct PayoutArguments {
     /// Pay rows even if they equal earlier payments that this journal lacks
     #[arg(long)]
     allow_repeat: bool,
+    /// State that no row was paid below this height, so that only later history is checked
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "allow_repeat")]
+    unpaid_below_height: Option<Height>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -98,6 +105,11 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     let unpaid_rows = select_rows(|entry| entry.is_none_or(JournalEntry::is_unpaid));
     input::check_recipients(&wallet, file, &rows).await?;
     let account = wallet.client.get_sender_account(&sender).await?;
+    ensure!(
+        arguments.unpaid_below_height <= Some(account.height.next()),
+        "--unpaid-below-height must be at most the next height, {}",
+        account.height.next()
+    );
     let totals = input::check_funds(&wallet, &account, unpaid_rows.iter().map(|row| &row.payment))?;
 
     // The locks order these checks and the following append among payouts of copies of one file.
@@ -109,8 +121,13 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         repeats::check_other_journals(&wallet, from, directory_path, &journal_path, &new_rows)?;
         registry.check_rows(&wallet, entries, &new_rows).await?;
     }
-    if !arguments.allow_repeat && !unpaid_rows.is_empty() {
-        repeats::check_statement(&wallet, from, entries, &unpaid_rows).await?;
+    let uncredited_rows =
+        select_rows(|entry| entry.is_none_or(|entry| entry.get_state() != PaymentState::Credited));
+    if !arguments.allow_repeat && !uncredited_rows.is_empty() && account.next_nonce > Nonce(0) {
+        // The run that journaled a row has checked it through the height of the header.
+        let unchecked_from = if new_rows.is_empty() { header.height.next() } else { Height(1) };
+        let from_height = unchecked_from.max(arguments.unpaid_below_height.unwrap_or_default());
+        repeats::check_statement(&wallet, from, from_height, entries, &uncredited_rows).await?;
     }
     if arguments.dry_run {
         return Ok(describe_plan(&wallet, rows.len(), unpaid_rows.len(), &totals));
@@ -130,7 +147,9 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     registry.write_record(&journal.state().entries)?;
     drop(directory);
 
-    let error = send_payments(&wallet, &sender, &mut journal, &indexes).await.err();
+    let checked_account = (!arguments.allow_repeat).then_some(account);
+    let error =
+        send_payments(&wallet, &sender, checked_account, &mut journal, &indexes).await.err();
     let entries = indexes.iter().map(|&index| &journal.state().entries[index]);
     let results: Vec<_> = rows
         .iter()
@@ -210,10 +229,12 @@ fn describe_plan(
     Output::new(text, &value)
 }
 
-/// Executes the journal entries at `indexes` that are not credited.
+/// Executes the journal entries at `indexes` that are not credited. With `checked_account`, through
+/// whose height no other run has paid them, concurrent runs pay each entry once.
 async fn send_payments(
     wallet: &Wallet,
     sender: &Sender,
+    checked_account: Option<AccountResponse>,
     journal: &mut Journal,
     indexes: &[usize],
 ) -> Result<(), ClientError> {
@@ -227,8 +248,12 @@ async fn send_payments(
     };
     let (journal_indexes, entries): (Vec<_>, Vec<_>) =
         indexes.iter().filter_map(build_entry).unzip();
+    let deduplication = checked_account.map(|account| Deduplication {
+        account,
+        residues: nonces::select_residues(wallet.spec(), journal.state(), &journal_indexes),
+    });
     let mut recorder = BatchRecorder { journal, journal_indexes, executed_count: 0 };
-    wallet.client.execute_batch(sender, &entries, &mut recorder).await.map(drop)
+    wallet.client.execute_batch(sender, &entries, deduplication, &mut recorder).await.map(drop)
 }
 
 struct BatchRecorder<'a> {

@@ -1,11 +1,11 @@
 //! Detection of rows that were sent without a record in the payout's own journal.
 //!
-//! No single source is complete. The sender's statement covers all machines, but only finalized and
-//! retained transfers. The registry covers one user's payouts from any directory. The journals
-//! beside the file cover all users of that directory.
+//! The sender's statement covers all machines. The local sources also cover payouts that are not
+//! finalized yet, and the heights that `--unpaid-below-height` skips: the registry has one user's
+//! payouts from any directory, and the journals beside the file have those of all users.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     env,
     fs::{self, File},
     path::{Path, PathBuf},
@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use basalt_api::Direction;
-use basalt_types::AccountId;
+use basalt_types::{AccountId, Height};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -128,39 +128,45 @@ pub fn check_other_journals(
     Ok(())
 }
 
-/// Fails if the statement of `sender` has more debits equal to one of `unpaid_rows` than the
-/// journal's `entries` account for.
+/// Fails if the statement of `sender` from `from_height` is unavailable, or has a debit that equals
+/// one of `rows` and is not an attempt of the journal's `entries`.
 pub async fn check_statement(
     wallet: &Wallet,
     sender: AccountId,
+    from_height: Height,
     entries: &[JournalEntry],
-    unpaid_rows: &[&PayoutRow],
+    rows: &[&PayoutRow],
 ) -> anyhow::Result<()> {
-    let lines = index_lines(unpaid_rows);
-    let mut sent_counts: HashMap<&Payment, usize> = HashMap::new();
-    for entry in entries.iter().filter(|entry| !entry.is_unpaid()) {
-        *sent_counts.entry(&entry.payment).or_default() += 1;
-    }
-    let mut pages = StatementPages::new(wallet, sender, None);
-    let failure = "cannot check the sender's statement for equal rows; --allow-repeat skips this";
-    while let Some(page) = pages.fetch_page(usize::MAX).await.context(failure)? {
-        for debit in page.entries.iter().filter(|entry| entry.direction == Direction::Debit) {
+    let lines = index_lines(rows);
+    let attempts = entries.iter().filter_map(|entry| entry.get_attempt(sender));
+    let own_ids: HashSet<_> =
+        attempts.map(|attempt| attempt.transaction.compute_id(wallet.spec().chain_id())).collect();
+    let describe_failure = || {
+        format!(
+            "the ledger cannot show that these rows are unpaid, so nothing was sent. Name an \
+             archive with --node, or pass --unpaid-below-height with a retained height below \
+             which they were certainly not paid; `basalt statement {sender} --last 1` prints the \
+             retained heights. The statement from height {from_height} is unavailable"
+        )
+    };
+    let mut pages = StatementPages::new(wallet, sender, Some(from_height));
+    while let Some(page) = pages.fetch_page(usize::MAX).await.with_context(describe_failure)? {
+        let debits = page.entries.iter().filter(|entry| entry.direction == Direction::Debit);
+        for debit in debits.filter(|debit| !own_ids.contains(&debit.id)) {
             let payment = Payment {
                 to: debit.counterparty,
                 currency: wallet.parse_currency(&debit.currency)?,
                 amount: debit.amount,
                 reference: debit.reference.parse()?,
             };
-            let Some(line) = lines.get(&payment) else { continue };
-            match sent_counts.get_mut(&payment) {
-                Some(count) if *count > 0 => *count -= 1,
-                _ => bail!(
+            if let Some(line) = lines.get(&payment) {
+                bail!(
                     "line {line} equals transfer {} at height {}, which the journal lacks; nothing \
                      was sent. To continue an earlier payout, pass its journal as --journal. To \
                      pay the same rows again, pass --allow-repeat",
                     debit.id,
                     debit.height
-                ),
+                );
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use basalt_types::ShardId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -149,4 +150,58 @@ async fn killed_payout_pays_every_row_once() {
         assert_eq!(run_json(&network.workspace, payout)["credited"], ROW_COUNT);
     }
     assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_payouts_of_one_file_on_two_machines_pay_once() {
+    const ROW_COUNT: i64 = 20_000;
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    let rows: String =
+        (0..ROW_COUNT).map(|index| format!("{},0.01,USD\n", 1 + index % 4)).collect();
+    let processes = ["first", "second"].map(|machine| {
+        fs::create_dir(workspace.resolve_path(machine)).unwrap();
+        workspace.write_file(&format!("{machine}/rows.csv"), format!("to,amount,currency\n{rows}"));
+        let mut command =
+            workspace.create_command(&format!("payout {machine}/rows.csv --from 0 {NETWORK}"));
+        command.env("XDG_STATE_HOME", workspace.resolve_path(machine));
+        std::thread::spawn(move || command.output().unwrap())
+    });
+    for output in processes.map(|process| process.join().unwrap()) {
+        let is_refused = String::from_utf8_lossy(&output.stderr).contains("equals transfer");
+        assert!(output.status.success() || is_refused, "{output:?}");
+    }
+    assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payout_refuses_a_file_that_the_retained_history_cannot_check() {
+    let node_arguments = "--set protocol.snapshot_interval_blocks=2";
+    let mut network = Network::start(NetworkOptions { node_arguments, ..Default::default() }).await;
+    network.workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    let payout = "payout rows.csv --from 0";
+    assert_eq!(run_json(&network.workspace, payout)["credited"], 1);
+    fs::remove_file(network.workspace.resolve_path("rows.payout-journal")).unwrap();
+    fs::remove_dir_all(network.workspace.resolve_path("state")).unwrap();
+    network.ledger.wait_for_blocks(4).await;
+
+    // A replica that syncs from a snapshot has no earlier history.
+    for replica in network.ledger.spec.get_replicas(ShardId(0)).to_vec() {
+        assert_failure(&network.workspace, payout, "line 2 equals transfer");
+        let node_index = replica.as_index();
+        network.stop_node(node_index).await;
+        let home_path = network.workspace.resolve_path(&network.get_home(node_index));
+        fs::remove_dir_all(home_path.join("data")).unwrap();
+        network.start_nodes([node_index]).await;
+        network.ledger.wait_for_blocks(4).await;
+    }
+    assert_failure(&network.workspace, payout, "cannot show that these rows are unpaid");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+
+    // An account that has never sent anything needs no history.
+    assert_eq!(run_json(&network.workspace, "payout rows.csv --from 2")["credited"], 1);
+    let height = network.ledger.wait_for_blocks(1).await;
+    network.workspace.write_file("new.csv", "to,amount,currency\n3,1,USD\n");
+    let new_payout = format!("payout new.csv --from 0 --unpaid-below-height {height}");
+    assert_eq!(run_json(&network.workspace, &new_payout)["credited"], 1);
 }
