@@ -165,8 +165,13 @@ mod tests {
             (Standing::Observing, true, Some(100), (Phase::Observing, true)),
         ] {
             let height = shard_height.map(Height);
-            let shards =
-                vec![ShardStatus { shard: ShardId(0), height, pending_count: 0, byte_budget: 0 }];
+            let shards = vec![ShardStatus {
+                shard: ShardId(0),
+                height,
+                pending_count: 0,
+                byte_budget: 0,
+                lead_time: Default::default(),
+            }];
             let status = NodeStatus {
                 height: Height(100),
                 standing,

@@ -16,6 +16,9 @@ pub struct ProtocolConfig {
     pub archive: bool,
     /// Upper bound on the size of the witnesses that this node produces.
     pub max_chunk_bytes: usize,
+    /// How long before the start of its height a chunk may be sent while certificates are slow, for
+    /// 1 s blocks. The endorsement deadline does not move.
+    pub max_lead_ms: u16,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Minimum of the parts sent at once beyond those needed to decode, as a percentage of the
@@ -38,6 +41,7 @@ impl Default for ProtocolConfig {
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
             max_chunk_bytes: 4 << 20,
+            max_lead_ms: 400,
             part_bytes: 58_000,
             spare_part_percent: 0,
             max_direct_bytes: 256 << 10,

@@ -107,4 +107,6 @@ pub struct ShardStatus {
     pub pending_count: usize,
     /// Witness size that this node would allow the shard's next chunk.
     pub byte_budget: usize,
+    /// How long before the start of its height the next chunk is sent.
+    pub lead_time: Duration,
 }

@@ -128,9 +128,9 @@ impl Ingress {
         self.applied_chunk_count += 1;
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower) {
+    pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
         if !self.unsent.is_empty() {
-            self.forward_unsent(context);
+            self.forward_unsent(context, context.height_start.saturating_sub(lead_time));
         }
         while let Some(entry) = self.watched.first_entry()
             && let Some(view_height) =
@@ -215,11 +215,11 @@ impl Ingress {
         Ok(())
     }
 
-    fn forward_unsent(&mut self, context: &mut Context) {
-        let (open_height, build_time) = if context.now < context.height_start {
-            (context.height(), context.height_start)
+    fn forward_unsent(&mut self, context: &mut Context, chunk_time: Duration) {
+        let (open_height, build_time) = if context.now < chunk_time {
+            (context.height(), chunk_time)
         } else {
-            (context.height().next(), context.height_start + context.scale_ms(1000))
+            (context.height().next(), chunk_time + context.scale_ms(1000))
         };
         let urgent_from = build_time.saturating_sub(context.scale_ms(URGENT_WINDOW_MS));
         let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]

@@ -99,6 +99,7 @@ impl Replica {
             height: self.follower.get_view_height(),
             pending_count: self.ingress.mempool.len(),
             byte_budget: self.planner.byte_budget(),
+            lead_time: self.planner.lead_time(),
         }
     }
 
@@ -110,6 +111,6 @@ impl Replica {
             self.details.scan_store(context, applied_height);
         }
         self.details.poll(context);
-        self.ingress.poll(context, &self.follower);
+        self.ingress.poll(context, &self.follower, self.planner.lead_time());
     }
 }

@@ -1,4 +1,4 @@
-//! Chooses the size and pacing of a shard's next chunk from how recent chunks fared.
+//! Chooses the size and send times of a shard's next chunk from how recent chunks fared.
 //!
 //! The input is the finalized blocks, so all replicas reach the same values without coordination.
 //! No validity rule depends on them. Times are shares of the endorsement timeout.
@@ -37,6 +37,8 @@ const PACING_DECAY: f64 = 0.9;
 const PACED_PART_COUNT: usize = 12;
 /// Up to this height, chunks are omitted because validators are still starting.
 const LAST_STARTUP_HEIGHT: Height = Height(3);
+/// Slow certificates after this time make producers send before the height starts.
+const LEAD_TARGET_TIME: f64 = 0.7;
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 
 /// How to build and send one chunk.
@@ -47,6 +49,8 @@ pub(crate) struct Plan {
     pub redundancy: Redundancy,
     /// Expected time to build the chunk.
     pub build_time: Duration,
+    /// How long before the start of the height the first part is sent.
+    pub lead_time: Duration,
     /// Time over which the parts are spread.
     pub pacing_time: Duration,
     /// Median time to a certificate in the last block.
@@ -61,6 +65,7 @@ pub(crate) struct Planner {
     byte_budget: f64,
     last_witness_bytes: f64,
     median_time: f64,
+    lead_time: f64,
     pacing_time: f64,
     congested_until: Height,
     was_overloaded: bool,
@@ -78,6 +83,7 @@ impl Planner {
             byte_budget,
             last_witness_bytes: byte_budget,
             median_time: 0.0,
+            lead_time: 0.0,
             pacing_time: 0.0,
             congested_until: Height(0),
             was_overloaded: false,
@@ -85,9 +91,6 @@ impl Planner {
     }
 
     pub fn get_plan(&self, context: &Context) -> Plan {
-        let convert_time =
-            |time: f64| Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64);
-
         let expected_megabytes = self.get_used_bytes() / 1e6;
         Plan {
             byte_budget: self.byte_budget(),
@@ -98,13 +101,22 @@ impl Planner {
             }),
             redundancy: self.redundancy,
             build_time: context.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(expected_megabytes),
-            pacing_time: convert_time(self.pacing_time),
-            typical_latency: convert_time(self.median_time),
+            pacing_time: self.convert_time(self.pacing_time),
+            lead_time: self.lead_time(),
+            typical_latency: self.convert_time(self.lead_time + self.median_time),
         }
     }
 
     pub fn byte_budget(&self) -> usize {
         self.byte_budget as usize
+    }
+
+    pub fn lead_time(&self) -> Duration {
+        self.convert_time(self.lead_time)
+    }
+
+    fn convert_time(&self, time: f64) -> Duration {
+        Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64)
     }
 
     /// Takes note of `block`, which has just become the head.
@@ -136,6 +148,7 @@ impl Planner {
         }
         let byte_budget = self.compute_budget(context, &load, chunk);
         self.was_overloaded = load.is_congested() && load.has_many_omissions();
+        self.update_lead(context, &load, chunk);
         self.update_pacing(&load);
         self.update_estimator(context, block, &load);
         self.byte_budget = byte_budget;
@@ -181,22 +194,46 @@ impl Planner {
                 .min(backlog_factor * self.last_witness_bytes);
         };
         let mut own_time = f64::from(chunk.certified_after_ms) / self.timeout_ms;
-        // A chunk of ordinary size that is late on its own had a slow producer or relay.
-        if self.last_witness_bytes < 1.5 * load.median_bytes {
+        if !self.is_large(load) {
             own_time = own_time.min(TARGET_TIME);
         }
+        let fixed_time = FIXED_TIME - self.lead_time;
         let variable_time =
-            (own_time.max(load.estimate_slow_time()) - FIXED_TIME).max(f64::EPSILON);
+            (own_time.max(load.estimate_slow_time()) - fixed_time).max(f64::EPSILON);
         let target_time = if self.is_paced() { PACED_TARGET_TIME } else { TARGET_TIME };
         // One sample is noisy, so the budget moves only half of the way.
         let factor =
-            ((target_time - FIXED_TIME) / variable_time).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
+            ((target_time - fixed_time) / variable_time).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
         factor
             * if factor < 1.0 {
                 self.byte_budget.min(self.last_witness_bytes / MIN_FACTOR)
             } else {
                 self.byte_budget
             }
+    }
+
+    /// A chunk of ordinary size that is late on its own had a slow producer or relay.
+    fn is_large(&self, load: &NetworkLoad) -> bool {
+        self.last_witness_bytes >= 1.5 * load.median_bytes
+    }
+
+    /// Validators are idle from a block's finality until the next height starts. Chunks that would
+    /// be late use that time before they have to shrink.
+    fn update_lead(
+        &mut self,
+        context: &Context,
+        load: &NetworkLoad,
+        chunk: Option<&IncludedChunk>,
+    ) {
+        let mut slow_time = load.estimate_slow_time();
+        if self.is_large(load) {
+            let own_time =
+                chunk.map_or(1.0, |chunk| f64::from(chunk.certified_after_ms) / self.timeout_ms);
+            slow_time = slow_time.max(own_time);
+        }
+        let max_ms = context.scale_ms(context.config.max_lead_ms.into()).as_millis() as f64;
+        self.lead_time = (self.lead_time + (slow_time - LEAD_TARGET_TIME) / 2.0)
+            .clamp(0.0, max_ms / self.timeout_ms);
     }
 
     /// A fast median with a slow tail means that bursts overflow the queues of slow links. Spreading

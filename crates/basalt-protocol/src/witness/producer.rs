@@ -24,7 +24,7 @@ pub(crate) struct Producer {
     next_attempt: Option<std::time::Duration>,
     /// Why no chunk has been built so far.
     pub obstacle: Option<OmissionCause>,
-    /// A chunk that waits for the start of its height.
+    /// A chunk that waits for its send time.
     prepared: Option<(BuiltChunk, Vec<Arc<WitnessPart>>)>,
     pub distribution: Option<Distribution>,
     /// The body and the receipts. They wait so that they do not compete with witness parts.
@@ -49,9 +49,9 @@ impl Producer {
     }
 
     pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
-        if let Some((built, parts)) =
-            self.prepared.take_if(|_| context.is_due(context.height_start))
-        {
+        let plan = replica.planner.get_plan(context);
+        let send_time = context.height_start.saturating_sub(plan.lead_time);
+        if let Some((built, parts)) = self.prepared.take_if(|_| context.is_due(send_time)) {
             self.send_chunk(context, replica, built, parts);
         }
         if !self.results.is_empty() && context.has_elapsed(context.height_start, RESULT_DELAY_MS) {
@@ -63,9 +63,8 @@ impl Producer {
         let Some(next_attempt) = self.next_attempt else { return };
         // A chunk that starts in the second half of the window would only delay the others.
         let latest_start = (context.height_start + context.get_endorsement_deadline()) / 2;
-        // Building ends when the height starts, which leaves the whole window to the committee.
-        let earliest_start =
-            context.height_start.saturating_sub(replica.planner.get_plan(context).build_time);
+        // Building ends at the send time, which leaves the whole window to the committee.
+        let earliest_start = send_time.saturating_sub(plan.build_time);
         if !context.is_due(next_attempt.max(earliest_start)) || context.now > latest_start {
             return;
         }

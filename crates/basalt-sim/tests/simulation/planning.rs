@@ -1,6 +1,8 @@
 //! How producers choose committees and send times.
 
-use basalt_sim::{BlockRecord, FaultKind, Outage, Scenario};
+use std::time::Duration;
+
+use basalt_sim::{BlockRecord, FaultKind, Outage, Scenario, Simulation};
 use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId};
 
 use crate::support::*;
@@ -23,4 +25,29 @@ fn small_network_draws_without_replacement_only_while_participation_is_high() ->
     finalize_blocks(&mut simulation, 60)?;
     assert_eq!(count_without_replacement(finalize_blocks(&mut simulation, 5)?), 4 * 5);
     simulation.run_until_recovered()
+}
+
+#[test]
+fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResult {
+    let get_lead_time =
+        |simulation: &Simulation| simulation.get_status(PeerId(0)).unwrap().shards[0].lead_time;
+    for (max_lead_ms, expected_count) in [(400, 2 * 20), (0, 0)] {
+        let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 8, 2) };
+        scenario.config.max_lead_ms = max_lead_ms;
+        let mut simulation = start_simulation(scenario)?;
+        simulation.set_interceptor(build_filter(|_, _, message| {
+            Some(Duration::from_millis(find_manifest(message).map_or(0, |_| 700)))
+        }));
+        finalize_blocks(&mut simulation, 5)?;
+        let blocks = finalize_blocks(&mut simulation, 20)?;
+        assert_eq!(count_chunks(blocks), expected_count);
+        let elapsed = blocks[19].finalized_at - blocks[0].finalized_at;
+        assert!(elapsed.abs_diff(19 * SECOND) < SECOND / 5, "elapsed {elapsed:?}");
+
+        simulation.set_interceptor(None);
+        finalize_blocks(&mut simulation, 6)?;
+        assert_eq!(get_lead_time(&simulation), Duration::ZERO);
+        simulation.run_until_recovered()?;
+    }
+    Ok(())
 }
