@@ -1,16 +1,20 @@
 """Pay each row of a CSV file (to,amount,currency,reference) once, however often it is run.
 
 The reference identifies a payment. Its signed attempt is committed to SQLite before it is
-submitted, and replaced only after the client has proved that it can never execute.
+submitted, and replaced only after the client has proved that it can never execute. Against
+runs with another journal, the sender's statement shows finalized payments, and nonces that follow
+from the rows exclude concurrent ones.
 """
 
 import argparse
 import csv
+import hashlib
 import sqlite3
 import sys
 from pathlib import Path
 
 from basalt_ledger import (
+    Account,
     Attempt,
     BasaltError,
     Client,
@@ -18,11 +22,13 @@ from basalt_ledger import (
     Receipt,
     RejectedError,
     SigningKey,
+    Transaction,
     Transfer,
 )
 
 BATCH_SIZE = 2048
 MAX_ATTEMPT_COUNT = 3
+EXPIRY_BLOCKS = 48
 SCHEMA = """
     PRAGMA locking_mode = EXCLUSIVE;  -- The lock lasts until exit, which excludes a second run.
     PRAGMA synchronous = EXTRA;
@@ -43,15 +49,50 @@ def read_transfers(client: Client, path: Path) -> list[Transfer]:
                 if not reference or reference in transfers:
                     raise ValueError(f"reference {reference!r} is empty or repeated")
                 minor_units = client.genesis.parse_amount(amount, currency)
-                transfers[reference] = Transfer(to, currency, minor_units, reference)
+                transfers[reference] = Transfer(to.upper(), currency, minor_units, reference)
         except ValueError as error:
             raise ValueError(f"line {rows.line_num}: {error}") from error
-    return list(transfers.values())
+    return [transfers[reference] for reference in sorted(transfers)]
+
+
+class RepeatGuard:
+    """Keeps this run from paying a row that a run with another journal pays."""
+
+    def __init__(self, transfers: list[Transfer], from_height: int) -> None:
+        first_residue = int.from_bytes(hashlib.sha256(repr(transfers).encode()).digest()[:4])
+        self.residues = {row: first_residue + index for index, row in enumerate(transfers)}
+        self.from_height = from_height
+        self.debits: set[Transfer] = set()
+
+    def read_debits(self, client: Client, sender: str, key: SigningKey) -> Account:
+        """Return the sender's account, after adding all debits through its height to `debits`."""
+        account = client.get_account(sender)
+        if account is None or account.public_key != key.public_key:
+            raise ValueError(f"account {sender} is not opened or has another key")
+        has_sent = any(account.used_nonces)
+        try:
+            for entry in client.iter_statement(sender, self.from_height) if has_sent else ():
+                if entry["direction"] == "debit":
+                    to, amount = entry["counterparty"], int(entry["amount"])
+                    self.debits.add(Transfer(to, entry["currency"], amount, entry["reference"]))
+        except BasaltError as error:
+            advice = "use an archive node, or pass --unpaid-below-height"
+            message = f"the ledger cannot show that the rows are unpaid; {advice}: {error}"
+            raise ValueError(message) from error
+        self.from_height = account.height + 1
+        return account
 
 
 class Payout:
-    def __init__(self, client: Client, sender: str, key: SigningKey, journal_file: Path) -> None:
-        self.client, self.sender, self.key = client, sender, key
+    def __init__(
+        self,
+        client: Client,
+        sender: str,
+        key: SigningKey,
+        journal_file: Path,
+        guard: RepeatGuard | None,
+    ) -> None:
+        self.client, self.sender, self.key, self.guard = client, sender, key, guard
         self.journal = sqlite3.connect(journal_file)
         self.journal.row_factory = sqlite3.Row
         self.journal.executescript(SCHEMA)
@@ -70,18 +111,37 @@ class Payout:
                 if self.get_record(transfer)["terms"] != terms:
                     raise ValueError(f"payment {transfer.reference!r} differs from the journal")
 
-    def send_transfers(self, transfers: list[Transfer]) -> None:
-        attempts = {}
+    def sign_transfers(self, transfers: list[Transfer]) -> None:
+        client, guard, genesis = self.client, self.guard, self.client.genesis
+        account = guard and guard.read_debits(client, self.sender, self.key)
+        expiry_height = client.get_head_height() + min(
+            EXPIRY_BLOCKS, genesis.max_expiry_blocks // 2
+        )
+        statement = "UPDATE payments SET attempt = ?, state = ? WHERE reference = ?"
         with self.journal:
             for transfer in transfers:
-                if self.get_record(transfer)["state"] == "not_sent":
-                    attempt = self.client.prepare_attempt(self.sender, self.key, transfer)
+                if not guard:
+                    attempt = client.prepare_attempt(self.sender, self.key, transfer)
+                elif transfer in guard.debits:
                     self.journal.execute(
-                        "UPDATE payments SET attempt = ?, state = 'unknown' WHERE reference = ?",
-                        [attempt.to_json(), transfer.reference],
+                        statement, [None, "paid_by_another_run", transfer.reference]
                     )
-                if (record := self.get_record(transfer))["state"] == "unknown":
-                    attempts[transfer.reference] = Attempt.from_json(record["attempt"])
+                    continue
+                else:
+                    nonce = account.find_usable_nonce(guard.residues[transfer])
+                    attempt = Transaction(self.sender, nonce, expiry_height, transfer).sign(
+                        genesis.chain_id, genesis.currency_codes, self.key, account.height
+                    )
+                self.journal.execute(statement, [attempt.to_json(), "unknown", transfer.reference])
+
+    def send_transfers(self, transfers: list[Transfer]) -> None:
+        if unsent := [row for row in transfers if self.get_record(row)["state"] == "not_sent"]:
+            self.sign_transfers(unsent)
+        attempts = {
+            record["reference"]: Attempt.from_json(record["attempt"])
+            for record in map(self.get_record, transfers)
+            if record["state"] == "unknown"
+        }
         states = map(describe_result, self.client.submit_attempts(list(attempts.values())))
         with self.journal:
             statement = "UPDATE payments SET state = ? WHERE reference = ?"
@@ -108,13 +168,19 @@ def main() -> int:
     parser.add_argument("--key", type=Path, required=True, help="the sender's key file")
     parser.add_argument("--journal", type=Path, required=True, help="reuse it for every run")
     parser.add_argument("--create-journal", action="store_true", help="for the first run only")
+    parser.add_argument("--allow-repeat", action="store_true", help="pay rows again on purpose")
+    parser.add_argument(
+        "--unpaid-below-height", type=int, default=1, help="no row was paid below this height"
+    )
     arguments = parser.parse_args()
     if not (arguments.create_journal or arguments.journal.exists()):
         parser.error(f"{arguments.journal} does not exist; a first run needs --create-journal")
     with Client.from_network_file(arguments.network) as client:
         transfers = read_transfers(client, arguments.file)
         key = SigningKey.from_file(arguments.key)
-        payout = Payout(client, arguments.sender, key, arguments.journal)
+        from_height = arguments.unpaid_below_height
+        guard = None if arguments.allow_repeat else RepeatGuard(transfers, from_height)
+        payout = Payout(client, arguments.sender, key, arguments.journal, guard)
         payout.register_transfers(transfers)
         for start in range(0, len(transfers), BATCH_SIZE):
             for _ in range(MAX_ATTEMPT_COUNT):

@@ -77,17 +77,47 @@ def test_batch_has_one_result_per_attempt_and_pays_once(localnet, client):
         client.submit_attempts(attempts[:1] * 4097)
 
 
-def test_example_pays_once_after_it_is_killed(localnet, client, tmp_path):
-    (sender, key), recipient = derive_sender(localnet, 906), format_account_id(907)
+def test_large_batch_has_the_results_of_separate_proofs(localnet, client):
+    sender, key = derive_sender(localnet, 910)
+    operations = [Transfer(format_account_id(911 + index % 2), "USD", 1) for index in range(100)]
+    operations[50] = Transfer(format_account_id(911), "USD", 2 * OPENING_BALANCE)
+    operations[60] = RotateKey(key.public_key)
+    attempts = [client.prepare_attempt(sender, key, operation) for operation in operations]
+    results = client.submit_attempts(attempts)
+    assert isinstance(results.pop(50), RejectedError)
+    assert results == [client.submit_attempt(attempt) for attempt in attempts[:50] + attempts[51:]]
+
+
+def prepare_example(localnet, client, tmp_path, sender_number, row_count):
+    """Return the recipient of a new payout file, and the command and options that pay it."""
+    sender, key = derive_sender(localnet, sender_number)
+    recipient = format_account_id(sender_number + 1)
     (tmp_path / "key").write_text("11" * 32)
     rotation = RotateKey(SigningKey.from_file(tmp_path / "key").public_key)
     client.submit_attempt(client.prepare_attempt(sender, key, rotation))
-    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(5000))
+    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(row_count))
     (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
     command = [sys.executable, PACKAGE_DIRECTORY / "examples/payout.py", "rows.csv", "--key=key"]
     command += ["--journal=journal", "--sender", sender, "--network", localnet.network_file]
     options = {"cwd": tmp_path, "env": {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}}
+    return recipient, command, options
 
+
+def test_example_pays_once_with_separate_journals(localnet, client, tmp_path):
+    recipient, command, options = prepare_example(localnet, client, tmp_path, 914, 50)
+    command.append("--create-journal")
+    processes = [subprocess.Popen([*command, f"--journal={name}"], **options) for name in "ab"]
+    for process in processes:
+        process.wait()
+    rerun = subprocess.run(command, capture_output=True, text=True, check=False, **options)
+    assert (rerun.returncode, rerun.stdout.count("paid_by_another_run")) == (1, 50)
+    subprocess.check_call([*command, "--journal=c", "--allow-repeat"], **options)
+    with Client.from_network_file(localnet.network_file) as fresh_client:
+        assert get_received_amount(fresh_client, recipient) == 200
+
+
+def test_example_pays_once_after_it_is_killed(localnet, client, tmp_path):
+    recipient, command, options = prepare_example(localnet, client, tmp_path, 906, 5000)
     refusal = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert (refusal.returncode, "journal does not exist" in refusal.stderr) == (2, True)
     with subprocess.Popen([*command, "--create-journal"], **options) as process:

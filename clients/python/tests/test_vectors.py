@@ -18,6 +18,7 @@ from basalt_ledger import (
     Transfer,
     UnavailableError,
 )
+from basalt_ledger.encoding import Domain, compute_hash
 
 SENDER = "BP98-0"
 CREATED_AFTER = 2
@@ -87,6 +88,8 @@ def test_verifies_outcomes(vectors, genesis):
         receipt = asdict(
             ProofVerifier(genesis).verify_transaction(expected["id"], expected["proof"])
         )
+        chunk_header = bytes.fromhex(expected["proof"]["debit"]["chunk_header"])
+        assert receipt.pop("debit_chunk_hash") == compute_hash(Domain.CHUNK_HEADER, chunk_header)
         assert receipt == {field: expected.get(field) for field in receipt}
 
 

@@ -4,13 +4,15 @@ import json
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import httpx
 
+from .chunks import decode_applied_transfers
 from .encoding import Domain, Reader, compute_hash, encode_list
 from .errors import (
     BasaltError,
@@ -32,6 +34,9 @@ MAX_BACKOFF_SECONDS = 1.0
 MAX_STALENESS_SECONDS = 1.0
 MAX_RESPONSE_BYTES = 64 << 20
 MAX_BATCH_SIZE = 4096
+MAX_STATEMENT_ENTRIES = 1000
+# For fewer attempts, separate proofs cost less than a chunk of a busy shard.
+MIN_ATTEMPTS_FOR_CHUNK = 32
 RESUBMISSION_BLOCKS = 4
 # A random distance above the used nonces keeps processes that share an account from colliding.
 MAX_NONCE_DISTANCE = 1 << 24
@@ -143,6 +148,26 @@ class Client:
 
         return self._call_any(fetch_account, self._read_timeout_seconds)
 
+    def iter_statement(self, account_id: str, from_height: int) -> Iterator[dict[str, Any]]:
+        """Yield the API's statement entries since `from_height`, newest first. They have no proof.
+
+        Raises `UnavailableError` if no node retains all of those heights.
+        """
+        parse_account_id(account_id)
+        query = {"from_height": from_height, "min_height": self.get_head_height()}
+
+        def fetch_page(api_url: str) -> tuple[list[dict[str, Any]], str | None]:
+            url = f"{api_url}/v1/accounts/{account_id}/statement"
+            body = self._fetch_body(url, order="descending", limit=MAX_STATEMENT_ENTRIES, **query)
+            page = json.loads(body)
+            return page["entries"], page.get("next_cursor")
+
+        while True:
+            entries, query["cursor"] = self._call_any(fetch_page, self._read_timeout_seconds)
+            yield from entries
+            if query["cursor"] is None:
+                return
+
     def prepare_attempt(
         self, sender: str, key: SigningKey, operation: Operation, expiry_blocks: int = 48
     ) -> Attempt:
@@ -180,12 +205,18 @@ class Client:
         results: list[Receipt | BasaltError] = []
         resubmission_seconds = RESUBMISSION_BLOCKS * self.genesis.block_interval_ms / 1000
         resubmit_at = time.monotonic()
+        # Transfers with one debit chunk and destination shard are credited together.
+        batch_ids: dict[str, tuple[bytes, int]] = {}
+        batch_receipts: dict[tuple[bytes, int], Receipt] = {}
         for index, attempt in enumerate(attempts):
+            if receipt := batch_receipts.get(batch_ids.get(attempt.transaction_hex)):
+                results.append(replace(receipt, id=attempt.id))
+                continue
             if time.monotonic() >= resubmit_at:
                 self._post_batch(attempts[index:])
                 resubmit_at = time.monotonic() + resubmission_seconds
             try:
-                results.append(self.submit_attempt(attempt))
+                results.append(receipt := self.submit_attempt(attempt))
             except (RejectedError, NotAcceptedError) as error:
                 results.append(error)
             except OutcomeUnknownError as error:
@@ -193,7 +224,24 @@ class Client:
                     OutcomeUnknownError(f"transaction {unresolved.id}: {error.__cause__}")
                     for unresolved in attempts[index:]
                 ]
+            if receipt and receipt.state == "credited":
+                is_new_chunk = attempt.transaction_hex not in batch_ids
+                if is_new_chunk and len(attempts) - index >= MIN_ATTEMPTS_FOR_CHUNK:
+                    batch_ids |= self._fetch_batch_ids(attempt.sender, receipt)
+                if batch_id := batch_ids.get(attempt.transaction_hex):
+                    batch_receipts[batch_id] = receipt
         return results
+
+    def _fetch_batch_ids(self, sender: str, receipt: Receipt) -> dict[str, tuple[bytes, int]]:
+        """Map each transfer debited with `receipt` to the chunk hash and its destination shard."""
+        shard_count, chunk_hash = self.genesis.shard_count, receipt.debit_chunk_hash
+        shard, pointer = parse_account_id(sender) % shard_count, (receipt.debit_height, chunk_hash)
+        try:
+            _, body = self._fetch_chunk(shard, pointer, timeout_seconds=0)
+        except UnavailableError:
+            return {}  # Each attempt then gets its own proof.
+        recipients = decode_applied_transfers(body).items()
+        return {encoded.hex(): (chunk_hash, to % shard_count) for encoded, to in recipients}
 
     def _post_batch(self, attempts: Sequence[Attempt]) -> None:
         """Queue `attempts` on one node. The reply has no proof, so it is ignored."""
@@ -260,14 +308,14 @@ class Client:
         shard = parse_account_id(attempt.sender) % self.genesis.shard_count
         pointer = account.shard_summary.last_chunk
         while pointer[0] > attempt.created_after:
-            pointer, body = self._fetch_chunk(shard, pointer)
+            pointer, body = self._fetch_chunk(shard, pointer, self._read_timeout_seconds)
             # A body contains the encoding of each of its transactions.
             if bytes.fromhex(attempt.transaction_hex) in body:
                 return False
         return True
 
     def _fetch_chunk(
-        self, shard: int, pointer: tuple[int, bytes]
+        self, shard: int, pointer: tuple[int, bytes], timeout_seconds: float
     ) -> tuple[tuple[int, bytes], bytes]:
         """Return the pointer to the previous chunk, and the verified body."""
 
@@ -280,7 +328,7 @@ class Client:
                 raise ProofError("the chunk body does not match its header")
             return header.previous, body
 
-        return self._call_any(fetch_from_node, self._read_timeout_seconds)
+        return self._call_any(fetch_from_node, timeout_seconds)
 
     def _fetch_head(self, api_url: str) -> str:
         min_height = self.verified_height

@@ -1,5 +1,6 @@
 """The canonical encoding, hashes and Merkle paths of docs/ledger.md."""
 
+import re
 from enum import IntEnum
 
 from blake3 import blake3
@@ -7,6 +8,7 @@ from blake3 import blake3
 from .errors import ProofError
 
 HASH_BYTES = 32
+VARINT_PATTERN = re.compile(rb"[\x80-\xff]{0,9}[\x00-\x7f]")
 INNER_NODE_KEY = b"basalt merkle trie inner node v1"
 
 
@@ -95,6 +97,12 @@ class Reader:
             if byte < 0x80:
                 return value
         raise ProofError("a varint is padded or exceeds 64 bits")
+
+    def skip_varints(self, varint_count: int) -> None:
+        for _ in range(varint_count):
+            if not (match := VARINT_PATTERN.match(self.data, self.offset)):
+                raise ProofError(f"there is no varint at offset {self.offset}")
+            self.offset = match.end()
 
     def read_varints(self) -> list[int]:
         return [self.read_varint() for _ in range(self.read_varint())]

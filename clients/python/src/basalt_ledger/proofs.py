@@ -1,8 +1,8 @@
 """Verification of commits and Merkle proofs. Results are decoded from the proved bytes alone."""
 
 import struct
-from dataclasses import dataclass
-from functools import lru_cache
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
 from itertools import zip_longest
 from typing import Any, Literal, Self
 
@@ -16,6 +16,7 @@ from .transactions import format_account_id, parse_account_id
 Json = dict[str, Any]
 
 SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
 
@@ -38,6 +39,20 @@ class Account:
     balances: dict[str, int]
     used_nonces: list[range]
     shard_summary: ShardSummary
+    nonce_floor: int
+    """No lower nonce is usable after `height`, because it is used or its gap has closed."""
+
+    def find_usable_nonce(self, residue: int) -> int:
+        """Return the lowest nonce that is usable after `height` and is `residue` modulo 2^32.
+
+        An operation executes at most once if every process signs it with this nonce, and only
+        after checking that it has not executed through `height`.
+        """
+        nonce = self.nonce_floor + (residue - self.nonce_floor) % NONCE_MODULUS
+        for nonces in self.used_nonces:
+            while nonce in nonces:
+                nonce += NONCE_MODULUS
+        return nonce
 
 
 @dataclass(frozen=True)
@@ -50,6 +65,7 @@ class Receipt:
     credit_height: int | None = None
     decline_reason: str | None = None
     opened_account: str | None = None
+    debit_chunk_hash: bytes = field(default=b"", compare=False, repr=False)
 
 
 @dataclass(frozen=True)
@@ -113,10 +129,13 @@ class ProofVerifier:
         summary = self.verify_shard(shard, proof["shard"])
         reader = Reader(bytes.fromhex(proof["account"]))
         public_key, used_nonces = reader.read_bytes(32), [range(reader.read_varint())]
+        nonce_floor, gap_height = used_nonces[0].stop, 0
         for _ in range(reader.read_varint()):
             start = used_nonces[-1].stop + reader.read_varint()
-            length, _gap_height = reader.read_varint(), reader.read_varint()
-            used_nonces.append(range(start, start + length))
+            used_nonces.append(range(start, start + reader.read_varint()))
+            gap_height += reader.read_varint()
+            if gap_height + self._genesis.max_expiry_blocks <= summary.height:
+                nonce_floor = used_nonces[-1].stop
         authority, encoded_balances = reader.data[: reader.offset], reader.data[reader.offset :]
         amounts = reader.read_varints()
         reader.check_end()
@@ -126,7 +145,7 @@ class ProofVerifier:
         balances = {
             code: amount or 0 for code, amount in zip_longest(self._genesis.currency_codes, amounts)
         }
-        return Account(summary.height, public_key, balances, used_nonces, summary)
+        return Account(summary.height, public_key, balances, used_nonces, summary, nonce_floor)
 
     def verify_unopened_account(self, account_id: str, proof: Json) -> int:
         """Return the height at which `proof` shows that the account does not exist."""
@@ -151,22 +170,23 @@ class ProofVerifier:
         )
 
         height, outcome_tag = debit.pointer[0], outcome.read_integer(1)
+        build_receipt = partial(Receipt, transaction_id, debit_chunk_hash=debit.pointer[1])
         if outcome_tag == 2:
             reason = DECLINE_REASONS[outcome.read_integer(1)]
-            return Receipt(transaction_id, "declined", height, decline_reason=reason)
+            return build_receipt("declined", height, decline_reason=reason)
         if operation_tag != 0:
             account = format_account_id(outcome.read_varint()) if outcome_tag == 1 else None
-            return Receipt(transaction_id, "applied", height, opened_account=account)
+            return build_receipt("applied", height, opened_account=account)
         destination = transaction.read_varint() % self._genesis.shard_count
         if destination == source:
-            return Receipt(transaction_id, "credited", height, height)
+            return build_receipt("credited", height, height)
         if "credit" not in proof:
-            return Receipt(transaction_id, "debited", height)
+            return build_receipt("debited", height)
         credit = self._verify_chunk(destination, proof["credit"])
         credit_height, age = credit.pointer[0], credit.applied_ages[source]
         if age == 0 or credit_height - age < height:
             raise ProofError(f"the chunk at height {credit_height} does not cover height {height}")
-        return Receipt(transaction_id, "credited", height, credit_height)
+        return build_receipt("credited", height, credit_height)
 
     def _verify_chunk(self, shard: int, proof: Json) -> ChunkHeader:
         pointer = self.verify_shard(shard, proof["shard"]).last_chunk
