@@ -159,6 +159,12 @@ impl Recovery {
         if context.head.state().get_acknowledged_height(context.identity().id) > record.height {
             return self.report_rollback(context);
         }
+        let is_new_network = head_height == Height(0) && record.height == Height(0);
+        if is_new_network {
+            // The first height starts when validators begin to vote, and some begin before this
+            // one. Their witnesses must not count as expired.
+            context.height_start = context.now;
+        }
         let Some(reported_height) = probe.find_resumable_height(context) else { return };
         if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
             return self.finish_recovery();
@@ -179,10 +185,7 @@ impl Recovery {
         if context
             .has_elapsed(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
         {
-            if head_height == Height(0) && record.height == Height(0) {
-                // A new network starts its first height now rather than when the process started.
-                context.height_start = context.now;
-            } else {
+            if !is_new_network {
                 self.first_chunk_height = context.height().next();
             }
             self.finish_recovery();
