@@ -27,6 +27,9 @@ pub struct ProtocolConfig {
     pub spare_part_percent: usize,
     /// A witness goes to its committee without relays if all copies total at most this size.
     pub max_direct_bytes: usize,
+    /// Chooses relays, send orders and relay timeouts by measured round trips rather than by the
+    /// region labels of the genesis. See `journal/round-trip-routing.md`.
+    pub route_by_round_trip: bool,
     /// Always uses the smallest committee with at least this many seats, or the largest one.
     /// Off by default, because adapting to participation halves the work in a healthy network. A
     /// high value avoids the few omitted heights when much stake fails at once, for networks with
@@ -45,6 +48,7 @@ impl Default for ProtocolConfig {
             part_bytes: 58_000,
             spare_part_percent: 0,
             max_direct_bytes: 256 << 10,
+            route_by_round_trip: true,
             fixed_seat_count: None,
         }
     }

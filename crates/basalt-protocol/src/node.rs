@@ -8,7 +8,7 @@ use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare
 
 use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
 use crate::recovery::{ReadBarrier, Recovery};
-use crate::witness::{Aggregator, EndorsementWriter, Endorser, Producer};
+use crate::witness::{Aggregator, EndorsementWriter, Endorser, Producer, ping_relays};
 use crate::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
@@ -46,6 +46,7 @@ impl CurrentHeight {
                 aggregators.insert(shard, Aggregator::new(shard));
             }
         }
+        producers.keys().for_each(|&shard| ping_relays(context, shard));
         Self {
             producers,
             endorser: Endorser::default(),

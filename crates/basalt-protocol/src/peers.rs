@@ -1,7 +1,7 @@
 //! Bans, and the choice of peers to ask for data.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
@@ -64,7 +64,7 @@ impl Context {
             && self.head.predict_chunk_producer(shard, height) == validator
     }
 
-    /// Returns the other validators among `recipients`, those of other regions first, because the
+    /// Returns the other validators among `recipients`, the distant ones first, because the
     /// last arrival of a multicast determines its latency.
     pub fn sort_distant_first(
         &self,
@@ -72,8 +72,10 @@ impl Context {
     ) -> Vec<ValidatorId> {
         let (own_id, topology) = (self.identity().id, self.head.topology());
         let mut recipients: Vec<_> = recipients.filter(|&id| id != own_id).collect();
-        recipients
-            .sort_by_key(|&id| topology.get_region_index(id) == topology.get_region_index(own_id));
+        recipients.sort_by_cached_key(|&id| {
+            let is_local = topology.get_region_index(id) == topology.get_region_index(own_id);
+            (self.get_round_trip(id).map(Reverse), is_local)
+        });
         recipients
     }
 

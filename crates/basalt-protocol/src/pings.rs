@@ -19,6 +19,9 @@ const PINGS_PER_INTERVAL: usize = 8;
 const INITIAL_PINGS_PER_INTERVAL: usize = 64;
 /// The clock of a peer that has not replied for this long no longer counts.
 const REPLY_TIMEOUT_MS: u32 = 3000;
+/// Peers whose latencies fall into one class of this width count as equally fast, so that small
+/// differences do not concentrate the load on a few.
+const LATENCY_CLASS_MS: u32 = 50;
 /// Two clocks are assumed to drift apart by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 5000;
 
@@ -43,6 +46,7 @@ impl Sample {
 #[derive(Clone, Default)]
 struct PeerTiming {
     sample: Option<Sample>,
+    latest_round_trip: Duration,
     /// The nonce and send time of the latest ping, until its reply arrives.
     pending_ping: Option<(u64, Duration)>,
     /// The send time of the first ping after the latest reply.
@@ -95,7 +99,7 @@ impl Context {
         }
     }
 
-    fn send_ping(&mut self, peer: ValidatorId) {
+    pub fn send_ping(&mut self, peer: ValidatorId) {
         // A peer that could predict the nonce could reply early and appear nearer than it is.
         let (nonce, timing) = (self.rng.random(), &mut self.pings.peers[peer.as_index()]);
         timing.pending_ping = Some((nonce, self.now));
@@ -112,7 +116,25 @@ impl Context {
         let origin_ms = unix_ms.saturating_sub((sent_at + round_trip / 2).as_millis() as u64);
         let sample = Sample { sent_at, round_trip, origin_ms };
         timing.sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).or(Some(sample));
-        timing.unanswered_since = None;
+        (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
+    }
+
+    /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
+    pub fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
+        let sample = self.pings.peers[peer.as_index()].sample?;
+        self.config.route_by_round_trip.then_some(sample.round_trip)
+    }
+
+    /// Returns a sort key that is lower for peers that reply sooner. It follows the latest round
+    /// trip, or the age of an unanswered ping if that is longer.
+    pub fn get_latency_class(&self, peer: ValidatorId) -> u32 {
+        if !self.config.route_by_round_trip {
+            return 0;
+        }
+        let timing = &self.pings.peers[peer.as_index()];
+        let latency =
+            timing.latest_round_trip.max(self.now - timing.unanswered_since.unwrap_or(self.now));
+        latency.div_duration_f64(self.scale_ms(LATENCY_CLASS_MS)) as u32
     }
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.

@@ -59,7 +59,7 @@ impl UserAccounts for FundedAccounts {
 fn build_plan(scenario: &Scenario) -> GenesisPlan {
     let plan_validator = |(index, &stake): (u16, &u64)| {
         let network_key = derive_network_key(ValidatorId(index)).get_public_key();
-        let region = scenario.get_region_index(PeerId(index)).to_string();
+        let region = scenario.get_region_label(PeerId(index));
         ValidatorPlan {
             // The stand-in scheme never reads these two fields, but keys must be distinct.
             consensus_key: BlsPublicKey(std::array::from_fn(|offset| network_key.0[offset % 32])),

@@ -21,6 +21,8 @@ pub struct Scenario {
     pub observers: Vec<Vec<ShardId>>,
     /// Nodes are assigned to this many regions in rotation, at most [`MAX_REGION_COUNT`].
     pub region_count: usize,
+    /// Validators that the genesis assigns to the region after their actual one.
+    pub mislabeled_validators: Vec<PeerId>,
     /// Number of shards.
     pub shard_count: u16,
     /// Number of funded accounts.
@@ -52,6 +54,7 @@ impl Scenario {
             stakes: vec![1000; validator_count],
             observers: Vec::new(),
             region_count: MAX_REGION_COUNT,
+            mislabeled_validators: Vec::new(),
             shard_count,
             account_count: 8 * u64::from(shard_count),
             seat_count: None,
@@ -76,6 +79,12 @@ impl Scenario {
     /// Iterates over the validators, then the observers.
     pub fn iter_nodes(&self) -> impl Iterator<Item = PeerId> + use<> {
         (0..(self.stakes.len() + self.observers.len()) as u16).map(PeerId)
+    }
+
+    /// Returns the region of `node` according to the genesis.
+    pub fn get_region_label(&self, node: PeerId) -> String {
+        let offset = usize::from(self.mislabeled_validators.contains(&node));
+        ((self.get_region_index(node) + offset) % self.region_count).to_string()
     }
 
     /// Returns the region of `node`.

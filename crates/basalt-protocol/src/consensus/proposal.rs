@@ -256,7 +256,13 @@ fn choose_recipients(
     for group in &mut groups {
         group.shuffle(&mut context.rng);
         group.sort_by_key(|&id| {
-            (id != own_id, !acknowledgements.has_share(id), !context.head.duties().is_present(id))
+            let is_present = context.head.duties().is_present(id);
+            (
+                id != own_id,
+                !acknowledgements.has_share(id),
+                !is_present,
+                context.get_latency_class(id),
+            )
         });
     }
     // Every group gets its first copy before any gets its second.

@@ -5,9 +5,9 @@
 //! them from the producer, within a byte limit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use basalt_types::{Bitmap, ValidatorId};
+use basalt_types::{Bitmap, ShardId, ValidatorId};
 use rand::RngExt;
 
 use super::planner::Plan;
@@ -24,6 +24,18 @@ const MIN_RELAY_COUNT: usize = 4;
 const MAX_UNPROTECTED_PARTS: usize = 16;
 /// Limit of the parts served to pulling members, as a multiple of the witness.
 const MAX_PULLED_WITNESS_COUNT: usize = 8;
+/// Covers the data and recovery parts of a witness without spares.
+const PINGED_RELAY_COUNT: usize = 2 * MAX_UNPROTECTED_PARTS;
+
+/// Measures the relays of `shard` just before they are needed.
+pub(crate) fn ping_relays(context: &mut Context, shard: ShardId) {
+    if context.config.route_by_round_trip && context.height_start > context.now {
+        let mut relays =
+            BTreeSet::from_iter(context.head.duties().get_relays(shard, PINGED_RELAY_COUNT));
+        relays.remove(&context.identity().id);
+        relays.into_iter().for_each(|relay| context.send_ping(relay));
+    }
+}
 
 pub(crate) struct Distribution {
     parts: Vec<Arc<WitnessPart>>,
@@ -52,7 +64,10 @@ impl Distribution {
             + CONFIRMATION_MS_PER_MEGABYTE * (manifest.layout.witness_bytes >> 20);
         let relays = duties.get_relays(manifest.shard, parts.len());
         let mut unsent_indexes = Vec::from_iter((0..parts.len()).rev());
-        unsent_indexes.sort_by_key(|&index| !context.punctuality.is_unreliable(relays[index]));
+        unsent_indexes.sort_by_key(|&index| {
+            let relay = relays[index];
+            Reverse((context.punctuality.is_unreliable(relay), context.get_latency_class(relay)))
+        });
         let mut distribution = Self {
             relays,
             parts,
@@ -127,7 +142,12 @@ impl Distribution {
             let relay = self.relays[index];
             let get_region = |id| context.head.topology().get_region_index(id);
             let is_local = get_region(relay) == get_region(context.identity().id);
-            let round_trip = context.scale_ms(if is_local { 0 } else { REMOTE_ROUND_TRIP_MS });
+            let remote_round_trip = context.scale_ms(REMOTE_ROUND_TRIP_MS);
+            let round_trip = match context.get_round_trip(relay) {
+                Some(measured) => measured.min(remote_round_trip),
+                None if is_local => Duration::ZERO,
+                None => remote_round_trip,
+            };
             let deadline = context.now + self.confirmation_timeout + round_trip;
             context.is_due(deadline);
             self.confirmation_deadlines.insert(index, deadline);

@@ -15,6 +15,7 @@ pub(crate) use aggregator::Aggregator;
 pub use coding::{
     Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
+pub(crate) use distribution::ping_relays;
 pub(crate) use endorser::{EndorsementWriter, Endorser};
 pub(crate) use planner::Planner;
 pub(crate) use producer::Producer;

@@ -8,6 +8,7 @@ mod flooding;
 mod mutation;
 mod planning;
 mod recovery;
+mod routing;
 mod seeds;
 mod stalls;
 mod support;
