@@ -1,9 +1,14 @@
 //! Aggregate BLS12-381 signatures of validators: signatures in G1, keys in G2, with proofs of
 //! possession.
 
-use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_scalar, min_sig};
+mod key_table;
+
+use blst::{
+    BLST_ERROR::BLST_SUCCESS, MultiPoint, Pairing, blst_p1_affine, blst_p2_affine, min_sig,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use self::key_table::KeyTable;
 use crate::{Bitmap, Hash, ValidatorId};
 
 const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -56,6 +61,17 @@ pub trait AggregateScheme: Send + Sync {
 
     /// Returns whether all `claims` hold. A claim without signers or with an unknown one fails.
     fn verify_claims(&self, claims: &[AggregateClaim]) -> bool;
+
+    /// Returns whether all `separate_claims` hold and the signers of each of `summed_claims` signed
+    /// its digest. A scheme may check only the sum of the signatures of `summed_claims`, so the
+    /// caller must not use one of those signatures alone.
+    fn verify_summed_claims(
+        &self,
+        summed_claims: &[AggregateClaim],
+        separate_claims: &[AggregateClaim],
+    ) -> bool {
+        self.verify_claims(summed_claims) && self.verify_claims(separate_claims)
+    }
 }
 
 /// A BLS secret key.
@@ -98,7 +114,7 @@ impl BlsPublicKey {
 
 /// BLS over the decompressed keys of a validator set.
 pub struct BlsScheme {
-    public_keys: Vec<min_sig::PublicKey>,
+    keys: KeyTable,
 }
 
 impl BlsScheme {
@@ -109,17 +125,49 @@ impl BlsScheme {
             .zip(0..=u16::MAX)
             .map(|(key, id)| min_sig::PublicKey::uncompress(&key.0).map_err(|_| ValidatorId(id)))
             .collect::<Result<_, _>>()?;
-        Ok(Self { public_keys })
+        Ok(Self { keys: KeyTable::new(public_keys) })
     }
 
-    fn decode_claim(
+    /// Adds the pairing of the digest and the signers of `claim`, raised to the little-endian
+    /// `randomizer` unless that is empty.
+    fn add_signers(
         &self,
+        pairing: &mut Pairing,
         claim: &AggregateClaim,
-    ) -> Option<(min_sig::PublicKey, min_sig::Signature)> {
-        let find_key = |signer: &ValidatorId| self.public_keys.get(signer.as_index()).copied();
-        let keys: Vec<_> = claim.signers.iter().map(find_key).collect::<Option<_>>()?;
-        let signature = min_sig::Signature::uncompress(&claim.signature.0).ok()?;
-        (!keys.is_empty()).then(|| (keys.add().to_public_key(), signature))
+        randomizer: &[u8],
+    ) -> Option<()> {
+        let key = blst_p2_affine::from(self.keys.sum_keys(&claim.signers)?);
+        let (digest, bit_count) = (&claim.digest.0, 8 * randomizer.len());
+        // blst takes an argument of any other type, such as `()`, as an absent point.
+        let result =
+            pairing.mul_n_aggregate(&key, false, &(), false, randomizer, bit_count, digest, &[]);
+        (result == BLST_SUCCESS).then_some(())
+    }
+
+    /// Adds the signers of all claims, of which one must be summed, to `pairing`. Returns the
+    /// matching combination of their signatures, or `None` if a claim is malformed.
+    fn combine_claims(
+        &self,
+        pairing: &mut Pairing,
+        summed_claims: &[AggregateClaim],
+        separate_claims: &[AggregateClaim],
+    ) -> Option<min_sig::Signature> {
+        let mut combination = decode_signatures(summed_claims)?.add();
+        combination.validate().ok()?;
+        summed_claims.iter().try_for_each(|claim| self.add_signers(pairing, claim, &[]))?;
+        if !separate_claims.is_empty() {
+            // The cofactor is a multiple of 3, so one subgroup check of the random combination
+            // would miss a point outside the subgroup in a third of the attempts.
+            let signatures = decode_signatures(separate_claims)?;
+            signatures.validate().ok()?;
+            let randomizers = Vec::from_iter(separate_claims.iter().map(|_| draw_randomizer()));
+            for (claim, randomizer) in separate_claims.iter().zip(&randomizers) {
+                self.add_signers(pairing, claim, randomizer)?;
+            }
+            combination
+                .add_aggregate(&signatures.mult(randomizers.as_flattened(), RANDOMIZER_BITS));
+        }
+        Some(combination.to_signature())
     }
 }
 
@@ -131,33 +179,34 @@ impl AggregateScheme for BlsScheme {
     }
 
     fn verify_claims(&self, claims: &[AggregateClaim]) -> bool {
-        if claims.is_empty() {
-            return true;
+        // A sum of one claim is exact, and saves that claim its randomizer.
+        claims.is_empty() || self.verify_summed_claims(&claims[..1], &claims[1..])
+    }
+
+    fn verify_summed_claims(
+        &self,
+        summed_claims: &[AggregateClaim],
+        separate_claims: &[AggregateClaim],
+    ) -> bool {
+        if summed_claims.is_empty() {
+            return self.verify_claims(separate_claims);
         }
-        let decoded: Option<Vec<_>> = claims.iter().map(|claim| self.decode_claim(claim)).collect();
-        let Some(decoded) = decoded else { return false };
-        let digests: Vec<&[u8]> = claims.iter().map(|claim| &claim.digest.0[..]).collect();
-        let keys: Vec<_> = decoded.iter().map(|(key, _)| key).collect();
-        let signatures: Vec<_> = decoded.iter().map(|(_, signature)| signature).collect();
-        let randomizers: Vec<_> = claims.iter().map(|_| draw_randomizer()).collect();
-        let result = min_sig::Signature::verify_multiple_aggregate_signatures(
-            &digests,
-            SIGNATURE_SUITE,
-            &keys,
-            false,
-            &signatures,
-            true,
-            &randomizers,
-            RANDOMIZER_BITS,
-        );
-        result == BLST_SUCCESS
+        let mut pairing = Pairing::new(true, SIGNATURE_SUITE);
+        self.combine_claims(&mut pairing, summed_claims, separate_claims).is_some_and(|signature| {
+            let mut signature_pairing = Default::default();
+            Pairing::aggregated(&mut signature_pairing, &blst_p1_affine::from(signature));
+            pairing.commit();
+            pairing.finalverify(Some(&signature_pairing))
+        })
     }
 }
 
-fn draw_randomizer() -> blst_scalar {
-    let mut scalar = blst_scalar::default();
-    scalar.b[..RANDOMIZER_BITS / 8].copy_from_slice(&rand::random::<u64>().max(1).to_le_bytes());
-    scalar
+fn decode_signatures(claims: &[AggregateClaim]) -> Option<Vec<min_sig::Signature>> {
+    claims.iter().map(|claim| min_sig::Signature::uncompress(&claim.signature.0).ok()).collect()
+}
+
+fn draw_randomizer() -> [u8; RANDOMIZER_BITS / 8] {
+    rand::random::<u64>().max(1).to_le_bytes()
 }
 
 #[cfg(test)]
@@ -201,6 +250,79 @@ mod tests {
         assert!(scheme.verify_claims(&[first.clone(), second.clone()]));
         std::mem::swap(&mut first.signature, &mut second.signature);
         assert!(!scheme.verify_claims(&[first, second]));
+    }
+
+    fn build_claims() -> Vec<AggregateClaim> {
+        (0..3).map(|index| build_claim(Hash([index as u8; 32]), &[index, 3])).collect()
+    }
+
+    fn add_point(claim: &mut AggregateClaim, point: BlsSignature) {
+        let decode = |point: BlsSignature| min_sig::Signature::uncompress(&point.0).unwrap();
+        claim.signature.0 = [claim.signature, point].map(decode).add().to_signature().compress();
+    }
+
+    fn negate_point(mut point: BlsSignature) -> BlsSignature {
+        point.0[0] ^= 0x20;
+        point
+    }
+
+    /// Returns a point whose order divides the cofactor. It does not affect a pairing.
+    fn build_torsion_point() -> BlsSignature {
+        let mut group_order: Hash =
+            "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001".parse().unwrap();
+        group_order.0.reverse();
+        let point = (0x80..0x9a).find_map(|byte| min_sig::Signature::uncompress(&[byte; 48]).ok());
+        // For a single point, blst uses an endomorphism that is valid only in the subgroup.
+        BlsSignature(
+            [point.unwrap(); 2].mult(&group_order.0.repeat(2), 255).to_signature().compress(),
+        )
+    }
+
+    #[test]
+    fn rejects_one_forged_claim_among_summed_and_separate_claims() {
+        let (_, scheme) = build_keys();
+        let forgeries: [fn(&mut AggregateClaim); 6] = [
+            |claim| claim.digest.0[0] ^= 0x80,
+            |claim| claim.signers.clear(),
+            |claim| claim.signature = build_claim(claim.digest, &[3]).signature,
+            |claim| claim.signature.0 = [0xff; 48],
+            |claim| add_point(claim, negate_point(claim.signature)),
+            |claim| add_point(claim, build_torsion_point()),
+        ];
+        for summed_count in 0..=3 {
+            let verify = |claims: &[AggregateClaim]| {
+                scheme.verify_summed_claims(&claims[..summed_count], &claims[summed_count..])
+            };
+            assert!(verify(&build_claims()));
+            for (forgery_index, forge_claim) in forgeries.iter().enumerate() {
+                for index in 0..3 {
+                    let mut claims = build_claims();
+                    forge_claim(&mut claims[index]);
+                    assert!(!verify(&claims), "{:?}", (summed_count, forgery_index, index));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn accepts_errors_that_cancel_only_between_summed_claims() {
+        let (_, scheme) = build_keys();
+        for error in [build_claim(Hash([9; 32]), &[0]).signature, build_torsion_point()] {
+            for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+                let mut claims = build_claims();
+                add_point(&mut claims[first], error);
+                add_point(&mut claims[second], negate_point(error));
+                for summed_count in 0..=3 {
+                    let (summed, separate) = claims.split_at(summed_count);
+                    let is_valid = scheme.verify_summed_claims(summed, separate);
+                    assert_eq!(
+                        is_valid,
+                        second < summed_count,
+                        "{first}, {second}, {summed_count}"
+                    );
+                }
+            }
+        }
     }
 
     #[test]

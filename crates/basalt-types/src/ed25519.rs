@@ -2,7 +2,9 @@
 //!
 //! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
 //! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
-//! implementation; all others use ed25519-zebra, which is faster there.
+//! implementation, which is slow on all others. The tests compare both with ed25519-zebra.
+
+mod portable;
 
 use std::fmt;
 
@@ -10,7 +12,8 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+pub use portable::verify_batch_without_ifma;
+use solana_ed25519::edwards::CompressedEdwardsY;
 
 use crate::Hash;
 
@@ -81,7 +84,7 @@ pub struct SignatureClaim {
 
 /// Returns whether all `claims` hold.
 pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
-    if has_ifma() { verify_with_commonware(claims) } else { verify_with_zebra(claims) }
+    if has_ifma() { verify_with_commonware(claims) } else { verify_batch_without_ifma(claims) }
 }
 
 /// Returns the indexes of the `items` that fail `verify`, a batch check, by bisection.
@@ -136,20 +139,10 @@ fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
     )
 }
 
-fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for claim in claims {
-        let message = [&[NAMESPACE.len() as u8], NAMESPACE, &claim.digest.0].concat();
-        let public_key = ed25519_zebra::VerificationKeyBytes::from(claim.public_key.0);
-        verifier.queue((public_key, ed25519_zebra::Signature::from(claim.signature.0), &message));
-    }
-    verifier.verify(rand::rng()).is_ok()
-}
-
 #[cfg(test)]
 mod tests {
-    use curve25519_dalek::constants::EIGHT_TORSION;
     use proptest::prelude::*;
+    use solana_ed25519::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 
     use super::*;
 
@@ -165,11 +158,51 @@ mod tests {
         (0..count).map(build_claim).collect()
     }
 
+    fn verify_with_zebra(claim: &SignatureClaim) -> bool {
+        let message = [b"\x06basalt", &claim.digest.0[..]].concat();
+        ed25519_zebra::VerificationKey::try_from(claim.public_key.0)
+            .is_ok_and(|key| key.verify(&claim.signature.0.into(), &message).is_ok())
+    }
+
+    fn assert_batch_verdict(claims: &[SignatureClaim], expected: bool) {
+        assert_eq!(verify_with_commonware(claims), expected, "commonware, {claims:?}");
+        assert_eq!(verify_batch_without_ifma(claims), expected, "portable, {claims:?}");
+    }
+
     fn assert_verdict(claim: SignatureClaim, expected: bool) {
-        for mut claims in [Vec::new(), build_claims(9)] {
+        assert_eq!(verify_with_zebra(&claim), expected, "zebra, {claim:?}");
+        for mut claims in [Vec::new(), vec![claim], build_claims(9)] {
             claims.push(claim);
-            assert_eq!(verify_with_commonware(&claims), expected, "commonware, {claim:?}");
-            assert_eq!(verify_with_zebra(&claims), expected, "zebra, {claim:?}");
+            assert_batch_verdict(&claims, expected);
+        }
+    }
+
+    #[test]
+    fn both_implementations_accept_points_of_mixed_order() {
+        let (secret, nonce) = (Scalar::from(5_u8), Scalar::from(7_u8));
+        for key_torsion in EIGHT_TORSION {
+            for commitment_torsion in EIGHT_TORSION {
+                let mut claim = build_claims(1)[0];
+                claim.public_key.0 = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+                let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
+                let response = nonce + portable::compute_challenge(&commitment, &claim) * secret;
+                claim.signature.0.copy_from_slice([commitment, response.to_bytes()].as_flattened());
+                assert_verdict(claim, true);
+            }
+        }
+    }
+
+    #[test]
+    fn both_implementations_reject_a_batch_whose_errors_cancel() {
+        // The sizes cover each algorithm and window width of the multiscalar multiplication.
+        for key_count in [2, 100, 200, 255] {
+            let mut claims = build_claims(key_count).repeat(if key_count == 255 { 3 } else { 2 });
+            assert_batch_verdict(&claims, true);
+            for (index, error) in [(0, Scalar::ONE), (usize::from(key_count), -Scalar::ONE)] {
+                let response = &mut claims[index].signature.0.as_chunks_mut().0[1];
+                *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+            }
+            assert_batch_verdict(&claims, false);
         }
     }
 
@@ -231,6 +264,9 @@ mod tests {
         fn both_implementations_reject_a_flipped_bit(bit_index in 0..512_usize) {
             let mut claim = build_claims(1)[0];
             claim.signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_verdict(claim, false);
+            let mut claim = build_claims(1)[0];
+            claim.public_key.0[bit_index / 16] ^= 1 << (bit_index % 8);
             assert_verdict(claim, false);
         }
     }

@@ -1,0 +1,50 @@
+//! Ed25519 batches with distinct and with skewed senders.
+
+use basalt_types::ed25519::{SignatureClaim, verify_batch, verify_batch_without_ifma};
+use basalt_types::{Hash, HashDomain, SecretKey};
+use rand::RngExt;
+use rand_distr::Zipf;
+
+use crate::compare_variants;
+
+/// The skewed workload of `scripts/benchmark`.
+const ACCOUNT_COUNT: f64 = 1e7;
+const SENDER_EXPONENT: f64 = 0.8;
+const SHARD_COUNT: u64 = 16;
+
+fn sign_claim(sender: u64) -> SignatureClaim {
+    let key = SecretKey::from_seed(&Hash::from_value(HashDomain::DerivedKey, &sender).0);
+    let digest = Hash(rand::random());
+    SignatureClaim { public_key: key.get_public_key(), digest, signature: key.sign(&digest) }
+}
+
+fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for claim in claims {
+        let message = [b"\x06basalt", &claim.digest.0[..]].concat();
+        verifier.queue((claim.public_key.0.into(), claim.signature.0.into(), &message));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}
+
+fn measure_batch(title: &str, senders: impl Iterator<Item = u64>) {
+    let claims = Vec::from_iter(senders.map(sign_claim));
+    compare_variants(
+        title,
+        &[
+            ("ed25519-zebra", &|| verify_with_zebra(&claims)),
+            ("crrl", &|| crate::saturated_limbs::verify_batch(&claims)),
+            ("verify_batch_without_ifma", &|| verify_batch_without_ifma(&claims)),
+            ("verify_batch", &|| verify_batch(&claims)),
+        ],
+    );
+}
+
+pub fn measure_transfers() {
+    measure_batch("400 distinct senders", 0..400);
+    measure_batch("2000 distinct senders", 0..2000);
+    let ranks = rand::rng().sample_iter(Zipf::new(ACCOUNT_COUNT, SENDER_EXPONENT).unwrap());
+    let senders =
+        ranks.map(|rank| rank as u64).filter(|rank| rank % SHARD_COUNT == SHARD_COUNT / 2);
+    measure_batch("2000 skewed senders", senders.take(2000));
+}
