@@ -149,14 +149,17 @@ impl ChainHead {
         })
     }
 
-    /// Verifies every chunk certificate, the seed reveal and the acknowledgements of `block`.
+    /// Verifies the sum of the chunk certificates, the seed reveal and the acknowledgements of
+    /// `block`. The sum proves every endorsement, though a single certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
         let (spec, body) = (self.spec(), &block.body);
-        let mut claims: Vec<_> = body
+        let chunk_claims: Vec<_> = body
             .chunks
             .iter()
             .map(|chunk| self.build_chunk_claim(chunk))
             .collect::<Result<_, _>>()?;
+        // The bytes of the reveal determine the next seed, so it must not be part of the sum.
+        let mut claims = Vec::new();
         if let Some(signature) = body.seed_reveal {
             let digest = Statement::SeedReveal { height: block.header.height }
                 .compute_digest(spec.chain_id());
@@ -167,7 +170,7 @@ impl ChainHead {
             let statement = Statement::Acknowledgement { block_hash: self.hash };
             claims.push(spec.build_claim(statement, &acknowledgements.aggregate)?);
         }
-        if !spec.scheme().verify_claims(&claims) {
+        if !spec.scheme().verify_summed_claims(&chunk_claims, &claims) {
             return Err(CertificateError::InvalidSignature.into());
         }
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! Every figure is a median over fresh random chunks. The compared steps alternate within each
 //! sample. A numeric argument, such as `-- 400`, selects the workload with that transfer count.
+//! The argument `hints` adds signature hints to the witness, though not to the primitive.
 //!
 //! Set `MALLOC_MMAP_THRESHOLD_=16777216 MALLOC_TRIM_THRESHOLD_=33554432` for the glibc settings of a
 //! node. The largest workload verifies signatures on several threads, unlike its primitive.
@@ -13,7 +14,7 @@ use basalt_protocol::{
 };
 use basalt_runtime::benchmarking::{Measurements, Sample, Workload, measure_hashing};
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
-use basalt_runtime::{ChunkContext, validate_witness};
+use basalt_runtime::{ChunkContext, build_hinted_chunk, validate_witness};
 use basalt_types::bls::ShareSigner;
 use basalt_types::ed25519::{has_ifma, verify_batch};
 use basalt_types::{BlsSecretKey, Hash, SignatureShare, Statement, ValidatorId};
@@ -78,9 +79,21 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
     let (mut totals, mut steps) = (Measurements::default(), Measurements::default());
     let (network_key, consensus_key) =
         (derive_network_key(PRODUCER), derive_consensus_key(ValidatorId(1)));
+    let has_hints = std::env::args().any(|text| text == "hints");
     for _ in 0..SAMPLE_COUNT {
         let sample = workload.generate_sample(transfer_count, credit_count);
-        let built = totals.record_time("build_chunk, us", || sample.build_chunk(workload.state()));
+        let built = totals.record_time("build_chunk, us", || {
+            let Sample { context, batches, candidates } = &sample;
+            build_hinted_chunk(
+                context,
+                workload.state(),
+                batches,
+                candidates,
+                usize::MAX,
+                has_hints,
+            )
+            .unwrap()
+        });
         let (header, witness) = (&built.chunk.header, built.witness.clone());
         assert_eq!(header.transaction_count as usize, transfer_count);
         let layout = PartLayout::new(witness.len(), ProtocolConfig::default().part_bytes);

@@ -15,7 +15,8 @@ use foldhash::{HashMap, HashMapExt};
 
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::header_rules::validate_previous;
-use crate::witness::{validate_witness_bytes, write_witness};
+use crate::signatures::compute_signature_hints;
+use crate::witness::{prepend_hints, validate_witness_bytes, write_witness};
 use crate::witness_size::WitnessSizeCounter;
 use crate::{
     Authority, ChunkContext, ExecutionError, HeaderError, InboxEntry, NonceError, ShardState,
@@ -68,6 +69,19 @@ pub fn build_chunk(
     candidates: &[Arc<VerifiedTransaction>],
     byte_budget: usize,
 ) -> Result<BuiltChunk, BuildError> {
+    build_hinted_chunk(context, state, batches, candidates, byte_budget, false)
+}
+
+/// Like [`build_chunk`]. With `has_hints`, the witness spends 64 bytes of `byte_budget` per
+/// transaction on a [`basalt_types::ed25519::SignatureHint`].
+pub fn build_hinted_chunk(
+    context: &ChunkContext,
+    state: &ShardState,
+    batches: &[Arc<VerifiedBatch>],
+    candidates: &[Arc<VerifiedTransaction>],
+    byte_budget: usize,
+    has_hints: bool,
+) -> Result<BuiltChunk, BuildError> {
     let (spec, shard) = (context.spec.as_ref(), state.shard);
     validate_previous(state.last_chunk, context.ledger.find_summary(shard)?)?;
     let max_witness_bytes = spec.parameters().max_witness_bytes as usize;
@@ -80,7 +94,7 @@ pub fn build_chunk(
     state.prefetch_accounts(spec, candidates.iter().map(|entry| entry.signed.transaction.from));
 
     let inbox = context.ledger.get_inbox(shard);
-    let mut selector = Selector::new(context, state, candidates.len());
+    let mut selector = Selector::new(context, state, candidates.len(), has_hints);
     let batches = selector.select_batches(&inbox, batches, byte_budget - reserved_bytes)?;
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
@@ -100,6 +114,9 @@ pub fn build_chunk(
         compute_root_from_bytes(leaf_count, leaves, witness[proof_start..].as_chunks().0)
     })?;
     witness.extend(execution.header.compute_hash().0);
+    if has_hints {
+        witness = prepend_hints(&witness, &compute_signature_hints(&execution.signature_claims));
+    }
     assert!(witness.len() <= selector.size.byte_count(), "the witness exceeds its size bound");
     validate_witness_bytes(spec, witness.len())?;
 
@@ -126,11 +143,16 @@ struct Selector<'a> {
 }
 
 impl<'a> Selector<'a> {
-    fn new(context: &'a ChunkContext, state: &'a ShardState, candidate_count: usize) -> Self {
+    fn new(
+        context: &'a ChunkContext,
+        state: &'a ShardState,
+        candidate_count: usize,
+        has_hints: bool,
+    ) -> Self {
         Self {
             context,
             state,
-            size: WitnessSizeCounter::new(&context.spec, state),
+            size: WitnessSizeCounter::new(&context.spec, state, has_hints),
             senders: HashMap::with_capacity(candidate_count),
             credits: HashMap::with_capacity(candidate_count),
             remaining_grants: context.ledger.get_grants(&context.spec, state.shard),

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use basalt_types::ed25519::{SignatureClaim, verify_batch};
+use basalt_types::ed25519::{SignatureClaim, SignatureHint, compute_hints, verify_hinted_batch};
 
 use crate::ExecutionError;
 
@@ -11,29 +11,45 @@ const MAX_SERIAL_SIGNATURE_COUNT: usize = 2500;
 /// Maximum number of threads for one chunk, including the calling thread.
 const MAX_THREAD_COUNT: usize = 4;
 
-/// Checks all `claims`. The result does not depend on the number of threads.
-pub(crate) fn verify_signatures(claims: &[SignatureClaim]) -> Result<(), ExecutionError> {
-    let is_valid = match claims.len() {
-        0 => true,
-        1..=MAX_SERIAL_SIGNATURE_COUNT => verify_batch(claims),
-        _ => verify_in_parallel(claims),
-    };
-    if is_valid { Ok(()) } else { Err(ExecutionError::InvalidSignature) }
+/// Checks all `claims`, of which the first have `hints`. The result depends neither on the hints
+/// nor on the number of threads.
+pub(crate) fn verify_signatures(
+    claims: &[SignatureClaim],
+    hints: &[SignatureHint],
+) -> Result<(), ExecutionError> {
+    let verdicts = map_batches(claims, |start, batch| {
+        verify_hinted_batch(batch, hints.get(start..).unwrap_or_default())
+    });
+    if verdicts.contains(&false) { Err(ExecutionError::InvalidSignature) } else { Ok(()) }
 }
 
-fn verify_in_parallel(claims: &[SignatureClaim]) -> bool {
-    let thread_count = (2 * claims.len() / MAX_SERIAL_SIGNATURE_COUNT).min(MAX_THREAD_COUNT);
-    let (own_batch, other_claims) = claims.split_at(claims.len().div_ceil(thread_count));
+/// Returns the hint of each of `claims`.
+pub(crate) fn compute_signature_hints(claims: &[SignatureClaim]) -> Vec<SignatureHint> {
+    map_batches(claims, |_, batch| compute_hints(batch)).concat()
+}
+
+/// Splits `claims` into one batch per thread, and returns `process` of each start index and batch.
+fn map_batches<T: Send>(
+    claims: &[SignatureClaim],
+    process: impl Fn(usize, &[SignatureClaim]) -> T + Copy + Send,
+) -> Vec<T> {
+    let thread_count = match claims.len() {
+        0 => return Vec::new(),
+        1..=MAX_SERIAL_SIGNATURE_COUNT => return vec![process(0, claims)],
+        claim_count => (2 * claim_count / MAX_SERIAL_SIGNATURE_COUNT).min(MAX_THREAD_COUNT),
+    };
+    let batch_size = claims.len().div_ceil(thread_count);
     thread::scope(|scope| {
-        let workers = Vec::from_iter(other_claims.chunks(own_batch.len()).map(|batch| {
-            (batch, thread::Builder::new().spawn_scoped(scope, || verify_batch(batch)))
-        }));
-        verify_batch(own_batch)
-            && workers.into_iter().all(|(batch, worker)| match worker {
-                Ok(handle) => handle.join().expect("verify_batch does not panic"),
-                // A process at its thread limit verifies the batch on the calling thread.
-                Err(_) => verify_batch(batch),
-            })
+        let workers =
+            Vec::from_iter(claims.chunks(batch_size).enumerate().map(|(index, batch)| {
+                let job = move || process(index * batch_size, batch);
+                (job, (index > 0).then(|| thread::Builder::new().spawn_scoped(scope, job)))
+            }));
+        Vec::from_iter(workers.into_iter().map(|(job, worker)| match worker {
+            Some(Ok(handle)) => handle.join().expect("process does not panic"),
+            // The calling thread takes the first batch, and the others at the thread limit.
+            None | Some(Err(_)) => job(),
+        }))
     })
 }
 
@@ -53,12 +69,14 @@ mod tests {
         };
         for extra_count in [0, 1, MAX_SERIAL_SIGNATURE_COUNT + 1] {
             let claims = vec![claim; MAX_SERIAL_SIGNATURE_COUNT + extra_count];
-            assert_eq!(verify_signatures(&claims), Ok(()));
+            let hints = compute_signature_hints(&claims);
+            assert!(hints == compute_hints(&claims), "extra_count={extra_count}");
+            assert_eq!(verify_signatures(&claims, &hints), Ok(()));
             for index in (0..=3).map(|step| step * (claims.len() - 1) / 3) {
                 let mut claims = claims.clone();
                 claims[index].digest = Hash([3; 32]);
                 let expected = Err(ExecutionError::InvalidSignature);
-                assert_eq!(verify_signatures(&claims), expected, "index={index}");
+                assert_eq!(verify_signatures(&claims, &hints), expected, "index={index}");
             }
         }
     }

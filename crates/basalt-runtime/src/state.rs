@@ -176,7 +176,7 @@ impl ShardState {
         chunk: &Chunk,
     ) -> Result<StateUpdate, ExecutionError> {
         let (update, signature_claims) = self.audit_execution(context, chunk)?;
-        verify_signatures(&signature_claims)?;
+        verify_signatures(&signature_claims, &[])?;
         Ok(update)
     }
 

@@ -2,11 +2,13 @@
 //!
 //! A witness holds the producer's choices, the touched leaves and proofs, and nothing that follows
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
-//! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness.
+//! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness,
+//! apart from an optional prefix of signature hints, which cannot change the verdict.
 
 use std::{convert::identity, io};
 
 use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes, count_path_hashes};
+use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, HashDomain, Height, ReceiptBatch,
@@ -28,6 +30,8 @@ use crate::{
 
 /// The first byte of a witness.
 pub const WITNESS_VERSION: u8 = 1;
+/// The first byte of the prefix of hints. Their count and the hints follow.
+const HINTS_TAG: u8 = 0xff;
 
 /// A witness that does not prove a valid chunk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -130,6 +134,12 @@ fn write_hashes(buffer: &mut Vec<u8>, hashes: &[Hash]) {
     hashes.iter().for_each(|hash| buffer.extend_from_slice(&hash.0));
 }
 
+/// Returns `witness` with a prefix of `hints`.
+pub(crate) fn prepend_hints(witness: &[u8], hints: &[SignatureHint]) -> Vec<u8> {
+    let preamble = basalt_types::encoding::encode(&(HINTS_TAG, Varint(hints.len() as u32)));
+    [&preamble, hints.as_flattened().as_flattened(), witness].concat()
+}
+
 /// Returns the length of the proof of any batch for `destination`.
 pub(crate) fn count_receipt_proof_hashes(spec: &ChainSpec, destination: ShardId) -> usize {
     count_path_hashes(spec.shard_count().into(), destination.0.into())
@@ -166,6 +176,7 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(spec, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
+    let hints = reader.read_hints()?;
     let version = reader.read()?;
     if version != WITNESS_VERSION {
         return Err(WitnessError::Version { version });
@@ -190,7 +201,7 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
         compute_root_from_bytes(leaf_count, leaves, proof)
     })?;
     ledger.validate_header(spec, &execution.header)?;
-    verify_signatures(&execution.signature_claims)?;
+    verify_signatures(&execution.signature_claims, hints)?;
     execution.validate_chunk_hash(chunk_hash)?;
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
     Ok(Chunk { header: execution.header, body })
@@ -225,6 +236,14 @@ impl<'a> WitnessReader<'a> {
     fn read_hashes(&mut self, hash_count: usize) -> io::Result<&'a [[u8; HASH_BYTES]]> {
         let bytes = self.remaining.split_off(..hash_count * HASH_BYTES);
         Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.as_chunks().0)
+    }
+
+    /// Borrows the prefix of hints, which may be absent.
+    fn read_hints(&mut self) -> io::Result<&'a [SignatureHint]> {
+        let Some(remaining) = self.remaining.strip_prefix(&[HINTS_TAG]) else { return Ok(&[]) };
+        self.remaining = remaining;
+        let Varint(hint_count) = self.read()?;
+        Ok(self.read_hashes(2 * hint_count as usize)?.as_chunks().0)
     }
 
     /// Reads the incoming batches and verifies them against `inbox`.

@@ -1,6 +1,7 @@
 //! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
 
 use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
+use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, Operation, ReceiptBatch, SignedTransaction,
@@ -16,6 +17,8 @@ const MAX_U16_VARINT_BYTES: usize = 3;
 const MAX_CREDIT_KEY_BYTES: usize = 5;
 /// Maximum size of the version, height, shard, batch count and transaction count.
 const MAX_PREAMBLE_BYTES: usize = 1 + 10 + 2 + 3 + 3;
+/// Maximum size of the tag and the count of the signature hints.
+const MAX_HINTS_PREAMBLE_BYTES: usize = 1 + 5;
 
 fn count_max_empty_witness_bytes(shard_count: usize) -> usize {
     MAX_PREAMBLE_BYTES + shard_count * MAX_U16_VARINT_BYTES + HASH_BYTES
@@ -32,17 +35,21 @@ pub(crate) struct WitnessSizeCounter<'a> {
     state: &'a ShardState,
     /// The size of everything except the state proof.
     item_bytes: usize,
+    /// The size of the signature hint of one transaction, or 0 without hints.
+    hint_bytes: usize,
     proof: ProofSizeCounter,
     /// The leaves that the current item added, for removal if it does not fit.
     added_indexes: Vec<u32>,
 }
 
 impl<'a> WitnessSizeCounter<'a> {
-    pub fn new(spec: &'a ChainSpec, state: &'a ShardState) -> Self {
+    pub fn new(spec: &'a ChainSpec, state: &'a ShardState, has_hints: bool) -> Self {
         Self {
             spec,
             state,
-            item_bytes: count_max_empty_witness_bytes(spec.shard_count().into()),
+            item_bytes: count_max_empty_witness_bytes(spec.shard_count().into())
+                + usize::from(has_hints) * MAX_HINTS_PREAMBLE_BYTES,
+            hint_bytes: usize::from(has_hints) * size_of::<SignatureHint>(),
             proof: ProofSizeCounter::new(state.trie.leaf_count()),
             added_indexes: Vec::new(),
         }
@@ -71,7 +78,7 @@ impl<'a> WitnessSizeCounter<'a> {
         is_new_sender: bool,
         max_bytes: usize,
     ) -> bool {
-        let mut item_bytes = count_encoded_bytes(signed);
+        let mut item_bytes = count_encoded_bytes(signed) + self.hint_bytes;
         if is_new_sender {
             // The full authority replaces its hash.
             item_bytes += count_encoded_bytes(&self.state.get_leaf(sender_index).authority);

@@ -2,8 +2,9 @@
 //!
 //! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
 //! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
-//! implementation, which is slow on all others. The tests compare both with ed25519-zebra.
+//! implementation, which is slow on all others. Those use the `portable` module.
 
+mod curve;
 mod portable;
 
 use std::fmt;
@@ -12,8 +13,8 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
-pub use portable::verify_batch_without_ifma;
-use solana_ed25519::edwards::CompressedEdwardsY;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+pub use portable::{SignatureHint, compute_hints, verify_batch_without_ifma, verify_with_zebra};
 
 use crate::Hash;
 
@@ -84,7 +85,16 @@ pub struct SignatureClaim {
 
 /// Returns whether all `claims` hold.
 pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
-    if has_ifma() { verify_with_commonware(claims) } else { verify_batch_without_ifma(claims) }
+    verify_hinted_batch(claims, &[])
+}
+
+/// Like [`verify_batch`], with untrusted `hints` for the first claims.
+pub fn verify_hinted_batch(claims: &[SignatureClaim], hints: &[SignatureHint]) -> bool {
+    if has_ifma() {
+        verify_with_commonware(claims)
+    } else {
+        verify_batch_without_ifma(claims, hints)
+    }
 }
 
 /// Returns the indexes of the `items` that fail `verify`, a batch check, by bisection.
@@ -141,8 +151,8 @@ fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
     use proptest::prelude::*;
-    use solana_ed25519::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 
     use super::*;
 
@@ -158,45 +168,43 @@ mod tests {
         (0..count).map(build_claim).collect()
     }
 
-    fn verify_with_zebra(claim: &SignatureClaim) -> bool {
-        let message = [b"\x06basalt", &claim.digest.0[..]].concat();
-        ed25519_zebra::VerificationKey::try_from(claim.public_key.0)
-            .is_ok_and(|key| key.verify(&claim.signature.0.into(), &message).is_ok())
-    }
-
     fn assert_batch_verdict(claims: &[SignatureClaim], expected: bool) {
         assert_eq!(verify_with_commonware(claims), expected, "commonware, {claims:?}");
-        assert_eq!(verify_batch_without_ifma(claims), expected, "portable, {claims:?}");
+        assert_eq!(verify_with_zebra(claims), expected, "zebra, {claims:?}");
+        let hints = compute_hints(claims);
+        for hints in [&[], &hints[..], &hints[1..]] {
+            assert_eq!(verify_batch_without_ifma(claims, hints), expected, "portable, {claims:?}");
+        }
     }
 
     fn assert_verdict(claim: SignatureClaim, expected: bool) {
-        assert_eq!(verify_with_zebra(&claim), expected, "zebra, {claim:?}");
-        for mut claims in [Vec::new(), vec![claim], build_claims(9)] {
+        for mut claims in [Vec::new(), vec![claim; 12], build_claims(12)] {
             claims.push(claim);
             assert_batch_verdict(&claims, expected);
         }
     }
 
     #[test]
-    fn both_implementations_accept_points_of_mixed_order() {
+    fn all_implementations_accept_points_of_mixed_order() {
         let (secret, nonce) = (Scalar::from(5_u8), Scalar::from(7_u8));
         for key_torsion in EIGHT_TORSION {
             for commitment_torsion in EIGHT_TORSION {
                 let mut claim = build_claims(1)[0];
                 claim.public_key.0 = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
                 let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
-                let response = nonce + portable::compute_challenge(&commitment, &claim) * secret;
-                claim.signature.0.copy_from_slice([commitment, response.to_bytes()].as_flattened());
+                claim.signature.0[..32].copy_from_slice(&commitment);
+                let challenge = portable::compute_challenge(&claim).encode();
+                let response = nonce + Scalar::from_bytes_mod_order(challenge) * secret;
+                claim.signature.0[32..].copy_from_slice(response.as_bytes());
                 assert_verdict(claim, true);
             }
         }
     }
 
     #[test]
-    fn both_implementations_reject_a_batch_whose_errors_cancel() {
-        // The sizes cover each algorithm and window width of the multiscalar multiplication.
-        for key_count in [2, 100, 200, 255] {
-            let mut claims = build_claims(key_count).repeat(if key_count == 255 { 3 } else { 2 });
+    fn all_implementations_reject_a_batch_whose_errors_cancel() {
+        for key_count in [2, 200] {
+            let mut claims = build_claims(key_count).repeat(2);
             assert_batch_verdict(&claims, true);
             for (index, error) in [(0, Scalar::ONE), (usize::from(key_count), -Scalar::ONE)] {
                 let response = &mut claims[index].signature.0.as_chunks_mut().0[1];
@@ -207,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn both_implementations_accept_all_196_small_order_cases_of_zip_215() {
+    fn all_implementations_accept_all_196_small_order_cases_of_zip_215() {
         let mut encodings: Vec<[u8; 32]> =
             EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
         // The non-canonical y coordinates p and p + 1.
@@ -237,7 +245,7 @@ mod tests {
     }
 
     #[test]
-    fn both_implementations_reject_a_non_canonical_scalar() {
+    fn all_implementations_reject_a_non_canonical_scalar() {
         let group_order: Hash =
             "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010".parse().unwrap();
         let mut claim = build_claims(1)[0];
@@ -261,7 +269,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn both_implementations_reject_a_flipped_bit(bit_index in 0..512_usize) {
+        fn all_implementations_reject_a_flipped_bit(bit_index in 0..512_usize) {
             let mut claim = build_claims(1)[0];
             claim.signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
             assert_verdict(claim, false);

@@ -72,6 +72,14 @@ fn rejects_each_forged_signature() {
 }
 
 #[test]
+fn rejects_a_forged_reveal_whose_error_a_chunk_signature_cancels() {
+    let (chain, mut block) = build_chain_and_block();
+    let reveal = block.body.seed_reveal.as_mut().unwrap();
+    std::mem::swap(reveal, &mut block.body.chunks[0].endorsements.signature);
+    assert_eq!(chain.head.verify_signatures(&block), INVALID_SIGNATURE);
+}
+
+#[test]
 fn rejects_each_wrong_commitment() {
     let (chain, block) = build_chain_and_block();
     for field in ["parent_hash", "body_hash", "shards_root", "chain_state_hash"] {

@@ -1,11 +1,12 @@
 //! Exactness and size of witnesses.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
 use basalt_runtime::{
     Account, BuiltChunk, ExecutionError, HeaderError, ShardState, WitnessError, WitnessLimitError,
-    compute_max_mandatory_witness_bytes, validate_witness, validate_witness_limit,
+    build_hinted_chunk, compute_max_mandatory_witness_bytes, validate_witness,
+    validate_witness_limit,
 };
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Parameters, ShardId};
 use proptest::prelude::*;
@@ -76,8 +77,35 @@ proptest! {
         let fixture = TestLedger::new(&TestConfig { accounts_per_shard: 256, ..TestConfig::default() });
         let sign_transfer = |index| fixture.sign_transfer(AccountId(index * 148 % 1024), AccountId(index), 1, 0);
         let transfers: Vec<_> = (0..200).map(sign_transfer).collect();
-        let witness_bytes = fixture.build_chunk(ShardId(0), &transfers, byte_budget).witness.len();
-        prop_assert!((byte_budget.saturating_sub(400)..=byte_budget).contains(&witness_bytes));
+        for has_hints in [false, true] {
+            let (context, state) = (&fixture.context, &fixture.states[0]);
+            let built = build_hinted_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
+            prop_assert!((byte_budget.saturating_sub(400)..=byte_budget).contains(&built.witness.len()));
+        }
+    }
+}
+
+#[test]
+fn signature_hints_never_change_the_verdict() {
+    let fixture = TestLedger::default();
+    let (context, state) = (&fixture.context, &fixture.states[0]);
+    let sign_transfer = |nonce| fixture.sign_transfer(AccountId(0), AccountId(1), 1, nonce);
+    let mut transfers = Vec::from_iter((0..20).map(sign_transfer));
+    let hint_offsets = 2..2 + 64 * transfers.len();
+    for is_forged in [false, true] {
+        Arc::make_mut(&mut transfers[7]).signed.signature.0[32] ^= u8::from(is_forged);
+        let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX);
+        let mut witness =
+            build_hinted_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap().witness;
+        assert_eq!(witness[hint_offsets.end..], plain.witness);
+        let expected =
+            if is_forged { Err(ExecutionError::InvalidSignature.into()) } else { Ok(plain.chunk) };
+        for offset in hint_offsets.clone().step_by(31) {
+            assert_eq!(validate_witness(context, &witness), expected, "offset={offset}");
+            let truncated = validate_witness(context, &witness[..offset]);
+            assert!(matches!(truncated, Err(WitnessError::Malformed(_))), "offset={offset}");
+            witness[offset] ^= 1;
+        }
     }
 }
 

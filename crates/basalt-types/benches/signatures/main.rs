@@ -2,7 +2,6 @@
 //! alternatives. The variants alternate within each sample, so that other load affects them alike.
 
 mod certificates;
-mod saturated_limbs;
 mod transfers;
 
 use std::time::Instant;

@@ -1,6 +1,8 @@
 //! Ed25519 batches with distinct and with skewed senders.
 
-use basalt_types::ed25519::{SignatureClaim, verify_batch, verify_batch_without_ifma};
+use basalt_types::ed25519::{
+    SignatureClaim, compute_hints, verify_batch, verify_batch_without_ifma, verify_with_zebra,
+};
 use basalt_types::{Hash, HashDomain, SecretKey};
 use rand::RngExt;
 use rand_distr::Zipf;
@@ -18,23 +20,16 @@ fn sign_claim(sender: u64) -> SignatureClaim {
     SignatureClaim { public_key: key.get_public_key(), digest, signature: key.sign(&digest) }
 }
 
-fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for claim in claims {
-        let message = [b"\x06basalt", &claim.digest.0[..]].concat();
-        verifier.queue((claim.public_key.0.into(), claim.signature.0.into(), &message));
-    }
-    verifier.verify(rand::rng()).is_ok()
-}
-
 fn measure_batch(title: &str, senders: impl Iterator<Item = u64>) {
     let claims = Vec::from_iter(senders.map(sign_claim));
+    let hints = compute_hints(&claims);
     compare_variants(
         title,
         &[
             ("ed25519-zebra", &|| verify_with_zebra(&claims)),
-            ("crrl", &|| crate::saturated_limbs::verify_batch(&claims)),
-            ("verify_batch_without_ifma", &|| verify_batch_without_ifma(&claims)),
+            ("verify_batch_without_ifma", &|| verify_batch_without_ifma(&claims, &[])),
+            ("the same with hints", &|| verify_batch_without_ifma(&claims, &hints)),
+            ("step: compute_hints", &|| compute_hints(&claims) == hints),
             ("verify_batch", &|| verify_batch(&claims)),
         ],
     );

@@ -1,61 +1,108 @@
 //! ZIP-215 batch verification for CPUs without AVX-512 IFMA.
 //!
 //! With a secret random `z` for each signature `(R, s)` of key `A` and challenge `k`, the batch is
-//! valid if `sum(z R + z k A - z s B)` has small order. The arithmetic is that of solana-ed25519, a
-//! fork of curve25519-dalek that interleaves two decompressions. Its own verifiers reject encodings
-//! that ZIP-215 accepts.
+//! valid if `sum(z R + z k A - z s B)` has small order. `z` has 64 bits, so a batch with an invalid
+//! signature passes with probability 2^-64 per verifier.
 
 use std::collections::HashMap;
 
+use crrl::ed25519::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
-use solana_ed25519::constants::ED25519_BASEPOINT_POINT;
-use solana_ed25519::edwards::CompressedEdwardsY;
-use solana_ed25519::traits::VartimeMultiscalarMul;
-use solana_ed25519::{EdwardsPoint, Scalar};
 
+use super::curve::{Term, decompress_points, sum_terms};
 use super::{NAMESPACE, SignatureClaim};
 
-/// A batch with an invalid signature passes with probability 2^-63 per verifier. A 64th bit would
-/// carry into a ninth signed digit, which costs a point addition.
-const RANDOMIZER_BITS: u32 = 63;
+/// ed25519-zebra is faster for fewer claims than this.
+const MIN_BUCKETED_CLAIM_COUNT: usize = 12;
 
-/// Like [`super::verify_batch`], but never uses AVX-512.
-pub fn verify_batch_without_ifma(claims: &[SignatureClaim]) -> bool {
-    sum_equations(claims).is_some_and(|sum| sum.is_small_order())
+/// The `x` coordinates of the points `R` and `A` of a claim, which halve the time to verify it
+/// without AVX-512 IFMA. A wrong hint saves no time and never changes a verdict.
+pub type SignatureHint = [[u8; 32]; 2];
+
+/// The distinct points of a batch.
+struct PointList {
+    /// Encodings with their hints: the `R` of each claim, and then each distinct key.
+    inputs: Vec<([u8; 32], [u8; 32])>,
+    /// For each claim, the index of its key in `inputs`.
+    key_indexes: Vec<usize>,
 }
 
-/// Returns `None` if a scalar is not canonical or an encoding is not a curve point.
-fn sum_equations(claims: &[SignatureClaim]) -> Option<EdwardsPoint> {
-    let mut terms = Vec::with_capacity(2 * claims.len());
-    let mut key_scalars = HashMap::with_capacity(claims.len());
-    let mut base_scalar = Scalar::ZERO;
+impl PointList {
+    fn new(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Self {
+        let hinted_claims =
+            claims.iter().zip(hints.iter().copied().chain(std::iter::repeat([[0; 32]; 2])));
+        let mut inputs = Vec::with_capacity(2 * claims.len() + 1);
+        inputs.extend(hinted_claims.clone().map(|(claim, hint)| (get_halves(claim)[0], hint[0])));
+        let mut known_keys = HashMap::with_capacity(claims.len());
+        let key_indexes = Vec::from_iter(hinted_claims.map(|(claim, hint)| {
+            *known_keys.entry(&claim.public_key).or_insert_with(|| {
+                inputs.push((claim.public_key.0, hint[1]));
+                inputs.len() - 1
+            })
+        }));
+        Self { inputs, key_indexes }
+    }
+}
+
+/// Returns the encodings of `R` and `s`.
+fn get_halves(claim: &SignatureClaim) -> &[[u8; 32]] {
+    claim.signature.0.as_chunks().0
+}
+
+/// Returns the hint of each of `claims`.
+pub fn compute_hints(claims: &[SignatureClaim]) -> Vec<SignatureHint> {
+    let PointList { inputs, key_indexes } = PointList::new(claims, &[]);
+    let points = decompress_points(&inputs);
+    let encode_x = |index: usize| points[index].map_or([0; 32], |point| point.encode_x());
+    (0..).zip(key_indexes).map(|(index, key_index)| [index, key_index].map(encode_x)).collect()
+}
+
+/// Like [`super::verify_hinted_batch`], but never uses AVX-512.
+pub fn verify_batch_without_ifma(claims: &[SignatureClaim], hints: &[SignatureHint]) -> bool {
+    if claims.len() < MIN_BUCKETED_CLAIM_COUNT {
+        return verify_with_zebra(claims);
+    }
+    build_terms(claims, hints).is_some_and(|terms| sum_terms(&terms).has_small_order())
+}
+
+/// Like [`super::verify_batch`], but always uses ed25519-zebra.
+pub fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
     for claim in claims {
-        let halves = claim.signature.0.as_chunks().0;
-        let response = Scalar::from_canonical_bytes(halves[1]).into_option()?;
-        let randomizer = Scalar::from(rand::random_range(1..=1_u64 << RANDOMIZER_BITS));
-        base_scalar -= randomizer * response;
-        *key_scalars.entry(claim.public_key.0).or_default() +=
-            randomizer * compute_challenge(&halves[0], claim);
-        terms.push((halves[0], randomizer));
+        verifier.queue((
+            claim.public_key.0.into(),
+            claim.signature.0.into(),
+            &build_message(claim),
+        ));
     }
-    terms.extend(key_scalars);
-
-    let (pairs, remainder) = terms.as_chunks();
-    let mut points = Vec::with_capacity(terms.len() + 1);
-    for [(first, _), (second, _)] in pairs {
-        let (first, second) = (CompressedEdwardsY(*first), CompressedEdwardsY(*second));
-        points.extend(<[_; 2]>::from(CompressedEdwardsY::decompress_pair(&first, &second)?));
-    }
-    for (encoding, _) in remainder {
-        points.push(CompressedEdwardsY(*encoding).decompress()?);
-    }
-    points.push(ED25519_BASEPOINT_POINT);
-    let scalars = terms.iter().map(|(_, scalar)| scalar).chain([&base_scalar]);
-    Some(EdwardsPoint::vartime_multiscalar_mul(scalars, &points))
+    verifier.verify(rand::rng()).is_ok()
 }
 
-pub(super) fn compute_challenge(commitment: &[u8; 32], claim: &SignatureClaim) -> Scalar {
-    let hasher = Sha512::new_with_prefix(commitment).chain_update(claim.public_key.0);
-    let hasher = hasher.chain_update([NAMESPACE.len() as u8]).chain_update(NAMESPACE);
-    Scalar::from_bytes_mod_order_wide(&hasher.chain_update(claim.digest.0).finalize().into())
+/// Returns `None` if an `s` is not canonical or an encoding is not a curve point.
+fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec<Term>> {
+    let PointList { mut inputs, key_indexes } = PointList::new(claims, hints);
+    let base_index = inputs.len();
+    inputs.push((ED25519_BASEPOINT_COMPRESSED.0, [0; 32]));
+    let mut scalars = vec![Scalar::ZERO; inputs.len()];
+    for (index, (claim, key_index)) in claims.iter().zip(key_indexes).enumerate() {
+        let randomizer = Scalar::from_u64(rand::random());
+        scalars[index] = randomizer;
+        scalars[key_index] += randomizer * compute_challenge(claim);
+        scalars[base_index] -= randomizer * Scalar::decode(&get_halves(claim)[1])?;
+    }
+    let mut terms = Vec::with_capacity(inputs.len());
+    for (point, scalar) in decompress_points(&inputs).into_iter().zip(scalars) {
+        terms.push(Term::new(point?, scalar));
+    }
+    Some(terms)
+}
+
+fn build_message(claim: &SignatureClaim) -> Vec<u8> {
+    [&[NAMESPACE.len() as u8], NAMESPACE, &claim.digest.0].concat()
+}
+
+pub(super) fn compute_challenge(claim: &SignatureClaim) -> Scalar {
+    let hasher = Sha512::new_with_prefix(get_halves(claim)[0]).chain_update(claim.public_key.0);
+    Scalar::decode_reduce(&hasher.chain_update(build_message(claim)).finalize())
 }
