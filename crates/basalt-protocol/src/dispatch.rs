@@ -174,6 +174,11 @@ impl Node {
                 }
             }
             HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
+                if let Some(replica) = self.replicas.get_mut(&header.shard)
+                    && from == context.head.duties().get_chunk_producer(header.shard)
+                {
+                    replica.planner.observe_announcement(context, witness_bytes);
+                }
                 if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {
                     aggregator.handle_announcement(
                         context,

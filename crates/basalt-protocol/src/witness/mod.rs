@@ -10,6 +10,7 @@ mod planner;
 mod producer;
 mod punctuality;
 mod redundancy;
+mod schedule;
 
 pub(crate) use aggregator::Aggregator;
 pub use coding::{

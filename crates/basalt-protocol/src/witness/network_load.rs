@@ -48,6 +48,10 @@ impl NetworkLoad {
         self.omitted_share > OVERLOAD_OMITTED_SHARE
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.is_congested() && self.has_many_omissions()
+    }
+
     /// Returns the time of the slow chunks. The included ones understate it once some miss the timeout.
     pub fn estimate_slow_time(&self) -> f64 {
         self.p90_time + if self.is_congested() { OMISSION_WEIGHT * self.omitted_share } else { 0.0 }

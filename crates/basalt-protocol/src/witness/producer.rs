@@ -139,10 +139,8 @@ impl Producer {
             Some(Distribution::start(context, parts, replica.planner.get_plan(context)));
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.head.duties().get_aggregators(shard);
-        context.send_at_height(
-            aggregators,
-            HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes },
-        );
+        let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
+        context.send_at_height(aggregators, announcement.clone());
         context.report_step(HeightStep::ChunkBuilt);
         let transaction_count = built.chunk.body.transactions.len();
         context.report_event(Event::ChunkProduced {
@@ -163,6 +161,7 @@ impl Producer {
         }
         let mut replicas =
             context.sort_distant_first(context.spec.get_replicas(shard).iter().copied());
+        self.results.push((replicas.clone(), Message::AtHeight(height, announcement)));
         let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
         if !applied.is_empty() {
             self.results.push((replicas.clone(), Message::Receipts(applied)));

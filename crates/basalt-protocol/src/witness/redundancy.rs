@@ -13,11 +13,14 @@ use crate::context::Context;
 const BASE_LATE_SHARE: f64 = 0.04;
 /// Highest accepted probability that a chunk misses its quorum.
 const MAX_OMISSION_RISK: f64 = 2e-4;
+/// Replaces `MAX_OMISSION_RISK` near capacity, where fewer members gain more than omissions cost.
+const MAX_LOADED_OMISSION_RISK: f64 = 6e-3;
 /// Omissions up to this share of the shards do not raise the estimate.
 const TOLERATED_OMITTED_SHARE: f64 = 0.035;
 const MAX_UNEXPLAINED_SHARE: f64 = 0.2;
-/// Per-block factor by which the estimate falls.
-const UNEXPLAINED_DECAY: f64 = 0.9;
+/// Per-block factor and decrement by which the estimate falls. Any spare part makes members decode.
+const UNEXPLAINED_DECAY: f64 = 0.92;
+const UNEXPLAINED_DECREMENT: f64 = 0.003;
 /// Spare parts per unit of missing stake, in percent.
 const SPARE_PERCENT_PER_SHARE: f64 = 200.0;
 
@@ -65,7 +68,8 @@ impl RedundancyEstimator {
 
     /// `omitted_share` is `None` if overload may explain the omissions of the head.
     pub fn observe_block(&mut self, context: &Context, omitted_share: Option<f64>) {
-        self.unexplained_share *= UNEXPLAINED_DECAY;
+        self.unexplained_share =
+            (UNEXPLAINED_DECAY * self.unexplained_share - UNEXPLAINED_DECREMENT).max(0.0);
         if let Some(omitted_share) = omitted_share {
             let is_failing = count_omissions(context, self.shard) > 1;
             let excess_share =
@@ -75,11 +79,12 @@ impl RedundancyEstimator {
         }
     }
 
-    pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
+    pub fn choose_redundancy(&self, context: &Context, is_near_capacity: bool) -> Redundancy {
+        let max_risk = if is_near_capacity { MAX_LOADED_OMISSION_RISK } else { MAX_OMISSION_RISK };
         let missing_share =
             context.punctuality.compute_missing_share(&context.spec).max(self.unexplained_share);
         let is_sufficient = |profile: &&CommitteeProfile| {
-            profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= MAX_OMISSION_RISK
+            profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= max_risk
         };
         // Independent seats give every height a chance of a quorum, however much stake is missing.
         let largest = self.profiles.iter().max_by_key(|CommitteeProfile { size, .. }| {
