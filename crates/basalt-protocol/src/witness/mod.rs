@@ -1,6 +1,7 @@
 //! The path of one height's chunks: producer, relays, committee members, aggregators.
 
 mod aggregator;
+mod budget;
 mod coding;
 mod distribution;
 mod endorser;
