@@ -310,9 +310,11 @@ impl Consensus {
     fn send_vote(&self, context: &Context, write_ahead: &mut WriteAhead, kind: VoteKind) {
         let signed = self.sign_vote(context, kind);
         self.store_record(context, write_ahead);
-        let mut collectors = get_collectors(context, signed.vote);
-        collectors.sort_by_key(|&id| context.get_round_trip(id));
-        write_ahead.send_after_sync(context, collectors, HeightMessage::Vote(signed));
+        write_ahead.send_after_sync(
+            context,
+            get_collectors(context, signed.vote),
+            HeightMessage::Vote(signed),
+        );
     }
 
     fn count_timeout_steps(&self) -> u32 {
