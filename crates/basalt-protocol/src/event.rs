@@ -36,7 +36,8 @@ pub enum Event {
     RollbackDetected,
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },
-    /// A committee certified a chunk that does not execute. The node stops following the shard.
+    /// A committee certified an invalid chunk. If it does not execute, the node stops following the
+    /// shard.
     InvalidChunkFinalized { shard: ShardId, height: Height, reason: String },
 }
 

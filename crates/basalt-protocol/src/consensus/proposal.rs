@@ -180,7 +180,9 @@ impl Consensus {
             self.candidates.fetch_block(context, certificate);
         }
         let deadline = self.get_proposal_deadline(context);
-        let is_complete = self.round().0 == 0 && assembler.is_complete(context);
+        let is_complete = self.round().0 == 0
+            && assembler.is_complete(context)
+            && context.is_due(context.height_start);
         if !is_complete && (!context.is_due(deadline) || self.is_draining(context, assembler)) {
             return None;
         }

@@ -100,6 +100,20 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
 }
 
 #[test]
+fn replicas_report_an_inflated_credit_that_twelve_seats_certified() {
+    let mut simulation = start_capture_attempt(Behavior::Mint, Some(12));
+    let result = simulation.run_for(CAPTURE_BLOCKS * SECOND);
+    let Err(Violation::Supply { height: forged_height, .. }) = result else { panic!("{result:?}") };
+    // The model reports the excess supply again at each block.
+    let mut results = std::iter::repeat_with(|| simulation.run_for(2 * SECOND)).take(4);
+    let result = results.find(|result| !matches!(result, Err(Violation::Supply { .. }))).unwrap();
+    assert!(
+        matches!(result, Err(Violation::InvalidChunkReported { height, .. }) if height == forged_height),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn one_proposer_cannot_take_duties_from_honest_validators() -> TestResult {
     let mut scenario = Scenario { region_count: 1, ..build_scenario(Behavior::FalseAbsence) };
     scenario.adversary.validators.truncate(1);
