@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use basalt_types::ed25519::has_ifma;
 use serde::{Deserialize, Serialize};
 
 /// The `[protocol]` table of a node's configuration.
@@ -35,6 +36,10 @@ pub struct ProtocolConfig {
     /// high value avoids the few omitted heights when much stake fails at once, for networks with
     /// capacity to spare. See `journal/committees.md`.
     pub fixed_seat_count: Option<u16>,
+    /// Adds 64 bytes per transaction to witnesses, which halves the signature time of validators
+    /// without AVX-512 IFMA. Others gain nothing, so it is off by default on a CPU with IFMA. Turn it
+    /// on there if many validators lack IFMA. See `journal/ed25519-without-ifma.md`.
+    pub signature_hints: bool,
 }
 
 impl Default for ProtocolConfig {
@@ -50,6 +55,7 @@ impl Default for ProtocolConfig {
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
             fixed_seat_count: None,
+            signature_hints: !has_ifma(),
         }
     }
 }

@@ -62,6 +62,8 @@ impl Scenario {
             config: ProtocolConfig {
                 retention_blocks: 32,
                 snapshot_interval_blocks: NonZeroU64::new(8).expect("8 is not zero"),
+                // The default depends on the CPU, and a run may depend only on its seed.
+                signature_hints: seed.is_multiple_of(4),
                 ..ProtocolConfig::default()
             },
             workload: Workload {

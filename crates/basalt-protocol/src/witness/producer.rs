@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::{BuiltChunk, build_chunk};
+use basalt_runtime::{BuiltChunk, build_hinted_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
@@ -86,14 +86,23 @@ impl Producer {
         let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
         let (view, chunk_context) =
             (replica.follower.view.clone(), context.head.get_chunk_context());
-        let identity = context.identity().clone();
+        let (identity, has_hints) = (context.identity().clone(), context.config.signature_hints);
         let work = move || {
             let guard = view.read();
             let state = &guard.as_ref()?.state;
             // The state moves on if the height is finalized while the job waits for the lock.
             let is_current = state.summary() == chunk_context.ledger.shards()[shard.as_index()];
-            let build =
-                || build_chunk(&chunk_context, state, &batches, &candidates, plan.byte_budget).ok();
+            let build = || {
+                build_hinted_chunk(
+                    &chunk_context,
+                    state,
+                    &batches,
+                    &candidates,
+                    plan.byte_budget,
+                    has_hints,
+                )
+                .ok()
+            };
             let mut built = is_current.then(build)??;
             drop(guard);
             let layout = PartLayout::new(built.witness.len(), plan.part_bytes);

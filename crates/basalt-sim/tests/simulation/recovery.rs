@@ -124,8 +124,11 @@ fn sync_survives_power_loss_at_each_stage_a_second_sync_and_a_stalled_source() -
 #[test]
 fn shard_recovers_from_one_replica_whose_only_snapshot_was_downloaded() -> TestResult {
     let mut scenario = Scenario::new(1, 12, 3);
-    scenario.config =
-        basalt_protocol::ProtocolConfig { retention_blocks: 32, ..Default::default() };
+    scenario.config = basalt_protocol::ProtocolConfig {
+        retention_blocks: 32,
+        signature_hints: false,
+        ..Default::default()
+    };
     scenario.workload.requests_per_second = 1;
     let mut simulation = start_simulation(scenario)?;
     let replicas = list_replicas(&simulation, ShardId(0));
