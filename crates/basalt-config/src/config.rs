@@ -49,12 +49,28 @@ impl Default for ApiConfig {
     }
 }
 
+/// The values of `network.transport`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PeerTransport {
+    /// QUIC, except on routes with an MTU of at least 16,000, such as loopback.
+    #[default]
+    Auto,
+    /// Uses less CPU, but with an MTU of 1500 its congestion window delays every witness part.
+    /// Select it where UDP is blocked. See `journal/quic.md`.
+    Tcp,
+    /// Exercises QUIC on one machine. See `journal/quic.md`.
+    Quic,
+}
+
 /// The `[network]` table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
     /// Accepts mutually authenticated connections from other nodes.
     pub listen_address: SocketAddr,
+    /// The protocol with which this node dials. It accepts TCP in either case.
+    pub transport: PeerTransport,
     /// TCP congestion control of peer connections. Empty selects the system default.
     pub congestion_control: String,
     /// Network keys of the observers that may connect. Entry `i` has peer id `validator_count + i`.
@@ -67,6 +83,7 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            transport: PeerTransport::default(),
             congestion_control: "bbr".into(),
             allowed_observers: Vec::new(),
             validator_addresses: Vec::new(),

@@ -7,7 +7,7 @@ mod lock;
 
 pub use config::{
     ApiConfig, ConfigOverride, DEFAULT_API_PORT, DEFAULT_PEER_PORT, LogConfig, LogFormat,
-    NetworkConfig, NodeConfig, ObserverConfig, ThreadConfig,
+    NetworkConfig, NodeConfig, ObserverConfig, PeerTransport, ThreadConfig,
 };
 pub use error::ConfigError;
 pub use home::{GENESIS_FILE_NAME, Home, LoadedHome, NodeRole};

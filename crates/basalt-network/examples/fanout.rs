@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use basalt_network::{Network, NetworkConfig, Priority, ValidatorEndpoint};
+use basalt_network::{Network, NetworkConfig, Priority, Transport, ValidatorEndpoint};
 use basalt_types::{Hash, PeerId, SecretKey};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
@@ -37,6 +37,9 @@ struct Arguments {
     address: SocketAddr,
     #[arg(long, default_value_t = 799)]
     peer_count: u16,
+    /// Use QUIC instead of TCP
+    #[arg(long)]
+    quic: bool,
 }
 
 fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
@@ -51,6 +54,7 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
         validators: vec![ValidatorEndpoint { public_key: derive_key(0), address }],
         observers: (1..=observer_count).map(derive_key).collect(),
         max_message_bytes: 1 << 20,
+        transport: if arguments.quic { Transport::Quic } else { Transport::Tcp },
         congestion_control: Some("bbr".into()),
     }
 }

@@ -30,6 +30,17 @@ impl Priority {
     }
 }
 
+/// The protocol with which a node dials. Every node that listens also accepts TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// QUIC, except on routes with very large packets, such as loopback.
+    Auto,
+    /// TLS over TCP.
+    Tcp,
+    /// QUIC, on the UDP port with the same number.
+    Quic,
+}
+
 /// The identity and location of a validator.
 #[derive(Clone, Debug)]
 pub struct ValidatorEndpoint {
@@ -54,6 +65,8 @@ pub struct NetworkConfig {
     pub observers: Vec<PublicKey>,
     /// Longer outbound messages are dropped. A peer that sends one is disconnected.
     pub max_message_bytes: u32,
+    /// The protocol of outbound connections.
+    pub transport: Transport,
     /// TCP congestion control algorithm. The system default applies if the kernel refuses it.
     pub congestion_control: Option<String>,
 }

@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use crate::{
+    config::Priority,
     frame::{FrameDecoder, FrameError},
     network::Mesh,
     outbound::Fragment,
@@ -122,7 +123,12 @@ impl<'a> Connection<'a> {
         ready!(self.socket.poll_write_ready(context))?;
         if !self.session.wants_write() {
             let (now, metrics) = (Instant::now(), &self.mesh.metrics);
-            let fragments = self.peer.outbound.lock().take_fragments(context.waker(), now, metrics);
+            let fragments = self.peer.outbound.lock().take_fragments(
+                &Priority::ALL,
+                context.waker(),
+                now,
+                metrics,
+            );
             if fragments.is_empty() {
                 return Poll::Pending;
             }
@@ -171,11 +177,9 @@ impl<'a> Connection<'a> {
         let mut remaining_bytes = self.session.process_new_packets()?.plaintext_bytes_to_read();
         let mut reader = self.session.reader();
         while remaining_bytes > 0 {
-            let mut plaintext = reader.fill_buf()?;
+            let plaintext = reader.fill_buf()?;
             let byte_count = plaintext.len();
-            while let Some((header, payload)) = self.decoder.decode_next(&mut plaintext)? {
-                self.mesh.dispatch_frame(self.peer.id, header, payload);
-            }
+            self.mesh.dispatch_frames(self.peer.id, &mut self.decoder, plaintext)?;
             reader.consume(byte_count);
             remaining_bytes -= byte_count;
         }
@@ -184,20 +188,9 @@ impl<'a> Connection<'a> {
 
     fn report_reassembly_usage(&mut self) {
         let byte_count = self.decoder.count_buffered_bytes();
-        if std::mem::replace(&mut self.reassembly_bytes, byte_count) == byte_count {
-            return;
+        if std::mem::replace(&mut self.reassembly_bytes, byte_count) != byte_count {
+            self.mesh.report_reassembly_usage(self.peer.id, byte_count);
         }
-        let mut budget = self.mesh.reassembly_budget.lock();
-        budget.set_usage(self.peer.id, byte_count);
-        if let Some(peer) = budget.find_peer_to_evict() {
-            self.mesh.peers[peer.as_index()].eviction.notify_waiters();
-        }
-    }
-}
-
-impl Drop for Connection<'_> {
-    fn drop(&mut self) {
-        self.mesh.reassembly_budget.lock().set_usage(self.peer.id, 0);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Delivery rotates over priorities, and within each over peers. The sender chooses the priority,
 //! so a strict order would let one peer starve all lower priorities. A connection whose peer is
-//! over its limit is not read, which propagates backpressure through TCP.
+//! over its limit is not read, which propagates backpressure to the sender.
 
 use std::{
     collections::VecDeque,
@@ -32,7 +32,7 @@ pub struct InboundMessage {
 struct PeerMessages {
     payloads: [VecDeque<Bytes>; PRIORITY_COUNT],
     byte_count: usize,
-    paused_reader: Option<Waker>,
+    paused_readers: Vec<Waker>,
 }
 
 impl PeerMessages {
@@ -61,7 +61,13 @@ impl InboundQueue {
         if messages.has_capacity(self.total_bytes) {
             return Poll::Ready(());
         }
-        messages.paused_reader = Some(context.waker().clone());
+        if !messages.paused_readers.iter().any(|reader| reader.will_wake(context.waker())) {
+            // Only the newest connection has live readers, at most one per priority.
+            if messages.paused_readers.len() == PRIORITY_COUNT {
+                messages.paused_readers.remove(0);
+            }
+            messages.paused_readers.push(context.waker().clone());
+        }
         Poll::Pending
     }
 
@@ -89,10 +95,8 @@ impl InboundQueue {
         }
         messages.byte_count -= payload.len() + MESSAGE_OVERHEAD_BYTES;
         self.total_bytes -= payload.len() + MESSAGE_OVERHEAD_BYTES;
-        if messages.has_capacity(self.total_bytes)
-            && let Some(reader) = messages.paused_reader.take()
-        {
-            reader.wake();
+        if messages.has_capacity(self.total_bytes) {
+            messages.paused_readers.drain(..).for_each(Waker::wake);
         }
         Some(InboundMessage { from, priority: Priority::ALL[index], payload })
     }

@@ -8,11 +8,11 @@ use std::{
 };
 
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     task::{AbortHandle, JoinSet},
 };
 
-use crate::network::Mesh;
+use crate::{network::Mesh, transport::Accepted};
 
 /// Pending handshakes allowed in addition to one per peer. At the limit, a new connection aborts
 /// the oldest handshake of the IP address that has the most.
@@ -26,7 +26,7 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
     loop {
         let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
+            accepted = Accepted::accept(&mesh, &listener) => accepted,
             Some(_) = tasks.join_next() => {
                 while tasks.try_join_next().is_some() {}
                 handshakes.retain(|(_, task)| !task.is_finished());
@@ -34,12 +34,14 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
             }
         };
         match accepted {
-            Ok((stream, source)) => {
+            Ok((mut connection, source)) => {
                 if handshakes.len() >= max_pending_count {
+                    let Some(validated) = connection.validate_address() else { continue };
+                    connection = validated;
                     handshakes.remove(select_handshake_to_abort(&handshakes)).1.abort();
                     mesh.metrics.handshake_failures.inc();
                 }
-                let task = tasks.spawn(run_handshake(mesh.clone(), stream, source));
+                let task = tasks.spawn(run_handshake(mesh.clone(), connection, source));
                 handshakes.push((source.ip(), task));
             }
             Err(error) => {
@@ -50,9 +52,9 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
     }
 }
 
-async fn run_handshake(mesh: Arc<Mesh>, stream: TcpStream, source: SocketAddr) {
-    match mesh.authenticator.authenticate_inbound(stream).await {
-        Ok((peer, stream)) => mesh.peers[peer.as_index()].offer_stream(stream),
+async fn run_handshake(mesh: Arc<Mesh>, connection: Accepted, source: SocketAddr) {
+    match connection.authenticate(&mesh).await {
+        Ok((peer, session)) => mesh.peers[peer.as_index()].offer_session(session),
         Err(error) => {
             mesh.metrics.handshake_failures.inc();
             tracing::debug!(%source, %error, "inbound handshake failed");

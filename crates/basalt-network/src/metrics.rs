@@ -44,6 +44,8 @@ pub(crate) struct NetworkMetrics {
     pub received: TrafficMetrics,
     pub connected_peers: Gauge,
     pub dials: Counter,
+    pub quic_sent_packets: Counter,
+    pub quic_lost_packets: Counter,
     pub handshake_failures: Counter,
     pub disconnections: CounterFamily<1>,
     dropped_messages: CounterFamily<2>,
@@ -69,6 +71,8 @@ impl NetworkMetrics {
         registry.register("dropped_messages", "Unsent messages", self.dropped_messages.clone());
         registry.register("connected_peers", "Connected peers", self.connected_peers.clone());
         registry.register("dials", "Outbound connection attempts", self.dials.clone());
+        registry.register("quic_sent_packets", "QUIC packets sent", self.quic_sent_packets.clone());
+        registry.register("quic_lost_packets", "QUIC packets lost", self.quic_lost_packets.clone());
         let handshake_failures = self.handshake_failures.clone();
         registry.register("handshake_failures", "Failed TLS handshakes", handshake_failures);
     }

@@ -15,17 +15,18 @@ use prometheus_client::registry::Registry;
 use tokio::{sync::Notify, task::JoinSet};
 
 use crate::{
-    config::{NetworkConfig, Priority},
-    frame::{FrameKind, Header},
+    config::{NetworkConfig, Priority, Transport},
+    frame::{FrameDecoder, FrameError, FrameKind, Header},
     inbound::{InboundMessage, InboundQueue},
     listener::run_listener,
     metrics::NetworkMetrics,
     outbound::OutboundBudget,
     peer::{DialTarget, Peer, is_primary_dialer, run_peer},
+    quic::QuicEndpoint,
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
     socket,
-    tls::Authenticator,
+    tls::{Authenticator, is_rejection},
 };
 
 const MAX_PEER_COUNT: usize = u16::MAX as usize;
@@ -42,6 +43,8 @@ pub enum NetworkError {
     DuplicateKey { public_key: PublicKey },
     #[error("peer_count {peer_count} exceeds the limit of {MAX_PEER_COUNT}")]
     TooManyPeers { peer_count: usize },
+    #[error("cannot open the UDP socket for QUIC")]
+    Quic(#[source] io::Error),
     #[error("cannot configure TLS")]
     Tls(#[from] rustls::Error),
 }
@@ -51,6 +54,8 @@ pub(crate) struct Mesh {
     pub peers: Vec<Peer>,
     pub max_message_bytes: u32,
     pub authenticator: Authenticator,
+    pub transport: Transport,
+    pub quic_endpoint: Option<QuicEndpoint>,
     pub inbound: Mutex<InboundQueue>,
     pub reassembly_budget: Mutex<ReassemblyBudget>,
     pub pending_requests: PendingRequests,
@@ -93,7 +98,29 @@ impl Mesh {
         }
     }
 
-    pub fn dispatch_frame(&self, from: PeerId, header: Header, payload: Bytes) {
+    /// Dispatches every message that `input` completes.
+    pub fn dispatch_frames(
+        &self,
+        from: PeerId,
+        decoder: &mut FrameDecoder,
+        mut input: &[u8],
+    ) -> Result<(), FrameError> {
+        while let Some((header, payload)) = decoder.decode_next(&mut input)? {
+            self.dispatch_frame(from, header, payload);
+        }
+        Ok(())
+    }
+
+    /// Records the memory of the incomplete messages of `peer`, and enforces the total limit.
+    pub fn report_reassembly_usage(&self, peer: PeerId, byte_count: usize) {
+        let mut budget = self.reassembly_budget.lock();
+        budget.set_usage(peer, byte_count);
+        if let Some(peer) = budget.find_peer_to_evict() {
+            self.peers[peer.as_index()].eviction.notify_waiters();
+        }
+    }
+
+    fn dispatch_frame(&self, from: PeerId, header: Header, payload: Bytes) {
         let Header { priority, request_id, .. } = header;
         self.metrics.received.record_message(priority, payload.len());
         let complete_request =
@@ -113,7 +140,7 @@ impl Mesh {
     pub fn report_handshake_failure(&self, peer: PeerId, address: &str, error: &io::Error) {
         self.metrics.handshake_failures.inc();
         let mut last_warning = self.last_handshake_warning.lock();
-        if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other)
+        if is_rejection(error)
             && last_warning.is_none_or(|time| time.elapsed() > HANDSHAKE_WARNING_INTERVAL)
         {
             *last_warning = Some(Instant::now());
@@ -130,12 +157,17 @@ impl Mesh {
 /// Owns the tasks of a mesh. Dropping it closes the listener and all connections.
 pub struct NetworkDriver {
     tasks: JoinSet<()>,
+    mesh: Arc<Mesh>,
 }
 
 impl NetworkDriver {
     /// Closes the listener and all connections, and waits until they are closed.
     pub async fn shut_down(mut self) {
         self.tasks.shutdown().await;
+        self.mesh.peers.iter().for_each(Peer::drop_offered_session);
+        if let Some(endpoint) = &self.mesh.quic_endpoint {
+            endpoint.shut_down().await;
+        }
     }
 }
 
@@ -154,11 +186,20 @@ impl Network {
         let local_key = SecretKey::from_seed(&config.secret_seed).get_public_key();
         let local_id = peers_by_key.remove(&local_key);
         let authenticator = Authenticator::new(config, local_key, peers_by_key)?;
+        let quic_endpoint = (config.transport != Transport::Tcp)
+            .then(|| QuicEndpoint::bind(config.listen_address, &authenticator))
+            .transpose()
+            .map_err(|source| match config.listen_address {
+                Some(address) => NetworkError::Listen { address, source },
+                None => NetworkError::Quic(source),
+            })?;
         let peer_ids = (0..peer_count as u16).map(PeerId);
         let mesh = Arc::new_cyclic(|mesh| Mesh {
             peers: peer_ids.clone().map(|id| build_peer(config, local_id, id)).collect(),
             max_message_bytes: config.max_message_bytes,
             authenticator,
+            transport: config.transport,
+            quic_endpoint,
             inbound: Mutex::new(InboundQueue::new(peer_count)),
             reassembly_budget: Mutex::new(ReassemblyBudget::new(peer_count)),
             pending_requests: PendingRequests::new(),
@@ -178,7 +219,7 @@ impl Network {
         for id in peer_ids.filter(|&id| Some(id) != local_id) {
             tasks.spawn(run_peer(mesh.clone(), id));
         }
-        Ok((Self { mesh }, NetworkDriver { tasks }))
+        Ok((Self { mesh: mesh.clone() }, NetworkDriver { tasks, mesh }))
     }
 
     /// Queues `payload` for each recipient, without copying or blocking. A message for a

@@ -91,6 +91,14 @@ impl Fragment {
         Self { range: offset..message.payload.len().min(offset + FRAGMENT_BYTES), message }
     }
 
+    /// Returns the header and the payload, without copying the latter.
+    pub fn to_chunks(&self) -> [Bytes; 2] {
+        [
+            Bytes::copy_from_slice(&self.message.header),
+            self.message.payload.slice(self.range.clone()),
+        ]
+    }
+
     pub fn as_slices(&self) -> [&[u8]; 2] {
         [&self.message.header, &self.message.payload[self.range.clone()]]
     }
@@ -103,6 +111,7 @@ struct Backlog {
     byte_count: usize,
     /// The next fragment of a partly sent message, which is completed even if it expires.
     continuation: Option<Fragment>,
+    writer: Option<Waker>,
 }
 
 impl Backlog {
@@ -139,7 +148,6 @@ impl Backlog {
 #[derive(Default)]
 pub(crate) struct OutboundQueue {
     backlogs: [Backlog; PRIORITY_COUNT],
-    writer: Option<Waker>,
 }
 
 impl OutboundQueue {
@@ -162,27 +170,33 @@ impl OutboundQueue {
         }
         backlog.byte_count += message.count_charged_bytes();
         backlog.messages.push_back(message);
-        self.writer.take()
+        backlog.writer.take()
     }
 
-    /// Removes the fragments of the next write. If there are none, the next push wakes `writer`.
+    /// Removes the fragments of the next write. If `priorities` have none, the next push at one of
+    /// them wakes `writer`.
     pub fn take_fragments(
         &mut self,
+        priorities: &[Priority],
         writer: &Waker,
         now: Instant,
         metrics: &NetworkMetrics,
     ) -> Vec<Fragment> {
         let (mut fragments, mut byte_count) = (Vec::new(), 0);
-        for (backlog, threshold_bytes) in self.backlogs.iter_mut().zip(WRITE_THRESHOLD_BYTES) {
-            while byte_count < threshold_bytes
+        for &priority in priorities {
+            let backlog = &mut self.backlogs[priority as usize];
+            while byte_count < WRITE_THRESHOLD_BYTES[priority as usize]
                 && let Some(fragment) = backlog.pop_fragment(now, metrics)
             {
                 byte_count += HEADER_BYTES + fragment.range.len();
                 fragments.push(fragment);
             }
         }
-        if fragments.is_empty() && !self.writer.as_ref().is_some_and(|old| old.will_wake(writer)) {
-            self.writer = Some(writer.clone());
+        if fragments.is_empty() {
+            for &priority in priorities {
+                let registered = &mut self.backlogs[priority as usize].writer;
+                registered.get_or_insert_with(|| writer.clone()).clone_from(writer);
+            }
         }
         fragments
     }
@@ -229,7 +243,8 @@ mod tests {
         }
 
         fn take_tags(&mut self) -> Vec<u8> {
-            let fragments = self.queue.take_fragments(Waker::noop(), self.now, &self.metrics);
+            let fragments =
+                self.queue.take_fragments(&Priority::ALL, Waker::noop(), self.now, &self.metrics);
             fragments.iter().map(|fragment| fragment.as_slices()[1][0]).collect()
         }
     }

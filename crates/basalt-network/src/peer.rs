@@ -21,15 +21,16 @@ use basalt_types::PeerId;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
-    connection::{Connection, ConnectionError},
+    connection::ConnectionError,
     network::Mesh,
     outbound::OutboundQueue,
     socket,
-    tls::{self, TlsStream},
+    tls::is_rejection,
+    transport::{Dialed, Session},
 };
 
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -57,9 +58,9 @@ pub(crate) struct Peer {
     pub eviction: Notify,
     /// `None` for an observer.
     dial_target: Option<DialTarget>,
-    /// The newest authenticated inbound stream that the task has not taken.
-    offered_stream: Mutex<Option<Box<TlsStream>>>,
-    stream_offered: Notify,
+    /// The newest authenticated inbound session that the task has not taken.
+    offered_session: Mutex<Option<Session>>,
+    session_offered: Notify,
 }
 
 impl Peer {
@@ -70,49 +71,57 @@ impl Peer {
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
             dial_target,
-            offered_stream: Mutex::default(),
-            stream_offered: Notify::new(),
+            offered_session: Mutex::default(),
+            session_offered: Notify::new(),
         }
     }
 
-    /// Hands an authenticated inbound stream to the task, which replaces its connection with it.
-    pub fn offer_stream(&self, stream: Box<TlsStream>) {
-        *self.offered_stream.lock() = Some(stream);
-        self.stream_offered.notify_one();
+    /// Hands an authenticated inbound session to the task, which replaces its connection with it.
+    pub fn offer_session(&self, session: Session) {
+        *self.offered_session.lock() = Some(session);
+        self.session_offered.notify_one();
     }
 
-    /// Waits for an inbound stream that its dialer has not abandoned. This is cancel safe.
-    async fn take_offered_stream(&self) -> Box<TlsStream> {
+    pub fn drop_offered_session(&self) {
+        *self.offered_session.lock() = None;
+    }
+
+    /// Waits for an inbound session that its dialer has not abandoned. This is cancel safe.
+    async fn take_offered_session(&self) -> Session {
         loop {
-            self.stream_offered.notified().await;
-            let stream = self.offered_stream.lock().take();
-            if let Some(stream) =
-                stream.filter(|stream| socket::is_open_and_idle(stream.get_ref().0))
-            {
-                return stream;
+            self.session_offered.notified().await;
+            let session = self.offered_session.lock().take();
+            if let Some(session) = session.filter(Session::is_awaiting_confirmation) {
+                return session;
             }
         }
     }
 
-    /// Dials once at `dial_time`, unless an inbound stream arrives first.
-    async fn obtain_stream(&self, mesh: &Mesh, dial_time: Instant) -> Option<Box<TlsStream>> {
+    /// Dials once at `dial_time`, unless an inbound session arrives first.
+    async fn obtain_session(&self, mesh: &Mesh, dial_time: Instant) -> Option<Session> {
         let connect = async {
             sleep_until(dial_time).await;
             let target = self.dial_target.as_ref()?;
             mesh.metrics.dials.inc();
-            let result = socket::connect_stream(&target.address).await;
-            let log_error = |error: &_| tracing::trace!(peer = %self.id, %error, "dial failed");
+            let result = Dialed::connect(mesh, &target.address).await;
+            let log_error = |error: &_| {
+                if is_rejection(error) {
+                    mesh.report_handshake_failure(self.id, &target.address, error);
+                } else {
+                    tracing::trace!(peer = %self.id, %error, "dial failed");
+                }
+            };
             Some((target, result.inspect_err(log_error).ok()?))
         };
-        let (target, socket) = tokio::select! {
+        let (target, dialed) = tokio::select! {
             biased;
-            stream = self.take_offered_stream() => return Some(stream),
+            session = self.take_offered_session() => return Some(session),
             connected = connect => connected?,
         };
         let result = tokio::select! {
             biased;
-            result = mesh.authenticator.authenticate_outbound(socket, self.id) => result,
-            stream = self.take_offered_stream(), if !target.is_primary => return Some(stream),
+            result = dialed.authenticate(mesh, self.id) => result,
+            session = self.take_offered_session(), if !target.is_primary => return Some(session),
         };
         if let Err(error) = &result {
             mesh.report_handshake_failure(self.id, &target.address, error);
@@ -120,25 +129,24 @@ impl Peer {
         result.ok()
     }
 
-    /// Runs one connection to its end. Returns the stream that replaced it, if any.
-    async fn serve_stream(
-        &self,
-        mesh: &Mesh,
-        mut stream: Box<TlsStream>,
-    ) -> Option<Box<TlsStream>> {
-        if matches!(*stream, TlsStream::Server(_)) {
-            tls::confirm_stream(&mut stream).await.ok()?;
-        }
-        let mut connection = Connection::new(mesh, self, *{ stream });
+    /// Runs one connection to its end. Returns the session that replaced it, if any.
+    async fn serve_session(&self, mesh: &Mesh, mut session: Session) -> Option<Session> {
+        session.confirm().await.ok()?;
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();
+        let replacement_delay = session.get_replacement_delay();
+        let take_replacement = async {
+            sleep(replacement_delay).await;
+            self.take_offered_session().await
+        };
         let (cause, replacement) = tokio::select! {
             biased;
-            error = connection.exchange_messages() => (error, None),
-            stream = self.take_offered_stream() => (ConnectionError::Replaced, Some(stream)),
+            error = session.exchange_messages(mesh, self) => (error, None),
+            session = take_replacement => (ConnectionError::Replaced, Some(session)),
             () = self.eviction.notified() => (ConnectionError::Evicted, None),
         };
         self.is_connected.store(false, Ordering::SeqCst);
+        mesh.reassembly_budget.lock().set_usage(self.id, 0);
         mesh.pending_requests.fail_requests(self.id);
         mesh.metrics.connected_peers.dec();
         mesh.metrics.disconnections.get_or_create(&[("cause", cause.as_label())]).inc();
@@ -176,11 +184,11 @@ pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
         || peer.outbound.lock().drop_unsendable(Instant::now().into_std(), &mesh.metrics);
     let mut schedule = DialSchedule::new(Instant::now());
     loop {
-        let mut next_stream = peer.obtain_stream(&mesh, schedule.dial_time).await;
+        let mut next_session = peer.obtain_session(&mesh, schedule.dial_time).await;
         let connected_at = Instant::now();
         drop_unsendable();
-        while let Some(stream) = next_stream {
-            next_stream = peer.serve_stream(&mesh, stream).await;
+        while let Some(session) = next_session {
+            next_session = peer.serve_session(&mesh, session).await;
             drop_unsendable();
         }
         // A short connection counts as a failure, so a peer cannot induce a loop of handshakes.

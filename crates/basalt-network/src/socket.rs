@@ -11,12 +11,10 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const OBSERVER_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// A connection fails when data or a probe is unacknowledged for this long. That also caps TCP's
 /// retransmission backoff, which would otherwise outlast a partition by as long as it lasted.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Time after which both ends have noticed a broken connection, with slack for coarse timers.
 pub(crate) const FAILURE_DETECTION_TIME: Duration =
     KEEPALIVE_IDLE_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
-/// Covers one retransmission of the SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
 /// Unsent data in the kernel cannot be overtaken, so the backlog stays in the priority queues.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
@@ -35,19 +33,8 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Resolves `host_and_port` and connects to the first of its addresses that answers.
-pub(crate) async fn connect_stream(host_and_port: &str) -> io::Result<TcpStream> {
-    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-    for address in tokio::net::lookup_host(host_and_port).await? {
-        let attempt = async {
-            tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await?
-        };
-        match attempt.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
+pub(crate) async fn connect_stream(address: SocketAddr) -> io::Result<TcpStream> {
+    create_socket(address)?.connect(address).await
 }
 
 /// The socket options that differ between nodes.
@@ -57,11 +44,16 @@ pub(crate) struct SocketOptions {
     pub is_observer: bool,
 }
 
+impl SocketOptions {
+    pub fn get_keepalive_idle_time(&self) -> Duration {
+        if self.is_observer { OBSERVER_KEEPALIVE_IDLE_TIME } else { KEEPALIVE_IDLE_TIME }
+    }
+}
+
 pub(crate) fn configure_stream(stream: &TcpStream, options: &SocketOptions) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    let idle_time =
-        if options.is_observer { OBSERVER_KEEPALIVE_IDLE_TIME } else { KEEPALIVE_IDLE_TIME };
+    let idle_time = options.get_keepalive_idle_time();
     let keepalive = TcpKeepalive::new().with_time(idle_time).with_retries(1);
     socket.set_tcp_keepalive(&keepalive.with_interval(idle_time.min(ACKNOWLEDGEMENT_TIMEOUT)))?;
     #[cfg(target_os = "linux")]
@@ -95,4 +87,20 @@ pub(crate) fn raise_file_limit(peer_count: usize) {
         Ok(limit) => tracing::warn!(limit, required_limit, "the limit on open files is too low"),
         Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
     }
+}
+
+/// Returns the MTU of the kernel's route to `address`, without sending a packet.
+#[cfg(target_os = "linux")]
+pub(crate) fn query_route_mtu(address: SocketAddr) -> io::Result<u32> {
+    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
+    use socket2::{Domain, Socket, Type};
+
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.connect(&address.into())?;
+    Ok(if address.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }?)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn query_route_mtu(_address: SocketAddr) -> io::Result<u32> {
+    Err(io::ErrorKind::Unsupported.into())
 }

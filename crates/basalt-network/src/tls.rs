@@ -33,9 +33,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{config::NetworkConfig, socket};
 
 /// Version of the peer protocol. Peers with different versions do not connect.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// DER encoding of an Ed25519 PKCS #8 private key up to the seed (RFC 8410).
@@ -130,12 +130,12 @@ impl ClientCertVerifier for PinnedKeys {
     }
 }
 
-/// Turns TCP connections into authenticated streams.
+/// Authenticates the peers of connections.
 pub(crate) struct Authenticator {
     pinned_keys: Arc<PinnedKeys>,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
-    socket_options: socket::SocketOptions,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub socket_options: socket::SocketOptions,
 }
 
 impl Authenticator {
@@ -198,16 +198,21 @@ impl Authenticator {
             let mut stream = self.connector.connect(server_name, stream).await?;
             let peer =
                 self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
-            if peer != expected_peer {
-                return Err(io::Error::other(format!(
-                    "reached peer {peer}, expected {expected_peer}"
-                )));
-            }
+            check_peer(peer, expected_peer)?;
             stream.read_u8().await?;
             Ok(Box::new(stream.into()))
         };
         // Boxing keeps the handshake state out of the long-lived task of the caller.
         timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
+    }
+
+    /// Returns the owner of the key that the handshake proved. QUIC itself enforces ALPN.
+    pub fn identify_quic_peer(&self, connection: &quinn::Connection) -> io::Result<PeerId> {
+        let identity = connection.peer_identity();
+        let key =
+            identity.as_ref().and_then(|keys| keys.downcast_ref::<Vec<CertificateDer>>()?.first());
+        let key = key.ok_or(Error::NoCertificatesPresented);
+        key.and_then(|key| self.pinned_keys.find_peer(key)).map_err(io::Error::other)
     }
 
     pub async fn authenticate_inbound(
@@ -219,6 +224,18 @@ impl Authenticator {
         let peer = self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
         Ok((peer, Box::new(stream.into())))
     }
+}
+
+pub(crate) fn check_peer(peer: PeerId, expected_peer: PeerId) -> io::Result<()> {
+    if peer == expected_peer {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("reached peer {peer}, expected {expected_peer}")))
+}
+
+/// Returns whether a dial failed because one end rejected the key, chain or version of the other.
+pub(crate) fn is_rejection(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other)
 }
 
 /// Tells the dialer that its key is accepted and that `stream` now carries the pair's messages.

@@ -6,9 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use basalt_config::{LoadedHome, NodeRole};
+use basalt_config::{LoadedHome, NodeRole, PeerTransport};
 use basalt_gateway::{Gateway, GatewaySetup, MAX_PEER_MESSAGE_BYTES};
-use basalt_network::{Network, NetworkConfig, NetworkDriver, ValidatorEndpoint};
+use basalt_network::{Network, NetworkConfig, NetworkDriver, Transport, ValidatorEndpoint};
 use basalt_protocol::{MAX_MESSAGE_BYTES, Node, NodeSetup, Role};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::ChainSpec;
@@ -232,6 +232,11 @@ fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
             .collect(),
         observers: config.allowed_observers.clone(),
         max_message_bytes: MAX_MESSAGE_BYTES.max(MAX_PEER_MESSAGE_BYTES) as u32,
+        transport: match config.transport {
+            PeerTransport::Auto => Transport::Auto,
+            PeerTransport::Tcp => Transport::Tcp,
+            PeerTransport::Quic => Transport::Quic,
+        },
         congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
     }
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 fn start_first_validator() -> (TestMesh, TestNode) {
-    let mesh = TestMesh::new(3);
+    let mesh = TestMesh::new(3, Tcp);
     let node = TestNode::start(&mesh.build_config(0));
     (mesh, node)
 }
@@ -61,14 +61,14 @@ async fn rejects_listener_with_unexpected_key() {
 #[tokio::test]
 async fn rejects_observer_with_validator_key() {
     let key = derive_public_key(1);
-    let config = NetworkConfig { observers: vec![key], ..TestMesh::new(2).build_config(0) };
+    let config = NetworkConfig { observers: vec![key], ..TestMesh::new(2, Tcp).build_config(0) };
     let result = Network::start(&config);
     assert!(matches!(result, Err(NetworkError::DuplicateKey { public_key }) if public_key == key));
 }
 
 #[tokio::test]
 async fn exchanges_messages_with_listed_observer() {
-    let mesh = TestMesh::new(2);
+    let mesh = TestMesh::new(2, Tcp);
     let observers = vec![derive_public_key(8), derive_public_key(9)];
     let validator = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
     let observer = TestNode::start(&mesh.build_config(9));

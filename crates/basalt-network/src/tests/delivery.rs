@@ -3,9 +3,10 @@
 use super::*;
 use crate::frame::FRAGMENT_BYTES;
 
+#[rstest]
 #[tokio::test]
-async fn delivers_messages_of_boundary_sizes_in_order() {
-    let (_mesh, [sender, receiver]) = TestMesh::start_connected().await;
+async fn delivers_messages_of_boundary_sizes_in_order(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [sender, receiver]) = TestMesh::start_connected(transport).await;
     let payloads = [0, 1, FRAGMENT_BYTES, FRAGMENT_BYTES + 1, MAX_MESSAGE_BYTES as usize]
         .map(|length| (0..length).map(|index| (index % 251) as u8).collect::<Bytes>());
     sender.send_message(1, Priority::Witness, vec![0; MAX_MESSAGE_BYTES as usize + 1]);
@@ -15,9 +16,10 @@ async fn delivers_messages_of_boundary_sizes_in_order() {
     }
 }
 
+#[rstest]
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn loses_no_multicast_when_all_peers_dial_at_once() {
-    let mesh = TestMesh::new(16);
+async fn loses_no_multicast_when_all_peers_dial_at_once(#[values(Tcp, Quic)] transport: Transport) {
+    let mesh = TestMesh::new(16, transport);
     let configs: Vec<_> = (0..16).map(|index| mesh.build_config(index)).collect();
     let nodes: Vec<_> = configs.iter().map(TestNode::start).collect();
     let recipients: Vec<_> = (0..16).map(PeerId).collect();
@@ -35,18 +37,20 @@ async fn loses_no_multicast_when_all_peers_dial_at_once() {
     }
 }
 
+#[rstest]
 #[tokio::test]
-async fn delivers_vote_before_earlier_bulk_message() {
-    let (_mesh, [sender, receiver]) = TestMesh::start_connected().await;
+async fn delivers_vote_before_earlier_bulk_message(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [sender, receiver]) = TestMesh::start_connected(transport).await;
     sender.send_message(1, Priority::Sync, vec![0; MAX_MESSAGE_BYTES as usize]);
     sender.send_message(1, Priority::Consensus, "vote");
     assert_eq!(receiver.receive_message().await.1.len(), 4);
     assert_eq!(receiver.receive_message().await.1.len(), MAX_MESSAGE_BYTES as usize);
 }
 
+#[rstest]
 #[tokio::test]
-async fn delivers_only_unexpired_messages_after_restart() {
-    let (mesh, [sender, receiver]) = TestMesh::start_connected().await;
+async fn delivers_only_unexpired_messages_after_restart(#[values(Tcp, Quic)] transport: Transport) {
+    let (mesh, [sender, receiver]) = TestMesh::start_connected(transport).await;
     receiver.driver.shut_down().await;
     wait_until(|| !sender.network.is_connected(PeerId(1))).await;
     sender.network.send_message(&[PeerId(1)], Priority::Sync, "expired".into(), Instant::now());
@@ -55,9 +59,10 @@ async fn delivers_only_unexpired_messages_after_restart() {
     assert_eq!(receiver.receive_message().await, (0, "current".into()));
 }
 
+#[rstest]
 #[tokio::test]
-async fn redials_until_validator_listens() {
-    let mesh = TestMesh::new(1);
+async fn redials_until_validator_listens(#[values(Tcp, Quic)] transport: Transport) {
+    let mesh = TestMesh::new(1, transport);
     let observer = TestNode::start(&mesh.build_config(9));
     observer.send_message(0, Priority::Sync, "subscribe");
     wait_until(|| observer.network.mesh.metrics.dials.get() >= 2).await;
@@ -66,15 +71,16 @@ async fn redials_until_validator_listens() {
     assert_eq!(validator.receive_message().await, (1, "subscribe".into()));
 }
 
+#[rstest]
 #[tokio::test]
-async fn reads_other_peers_while_flooding_peer_is_paused() {
-    let (_mesh, [receiver, flooder, voter]) = TestMesh::start_connected().await;
+async fn reads_other_peers_while_flooding_peer_is_paused(
+    #[values(Tcp, Quic)] transport: Transport,
+) {
+    let (_mesh, [receiver, flooder, voter]) = TestMesh::start_connected(transport).await;
     (0..400).for_each(|_| flooder.send_message(0, Priority::Consensus, vec![0; 10_000]));
     let context = std::task::Context::from_waker(std::task::Waker::noop());
     let inbound = &receiver.network.mesh.inbound;
     wait_until(|| inbound.lock().poll_capacity(PeerId(1), &context).is_pending()).await;
-    // The probe above displaced the waker of the connection. A write makes it register again.
-    receiver.send_message(1, Priority::Sync, "wake");
 
     voter.send_message(0, Priority::Consensus, "vote");
     // The request follows the vote on one connection, so its arrival implies that of the vote.

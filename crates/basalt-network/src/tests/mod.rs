@@ -2,6 +2,7 @@
 
 mod authentication;
 mod delivery;
+mod quic;
 mod requests;
 
 use std::{
@@ -11,10 +12,13 @@ use std::{
 
 use basalt_types::{Hash, PeerId, PublicKey, SecretKey};
 use bytes::Bytes;
+use rstest::rstest;
 use tokio::net::TcpSocket;
 
 use crate::{
-    Network, NetworkConfig, NetworkDriver, Priority, ValidatorEndpoint,
+    Network, NetworkConfig, NetworkDriver, Priority,
+    Transport::{self, Quic, Tcp},
+    ValidatorEndpoint,
     network::index_peer_keys,
     socket,
     tls::{Authenticator, TlsStream},
@@ -43,17 +47,20 @@ async fn wait_until(condition: impl Fn() -> bool) {
 /// The addresses of a validator set. Bound sockets that never listen reserve the ports.
 struct TestMesh {
     reservations: Vec<TcpSocket>,
+    transport: Transport,
 }
 
 impl TestMesh {
-    fn new(validator_count: usize) -> Self {
-        let reserve_port = |_| {
+    fn new(validator_count: usize, transport: Transport) -> Self {
+        let reserve_port = |_| loop {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
             socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-            socket
+            if std::net::UdpSocket::bind(socket.local_addr().unwrap()).is_ok() {
+                break socket;
+            }
         };
-        Self { reservations: (0..validator_count).map(reserve_port).collect() }
+        Self { reservations: (0..validator_count).map(reserve_port).collect(), transport }
     }
 
     /// An `index` beyond the validators gives an observer.
@@ -70,12 +77,13 @@ impl TestMesh {
             listen_address: addresses.nth(index.into()),
             observers: Vec::new(),
             max_message_bytes: MAX_MESSAGE_BYTES,
+            transport: self.transport,
             congestion_control: Some("bbr".into()),
         }
     }
 
-    async fn start_connected<const N: usize>() -> (Self, [TestNode; N]) {
-        let mesh = Self::new(N);
+    async fn start_connected<const N: usize>(transport: Transport) -> (Self, [TestNode; N]) {
+        let mesh = Self::new(N, transport);
         let nodes = std::array::from_fn(|index| TestNode::start(&mesh.build_config(index as u8)));
         wait_until(|| nodes.iter().all(|node| node.network.count_connected_peers() == N - 1)).await;
         (mesh, nodes)
@@ -113,6 +121,6 @@ async fn dial_raw_stream(config: &NetworkConfig, claimed_index: u8) -> io::Resul
     let peers_by_key = index_peer_keys(config).unwrap();
     let authenticator =
         Authenticator::new(config, derive_public_key(claimed_index), peers_by_key).unwrap();
-    let stream = socket::connect_stream(&config.validators[0].address).await?;
+    let stream = socket::connect_stream(config.validators[0].address.parse().unwrap()).await?;
     authenticator.authenticate_outbound(stream, PeerId(0)).await
 }

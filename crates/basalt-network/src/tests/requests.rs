@@ -20,9 +20,10 @@ fn spawn_request(
     })
 }
 
+#[rstest]
 #[tokio::test]
-async fn matches_responses_sent_in_reverse_order() {
-    let (_mesh, [server, client]) = TestMesh::start_connected().await;
+async fn matches_responses_sent_in_reverse_order(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [server, client]) = TestMesh::start_connected(transport).await;
     let responses = ["first", "second"].map(|payload| (payload, spawn_request(&client, payload)));
     let first = run_with_timeout(server.network.receive_request()).await;
     let second = run_with_timeout(server.network.receive_request()).await;
@@ -35,17 +36,19 @@ async fn matches_responses_sent_in_reverse_order() {
     }
 }
 
+#[rstest]
 #[tokio::test]
-async fn times_out_without_response() {
-    let (_mesh, [_server, client]) = TestMesh::start_connected().await;
+async fn times_out_without_response(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [_server, client]) = TestMesh::start_connected(transport).await;
     let timeout = Duration::from_millis(20);
     let result = client.network.send_request(SERVER, Priority::Sync, Bytes::new(), timeout).await;
     assert_eq!(result, Err(RequestError::Timeout { peer: SERVER, timeout }));
 }
 
+#[rstest]
 #[tokio::test]
-async fn fails_requests_when_connection_ends() {
-    let (_mesh, [server, client]) = TestMesh::start_connected().await;
+async fn fails_requests_when_connection_ends(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [server, client]) = TestMesh::start_connected(transport).await;
     let response = spawn_request(&client, "query");
     let _request = run_with_timeout(server.network.receive_request()).await;
     server.driver.shut_down().await;
@@ -54,9 +57,10 @@ async fn fails_requests_when_connection_ends() {
     assert_eq!(result, Err(RequestError::NotConnected { peer: SERVER }));
 }
 
+#[rstest]
 #[tokio::test]
-async fn refuses_oversized_request_and_response() {
-    let (_mesh, [server, client]) = TestMesh::start_connected().await;
+async fn refuses_oversized_request_and_response(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [server, client]) = TestMesh::start_connected(transport).await;
     let max_bytes = MAX_MESSAGE_BYTES as usize;
     let oversized = Bytes::from(vec![0; max_bytes + 1]);
     let expected = RequestError::Oversized { byte_count: max_bytes + 1, max_bytes };
@@ -66,9 +70,10 @@ async fn refuses_oversized_request_and_response() {
     assert_eq!(response.await.unwrap(), Err(RequestError::Refused { peer: SERVER }));
 }
 
+#[rstest]
 #[tokio::test]
-async fn refuses_only_the_peer_over_its_request_budget() {
-    let (_mesh, [server, flooder, client]) = TestMesh::start_connected().await;
+async fn refuses_only_the_peer_over_its_request_budget(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [server, flooder, client]) = TestMesh::start_connected(transport).await;
     let mut unanswered_requests = Vec::new();
     for _ in 0..MAX_PEER_REQUEST_BYTES / MIN_REQUEST_BYTES {
         spawn_request(&flooder, "query");

@@ -1,0 +1,92 @@
+//! Authentication and failure handling that QUIC implements separately from TCP.
+
+use super::*;
+use crate::{
+    tls::is_rejection,
+    transport::{Dialed, Session},
+};
+
+/// Dials validator 0 from a node that runs none of its tasks.
+async fn dial_raw_connection(config: NetworkConfig) -> io::Result<quinn::Connection> {
+    let address = config.validators[0].address.clone();
+    let (network, _) = Network::start(&NetworkConfig { listen_address: None, ..config }).unwrap();
+    let dialed = Dialed::connect(&network.mesh, &address).await?;
+    match dialed.authenticate(&network.mesh, PeerId(0)).await? {
+        Session::Quic(connection) => Ok(connection),
+        Session::Tcp(_) => panic!("expected a QUIC session"),
+    }
+}
+
+#[tokio::test]
+async fn rejects_unknown_key_other_chain_and_unexpected_listener() {
+    let mesh = TestMesh::new(3, Quic);
+    let node = TestNode::start(&mesh.build_config(0));
+    let other_chain = NetworkConfig { chain_id: Hash([2; 32]), ..mesh.build_config(1) };
+    let mut unknown_listener = mesh.build_config(1);
+    unknown_listener.validators[0].public_key = derive_public_key(9);
+    let mut other_listener = unknown_listener.clone();
+    other_listener.validators[2].public_key = derive_public_key(0);
+    for config in [mesh.build_config(9), other_chain, unknown_listener, other_listener] {
+        let error = dial_raw_connection(config).await.unwrap_err();
+        assert!(is_rejection(&error), "{error:?}");
+        assert_eq!(node.network.count_connected_peers(), 0);
+    }
+}
+
+#[tokio::test]
+async fn disconnects_peer_after_malformed_frame() {
+    let mesh = TestMesh::new(2, Quic);
+    let node = TestNode::start(&mesh.build_config(0));
+    let connection = dial_raw_connection(mesh.build_config(1)).await.unwrap();
+    connection.open_uni().await.unwrap().write_all(&[0xff; 10]).await.unwrap();
+    run_with_timeout(connection.closed()).await;
+    assert_eq!(node.count_disconnections("malformed"), 1);
+}
+
+#[tokio::test]
+async fn replaces_stale_connection() {
+    let mesh = TestMesh::new(2, Quic);
+    let node = TestNode::start(&mesh.build_config(0));
+    let _stale_connection = dial_raw_connection(mesh.build_config(1)).await.unwrap();
+    let restarted = TestNode::start(&mesh.build_config(1));
+    restarted.send_message(0, Priority::Consensus, "vote");
+    assert_eq!(node.receive_message().await, (1, "vote".into()));
+    assert_eq!(node.count_disconnections("replaced"), 1);
+}
+
+#[tokio::test]
+async fn disconnects_peer_that_stops_acknowledging() {
+    let mesh = TestMesh::new(2, Quic);
+    let (node, config) = (TestNode::start(&mesh.build_config(0)), mesh.build_config(1));
+    // A current-thread runtime drives its connections only within `block_on`.
+    let dial = tokio::task::spawn_blocking(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        (runtime.block_on(dial_raw_connection(config)).unwrap(), runtime)
+    });
+    let (_connection, runtime) = dial.await.unwrap();
+    node.send_message(1, Priority::Consensus, "vote");
+    wait_until(|| !node.network.is_connected(PeerId(1))).await;
+    assert_eq!(node.count_disconnections("timeout"), 1);
+    runtime.shutdown_background();
+}
+
+#[tokio::test]
+async fn connects_validators_with_different_transports() {
+    let mesh = TestMesh::new(2, Quic);
+    let sender = TestNode::start(&mesh.build_config(0));
+    let receiver = TestNode::start(&NetworkConfig { transport: Tcp, ..mesh.build_config(1) });
+    sender.send_message(1, Priority::Consensus, "vote");
+    assert_eq!(receiver.receive_message().await, (0, "vote".into()));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn dials_loopback_over_tcp_and_accepts_quic_in_auto_mode() {
+    let mesh = TestMesh::new(2, Transport::Auto);
+    let config = NetworkConfig { transport: Quic, ..mesh.build_config(1) };
+    let node = TestNode::start(&mesh.build_config(0));
+    let dialed = Dialed::connect(&node.network.mesh, &config.validators[0].address).await;
+    assert!(matches!(dialed, Ok(Dialed::Tcp(_))));
+    let _connection = dial_raw_connection(config).await.unwrap();
+    assert!(node.network.is_connected(PeerId(1)));
+}

@@ -1,0 +1,179 @@
+//! The stages of a connection, over TCP or QUIC.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use basalt_types::PeerId;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+
+use crate::{
+    config::Transport,
+    connection::{Connection, ConnectionError},
+    network::Mesh,
+    peer::Peer,
+    quic, socket,
+    tls::{self, HANDSHAKE_TIMEOUT, TlsStream},
+};
+
+/// Covers one retransmission of the SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+/// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
+/// QUIC. It excludes jumbo frames, which rarely survive between regions.
+const MIN_TCP_ROUTE_MTU: u32 = 16_000;
+/// QUIC connections are not ordered with respect to each other: the peer's confirmation can arrive
+/// before the closing of the connection that it dialed at the same time and abandoned.
+const QUIC_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+
+/// An outbound connection that the dialer can still abandon without effect on the peer.
+pub(crate) enum Dialed {
+    Tcp(TcpStream),
+    Quic(quinn::Connection),
+}
+
+impl Dialed {
+    /// Resolves `host_and_port` and connects to the first of its addresses that answers.
+    pub async fn connect(mesh: &Mesh, host_and_port: &str) -> io::Result<Self> {
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        for address in tokio::net::lookup_host(host_and_port).await? {
+            match Self::connect_address(mesh, address).await {
+                Ok(dialed) => return Ok(dialed),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn connect_address(mesh: &Mesh, address: SocketAddr) -> io::Result<Self> {
+        let prefers_tcp = mesh.transport == Transport::Auto
+            && socket::query_route_mtu(address).is_ok_and(|mtu| mtu >= MIN_TCP_ROUTE_MTU);
+        match &mesh.quic_endpoint {
+            Some(endpoint) if !prefers_tcp => {
+                timeout(CONNECT_TIMEOUT, endpoint.connect(address)).await?.map(Self::Quic)
+            }
+            _ => timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await?.map(Self::Tcp),
+        }
+    }
+
+    /// Authenticates `expected_peer` and waits until it calls [`Session::confirm`].
+    pub async fn authenticate(self, mesh: &Mesh, expected_peer: PeerId) -> io::Result<Session> {
+        match self {
+            Self::Tcp(stream) => mesh
+                .authenticator
+                .authenticate_outbound(stream, expected_peer)
+                .await
+                .map(Session::Tcp),
+            Self::Quic(connection) => {
+                tls::check_peer(
+                    mesh.authenticator.identify_quic_peer(&connection)?,
+                    expected_peer,
+                )?;
+                let handshake = async {
+                    quic::send_signal(&connection).await?;
+                    quic::receive_signal(&connection).await
+                };
+                timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+                Ok(Session::Quic(connection))
+            }
+        }
+    }
+}
+
+/// An inbound connection before its handshake.
+pub(crate) enum Accepted {
+    Tcp(TcpStream),
+    Quic(Box<quinn::Incoming>),
+}
+
+impl Accepted {
+    /// Waits for a connection over either transport. This is cancel safe.
+    pub async fn accept(mesh: &Mesh, listener: &TcpListener) -> io::Result<(Self, SocketAddr)> {
+        tokio::select! {
+            result = listener.accept() => result.map(|(stream, source)| (Self::Tcp(stream), source)),
+            Some(incoming) = async { mesh.quic_endpoint.as_ref()?.accept().await } => {
+                let source = incoming.remote_address();
+                Ok((Self::Quic(Box::new(incoming)), source))
+            }
+        }
+    }
+
+    /// Returns `None` if the source address could be forged, and asks the dialer to prove it.
+    pub fn validate_address(self) -> Option<Self> {
+        match self {
+            Self::Quic(incoming) if !incoming.remote_address_validated() => {
+                let _ = incoming.retry();
+                None
+            }
+            validated => Some(validated),
+        }
+    }
+
+    pub async fn authenticate(self, mesh: &Mesh) -> io::Result<(PeerId, Session)> {
+        match self {
+            Self::Tcp(stream) => {
+                let (peer, stream) = mesh.authenticator.authenticate_inbound(stream).await?;
+                Ok((peer, Session::Tcp(stream)))
+            }
+            Self::Quic(incoming) => {
+                let endpoint = mesh.quic_endpoint.as_ref().expect("it accepted the connection");
+                let handshake = async {
+                    let connection = endpoint.complete_handshake(*incoming).await?;
+                    let peer = mesh.authenticator.identify_quic_peer(&connection)?;
+                    quic::receive_signal(&connection).await?;
+                    Ok((peer, Session::Quic(connection)))
+                };
+                timeout(HANDSHAKE_TIMEOUT, handshake).await?
+            }
+        }
+    }
+}
+
+/// A mutually authenticated connection.
+#[derive(Debug)]
+pub(crate) enum Session {
+    Tcp(Box<TlsStream>),
+    Quic(quinn::Connection),
+}
+
+impl Session {
+    /// Returns whether the dialer of an inbound session still waits for its confirmation.
+    pub fn is_awaiting_confirmation(&self) -> bool {
+        match self {
+            Self::Tcp(stream) => socket::is_open_and_idle(stream.get_ref().0),
+            Self::Quic(connection) => connection.close_reason().is_none(),
+        }
+    }
+
+    /// Returns the age below which no inbound session replaces this one.
+    pub fn get_replacement_delay(&self) -> Duration {
+        match self {
+            Self::Quic(connection) if connection.side().is_client() => QUIC_REPLACEMENT_DELAY,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Tells the dialer of an inbound session that it now carries the pair's messages.
+    pub async fn confirm(&mut self) -> io::Result<()> {
+        match self {
+            Self::Tcp(stream) if matches!(**stream, TlsStream::Server(_)) => {
+                tls::confirm_stream(stream).await
+            }
+            Self::Quic(connection) if connection.side().is_server() => {
+                timeout(HANDSHAKE_TIMEOUT, quic::send_signal(connection)).await?
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Exchanges messages until the connection fails.
+    pub async fn exchange_messages(self, mesh: &Mesh, peer: &Peer) -> ConnectionError {
+        match self {
+            Self::Tcp(stream) => {
+                let mut connection = Connection::new(mesh, peer, *{ stream });
+                connection.exchange_messages().await
+            }
+            Self::Quic(connection) => quic::exchange_messages(mesh, peer, connection).await,
+        }
+    }
+}
