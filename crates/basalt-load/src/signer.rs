@@ -19,7 +19,8 @@ use crate::{
 pub const SIGNING_LEAD: Duration = Duration::from_secs(1);
 /// The span of the schedule that is signed together.
 const SIGNING_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_TRANSFERS_PER_THREAD: usize = 1024;
+/// About a quarter of `SIGNING_INTERVAL` on a CPU without AVX-512.
+const MIN_TRANSFERS_PER_THREAD: usize = 256;
 /// Transfers scheduled while this many are pending are never sent, and count as unfinished. This
 /// also bounds the channels to the shard tasks.
 const MAX_PENDING_TRANSFERS: usize = 4_000_000;
