@@ -2,7 +2,7 @@
 //!
 //! Every figure is a median over fresh random chunks. The compared steps alternate within each
 //! sample. A numeric argument, such as `-- 400`, selects the workload with that transfer count.
-//! The argument `hints` adds signature hints to the witness, though not to the primitive.
+//! The argument `hints` adds signature hints to the witness and to the primitive.
 //!
 //! Set `MALLOC_MMAP_THRESHOLD_=16777216 MALLOC_TRIM_THRESHOLD_=33554432` for the glibc settings of a
 //! node. The largest workload verifies signatures on several threads, unlike its primitive.
@@ -16,7 +16,7 @@ use basalt_runtime::benchmarking::{Measurements, Sample, Workload, measure_hashi
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_runtime::{ChunkContext, build_hinted_chunk, validate_witness};
 use basalt_types::bls::ShareSigner;
-use basalt_types::ed25519::{has_ifma, verify_batch};
+use basalt_types::ed25519::{compute_hints, has_ifma, verify_batch, verify_hinted_batch};
 use basalt_types::{BlsSecretKey, Hash, SignatureShare, Statement, ValidatorId};
 use reed_solomon_simd::engine::{DefaultEngine, Engine};
 
@@ -57,8 +57,10 @@ fn measure_primitives(
     sample: &Sample,
     consensus_key: &BlsSecretKey,
     parts: &[Arc<WitnessPart>],
+    has_hints: bool,
 ) {
     let claims = sample.list_signature_claims();
+    let hints = if has_hints { compute_hints(&claims) } else { Vec::new() };
     assert!(measurements.record_time("primitive: manifest, us", || verify_batch(&claims[..1])));
     measurements.record_time("primitive: part hashes, us", || {
         Vec::from_iter(parts.iter().map(|part| blake3::hash(&part.bytes)))
@@ -69,7 +71,10 @@ fn measure_primitives(
     measurements.record_time("primitive: erasure decoding, us", || {
         (0..parts.len() * MISSING_PART_COUNT).for_each(|_| engine.mul(black_box(&mut blocks), 7));
     });
-    assert!(measurements.record_time("primitive: signatures, us", || verify_batch(&claims)));
+    assert!(
+        measurements
+            .record_time("primitive: signatures, us", || verify_hinted_batch(&claims, &hints))
+    );
     measurements.record_time("primitive: BLS signature, us", || {
         consensus_key.sign_share(&claims[0].digest)
     });
@@ -109,7 +114,7 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
             endorse_parts(&mut steps, &sample.context, &consensus_key, parts)
         });
         assert_eq!(chunk_hash, header.compute_hash());
-        measure_primitives(&mut steps, &sample, &consensus_key, parts);
+        measure_primitives(&mut steps, &sample, &consensus_key, parts, has_hints);
         measure_hashing(&mut steps, &sample, &built);
     }
     println!("\n{transfer_count} transfers and {credit_count} credits");

@@ -178,7 +178,8 @@ mod tests {
     }
 
     fn assert_verdict(claim: SignatureClaim, expected: bool) {
-        for mut claims in [Vec::new(), vec![claim; 12], build_claims(12)] {
+        let claim_count = portable::MIN_BUCKETED_CLAIM_COUNT;
+        for mut claims in [Vec::new(), vec![claim; claim_count], build_claims(claim_count as u8)] {
             claims.push(claim);
             assert_batch_verdict(&claims, expected);
         }

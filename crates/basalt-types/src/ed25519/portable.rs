@@ -14,7 +14,7 @@ use super::curve::{Term, decompress_points, sum_terms};
 use super::{NAMESPACE, SignatureClaim};
 
 /// ed25519-zebra is faster for fewer claims than this.
-const MIN_BUCKETED_CLAIM_COUNT: usize = 12;
+pub(super) const MIN_BUCKETED_CLAIM_COUNT: usize = 20;
 
 /// The `x` coordinates of the points `R` and `A` of a claim, which halve the time to verify it
 /// without AVX-512 IFMA. A wrong hint saves no time and never changes a verdict.
