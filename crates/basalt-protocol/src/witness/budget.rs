@@ -111,7 +111,8 @@ impl Budget {
         let byte_count = if is_overloaded || feedback.omission_count > 0 {
             self.compute_after_omission(feedback) * window_factor.min(1.0)
         } else {
-            self.compute_from_times(feedback) * window_factor.min(MAX_FACTOR)
+            // An early block has already raised the budget through its times.
+            self.compute_from_times(feedback) * window_factor.min(window_factor.sqrt())
         };
         self.was_overloaded = is_overloaded;
         self.update_failure(feedback);
