@@ -57,5 +57,45 @@ signature batch to 1.56, 1.55 and 1.53. For 1,560 transfers it fell from 1.63, 1
 
 A wrong guess was that smaller temporary buffers would avoid page faults under the glibc defaults. A
 run with 1,560 transfers had 69,600 faults before the changes, 71,600 after them, and 26,300 with the
-thresholds of a node. The remaining profile outside signatures is flat. Not tried: an inline first
-nonce range, and one allocation in place of two for each decoded reference.
+thresholds of a node. The remaining profile outside signatures is flat.
+
+## Second pass: allocations and branch misses
+
+The ratio still measured 1.24, 1.29 and 1.24. A profile showed `malloc` and `free`, branches on
+random indexes, and stalls from moving just-decoded values. Commit `951d99c` changes no format,
+workload or list of primitives.
+
+Each row adds one change. Its figure is the median over 201 chunks of each chunk's own ratio, in three
+runs at load averages of 24 to 79. Differences below 0.02 are within the noise.
+
+| Version | Parts to endorsement / primitives, 400 transfers |
+|---|---|
+| `154d081` | 1.220, 1.217, 1.223 |
+| The first nonce range is inline during execution; stored accounts keep the 8-byte pointer | 1.208, 1.201, 1.202 |
+| References of up to 24 bytes are inline | 1.201, 1.200, 1.187 |
+| Proof levels are paired without branches | 1.177, 1.191, 1.205 |
+| One-block leaves use `hash_many` | 1.184, 1.171, 1.180 |
+| A hash map finds leaves, in place of binary search | 1.157, 1.177, 1.167 |
+| Proof levels are hashed in place, 64 aligned pairs at a time | 1.173, 1.179, 1.162 |
+| Varints are written up to four bytes at a time | 1.164, 1.182, 1.178 |
+| Fewer temporary lists for receipt batches | 1.147, 1.175, 1.165 |
+| AVX2 XOR and 12 kB stripes in interpolation; parts hashed without a copy | 1.149, 1.162, 1.162 |
+| Authorities and leaves in separate lists; balances decoded in place | 1.172, 1.150, 1.164 |
+
+The first five changes gain about 0.01 each. None of the last five is measurable alone. Hashing a part
+without a copy changes the wire format to save about 10 µs, so it was not committed.
+
+`cargo bench -p basalt-protocol -- 400`, old and new in turn:
+
+| CPU, glibc thresholds | `154d081` | After |
+|---|---|---|
+| With IFMA, shared, as in a node | 1.21, 1.23, 1.25, 1.23, 1.19, 1.21 | 1.16, 1.19, 1.16, 1.15, 1.17, 1.17 |
+| With IFMA, shared, defaults (side by side) | 1.22, 1.23, 1.22, 1.22, 1.22, 1.24, 1.29 | 1.27, 1.31, 1.19, 1.18, 1.26, 1.15, 1.18 |
+| Without IFMA, idle, as in a node | 1.12, 1.07, 1.06 | 1.06, 1.06, 1.06 |
+
+The glibc defaults show no reliable gain, probably because of page faults. No node uses them, so the
+benchmark now restarts itself with a node's thresholds.
+
+What remains, in microseconds, from temporary timers in a run with 2,079 for signatures: old root 128,
+new root 123, execution 54, body hash and header 37, leaves 35, incoming batches 34, outgoing batches 34,
+transactions 21, outcomes 12. Pure hashing is 211 of these 478.

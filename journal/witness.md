@@ -50,13 +50,26 @@ the cache eviction: a warm-up run did not lower the ratio (1.31 without it).
 Temporary timers in `validate_witness`, without cache eviction, in microseconds: signatures 2,113,
 old root 149, new root 147, transactions 110, incoming batches 95, body hash and outcomes root 95,
 outcome leaves and outgoing batches 81, other decoding 72, the rest 27. Pure hashing is about 370 of
-the 776 outside signatures, and no step dominates the remainder. Not tried: one traversal for both
-roots, an inline first nonce range, and another allocator (malloc and free are about 6% of a profile).
+the 776 outside signatures, and no step dominates the remainder.
+After the changes in [witness-cpu.md](witness-cpu.md), the ratio is 1.21, 1.21 and 1.21, over a
+denominator that they also lowered. The goal of 1.15 for this step alone is still missed.
 
-## Half-aggregated signatures: not adopted
+## Fewer bytes
 
-Half-aggregation would save 32 bytes a transfer, 4.1% of the witness. commonware's curve crate does
-not export its multiscalar multiplication, so the benchmark uses curve25519-dalek's default build:
-7.7, 6.5 and 8.0 ms for 400 signatures, against 2.2, 1.7 and 2.2 ms for batch verification. That is
-about 5 ms more per validator to save 12.8 kB, which take 0.5 ms at 200 Mbit/s. dalek's IFMA backend
-was not measured. Reconsider if the fast library exports its arithmetic.
+Each row changes only its subject, for 400 transfers. At 200 Mbit/s, 10 bytes a transfer take 0.16 ms.
+
+| Format | Bytes per transfer | CPU time of a validator | Decision |
+|---|---|---|---|
+| Varints | 775 | Whole check: 1.158, 1.140, 1.150 times its primitives | Adopted |
+| Fixed-width integers, 4-byte counts | 843 | 1.154, 1.140, 1.141 | No: 8.6% more bytes for no measurable gain |
+| Separate signatures | 775 | Signatures with IFMA: 2.4, 2.4, 3.8 ms | Adopted |
+| Half-aggregated signatures | 743 | 8.7, 8.8, 13.4 ms | No: 6 ms of CPU to save 0.5 ms of transmission |
+| Signature hints | 839 | See [ed25519-without-ifma.md](ed25519-without-ifma.md) | Only without IFMA |
+
+Half-aggregation replaces all `s` halves with one random combination. commonware's curve crate does
+not export its multiscalar multiplication, so the benchmark uses curve25519-dalek's default build.
+
+Our portable verifier would not change the decision. Public coefficients need 128 bits, and with
+randomizers of that size it does the same curve operations as half-aggregation. It then took 2.7, 2.9
+and 2.9 times as long as the IFMA batch, and 1.6, 1.5 and 1.6 times with hints, which add more bytes
+than half-aggregation saves. Reconsider if the fast library exports its arithmetic.

@@ -4,10 +4,9 @@
 //! sample. A numeric argument, such as `-- 400`, selects the workload with that transfer count.
 //! The argument `hints` adds signature hints to the witness and to the primitive.
 //!
-//! Set `MALLOC_MMAP_THRESHOLD_=16777216 MALLOC_TRIM_THRESHOLD_=33554432` for the glibc settings of a
-//! node. The largest workload verifies signatures on several threads, unlike its primitive.
+//! The largest workload verifies signatures on several threads, unlike its primitive.
 
-use std::{collections::BTreeMap, hint::black_box, sync::Arc};
+use std::{collections::BTreeMap, env, hint::black_box, process::Command, sync::Arc};
 
 use basalt_protocol::{
     Manifest, PartLayout, ProtocolConfig, WitnessPart, decode_witness, encode_witness,
@@ -28,6 +27,9 @@ const WORKLOADS: [(usize, usize); 3] = [(400, 400), (1560, 900), (7500, 900)];
 const MISSING_PART_COUNT: usize = 2;
 const PRIMITIVES: [&str; 6] =
     ["manifest", "part hashes", "erasure decoding", "signatures", "hashing", "BLS signature"];
+/// The glibc settings of a node. With the defaults, page faults depend on the layout of the heap.
+const ALLOCATOR_VARIABLES: [(&str, &str); 2] =
+    [("MALLOC_MMAP_THRESHOLD_", "16777216"), ("MALLOC_TRIM_THRESHOLD_", "33554432")];
 
 /// Runs the steps of a committee member. Returns the chunk hash and its endorsement.
 fn endorse_parts(
@@ -84,7 +86,7 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
     let (mut totals, mut steps) = (Measurements::default(), Measurements::default());
     let (network_key, consensus_key) =
         (derive_network_key(PRODUCER), derive_consensus_key(ValidatorId(1)));
-    let has_hints = std::env::args().any(|text| text == "hints");
+    let has_hints = env::args().any(|text| text == "hints");
     for _ in 0..SAMPLE_COUNT {
         let sample = workload.generate_sample(transfer_count, credit_count);
         let built = totals.record_time("build_chunk, us", || {
@@ -128,8 +130,15 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
 }
 
 fn main() {
+    if env::var_os(ALLOCATOR_VARIABLES[0].0).is_none() {
+        // glibc reads the variables only when a process starts.
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(env::args().skip(1)).envs(ALLOCATOR_VARIABLES);
+        assert!(command.status().unwrap().success(), "the benchmark process failed");
+        return;
+    }
     println!("AVX-512 IFMA: {}", has_ifma());
-    let selected_count: Option<usize> = std::env::args().find_map(|text| text.parse().ok());
+    let selected_count: Option<usize> = env::args().find_map(|text| text.parse().ok());
     let mut workload = Workload::default();
     for (transfer_count, credit_count) in WORKLOADS {
         if selected_count.is_none_or(|count| count == transfer_count) {

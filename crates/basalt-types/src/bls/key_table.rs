@@ -6,7 +6,7 @@ use blst::{MultiPoint, min_sig::PublicKey};
 
 use crate::ValidatorId;
 
-/// Number of validators per window. A full cache takes 2.4 kB per validator.
+/// Number of validators per window. A full cache takes 2.1 kB per validator.
 const WINDOW_SIZE: usize = 6;
 
 /// The decompressed keys of a validator set.

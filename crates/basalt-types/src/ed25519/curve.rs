@@ -232,7 +232,7 @@ mod tests {
     }
 
     #[test]
-    fn sums_like_dalek_at_every_window_width() {
+    fn sums_like_dalek_for_small_and_large_batches() {
         let inputs = Vec::from_iter(generate_encodings().take(2000).map(|bytes| (bytes, [0; 32])));
         let points = Vec::from_iter(decompress_points(&inputs).into_iter().flatten());
         let dalek_points =
