@@ -1,7 +1,7 @@
 //! Times each endpoint over loopback HTTP, on a replica and through a node that must route.
 //!
 //! Shard 0 has 625,000 accounts and 160 chunks of 7,500 transfers. Submissions skip the mempool,
-//! so their times exclude signature verification. Run `cargo bench -p basalt-gateway`.
+//! so their times exclude signature verification. Run `cargo bench -p basalt-gateway [FILTER]`.
 
 #[path = "../tests/api/cluster.rs"]
 mod cluster;
@@ -64,6 +64,9 @@ async fn measure_case(
     body: Option<Body>,
     build_path: impl Fn(u64) -> String,
 ) {
+    if std::env::args().skip(1).any(|filter| filter != "--bench" && !name.contains(&filter)) {
+        return;
+    }
     print!("| {name} |");
     for node in &cluster.nodes[..2] {
         let mut durations = Vec::new();
@@ -144,7 +147,7 @@ async fn main() {
     };
     let (account, statement) =
         (routes::format_account_path(MERCHANT), routes::format_statement_path(MERCHANT));
-    let cases: [(&str, &dyn Fn(u64) -> String); 17] = [
+    let cases: [(&str, &dyn Fn(u64) -> String); 18] = [
         ("head", &|_| "/v1/head?".into()),
         ("proved transaction, latest chunk", &|_| format_proof_path(CHUNK_COUNT)),
         ("proved transaction, uncached chunk", &|index| format_proof_path(1 + index)),
@@ -152,6 +155,8 @@ async fn main() {
         ("past account, same height", &|_| format!("{account}?height=20")),
         ("past account, ascending heights", &|index| format!("{account}?height={}", 30 + index)),
         ("past account, descending heights", &|index| format!("{account}?height={}", 159 - index)),
+        // Each height is below both cached states, until the sequence restarts.
+        ("past account, uncached", &|index| format!("{account}?height={}", 140 - 20 * (index % 7))),
         ("statement, rarely used account", &|_| {
             format!("{}?", routes::format_statement_path(AccountId(1000)))
         }),

@@ -23,6 +23,7 @@ mod ledger;
 mod nonces;
 mod partial_state;
 mod receipts;
+mod replay;
 mod signatures;
 mod snapshot;
 mod state;
@@ -44,6 +45,7 @@ pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
 pub use receipts::{
     BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
 };
+pub use replay::StateReplay;
 pub use snapshot::{
     FrozenState, SnapshotError, SnapshotPart, count_snapshot_parts, verify_snapshot_part,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::{ShardState, count_snapshot_parts, verify_snapshot_part};
+use basalt_runtime::{ShardState, StateReplay, count_snapshot_parts, verify_snapshot_part};
 use basalt_types::{ChainSpec, Chunk, CreditDetails, Height, ShardId, ShardSummary};
 
 use crate::record_log::SegmentLimits;
@@ -10,6 +10,8 @@ use crate::volume::Volume;
 use crate::{RecordLog, Result, SnapshotStore};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
+/// Fewer chunks are executed one by one, because a [`StateReplay`] rebuilds the whole trie.
+const MIN_BULK_REPLAY_CHUNKS: usize = 8;
 
 /// The data of one stored shard.
 pub struct ShardStore {
@@ -89,11 +91,32 @@ impl ShardStore {
         state: &mut ShardState,
         through: Height,
     ) -> Result<()> {
-        for height in self.chunks.list_keys(state.summary().last_chunk.height.next()..=through) {
+        let heights = self.chunks.list_keys(state.summary().last_chunk.height.next()..=through);
+        if heights.len() >= MIN_BULK_REPLAY_CHUNKS
+            && let Some(result) = self.replay_in_bulk(StateReplay::new(spec, state), &heights)?
+        {
+            *state = result;
+            return Ok(());
+        }
+        for height in heights {
             let Some(chunk) = self.chunks.get(&height)? else { break };
             let Ok(update) = state.execute_certified(spec, &chunk) else { break };
             state.commit(update);
         }
         Ok(())
+    }
+
+    fn replay_in_bulk(
+        &self,
+        mut replay: StateReplay,
+        heights: &[Height],
+    ) -> Result<Option<ShardState>> {
+        for height in heights {
+            match self.chunks.get(height)?.and_then(|chunk| replay.apply_chunk(&chunk)) {
+                Some(next) => replay = next,
+                None => return Ok(None),
+            }
+        }
+        Ok(replay.build_state())
     }
 }
