@@ -67,6 +67,7 @@ fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Resu
             .chunks()
             .prune(|&height| height >= first_height || pending_chunks.contains(&(height, shard)))?;
         stored.credit_details().prune(|&height| height >= first_height)?;
+        stored.subtree_roots().prune(|&height| height >= first_height)?;
     }
     // A restart replays the blocks after the newest checkpoint, and peers get the second-newest.
     let checkpoint_heights = store.checkpoints().list_keys(..);

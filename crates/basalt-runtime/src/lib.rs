@@ -45,7 +45,7 @@ pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
 pub use receipts::{
     BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
 };
-pub use replay::StateReplay;
+pub use replay::{MAX_SUBTREE_COUNT, SubtreeReplay, find_subtree_leaves};
 pub use snapshot::{
     FrozenState, SnapshotError, SnapshotPart, count_snapshot_parts, verify_snapshot_part,
 };

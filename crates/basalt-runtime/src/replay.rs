@@ -1,127 +1,138 @@
-//! Replay of many finalized chunks from their recorded outcomes, with one hashing pass at the end.
+//! Replay of one subtree of a shard's state from recorded outcomes. With the roots of the other
+//! subtrees, that proves an account at a past height.
 
-use std::sync::Arc;
+use std::ops::Range;
 
 use basalt_trie::Trie;
-use basalt_types::{AccountId, Amount, ChainSpec, Chunk, Credit, Operation, Outcome, ShardSummary};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Chunk, ChunkPointer, Credit, Hash, Operation, Outcome,
+    ShardSummary,
+};
 
 use crate::account::hash_accounts;
-use crate::partial_state::find_leaf_index;
-use crate::state::{PAGE_ACCOUNTS, Page};
-use crate::{Account, ShardState};
+use crate::snapshot::{PART_ACCOUNTS, PART_LEVEL};
+use crate::state::PAGE_ACCOUNTS;
+use crate::{Account, AccountProof, ShardState, SnapshotPart, count_snapshot_parts};
 
-/// A state whose trie is not computed yet. Only the last chunk's state root verifies the result.
-pub struct StateReplay<'a> {
-    spec: &'a ChainSpec,
-    base: &'a ShardState,
-    pages: Vec<Page>,
-    summary: ShardSummary,
+/// More subtrees make a replay faster, and the roots that a replica stores per chunk larger.
+pub const MAX_SUBTREE_COUNT: usize = 32;
+
+fn get_subtree_level(account_count: u32) -> usize {
+    let leaf_count = (account_count as usize).div_ceil(MAX_SUBTREE_COUNT).next_power_of_two();
+    PART_LEVEL.max(leaf_count.ilog2() as usize)
 }
 
-impl<'a> StateReplay<'a> {
-    /// Starts from `base`, whose unchanged pages the result shares.
-    pub fn new(spec: &'a ChainSpec, base: &'a ShardState) -> Self {
-        Self { spec, base, pages: base.pages.clone(), summary: base.summary() }
+/// Returns the leaf indexes of the subtree that has `leaf_index`, among `account_count` accounts.
+pub fn find_subtree_leaves(account_count: u32, leaf_index: u32) -> Range<u32> {
+    let level = get_subtree_level(account_count);
+    let start = leaf_index >> level << level;
+    start..start + (1 << level)
+}
+
+impl ShardState {
+    /// Returns the roots of the state's subtrees, of which there are at most [`MAX_SUBTREE_COUNT`].
+    pub fn get_subtree_roots(&self) -> &[Hash] {
+        self.trie.get_level(get_subtree_level(self.trie.leaf_count()))
+    }
+}
+
+/// The unverified accounts of one subtree after some chunk.
+pub struct SubtreeReplay {
+    leaves: Range<u32>,
+    accounts: Vec<Account>,
+    summary: ShardSummary,
+    /// Built by the first proof after a change.
+    trie: Option<Trie>,
+}
+
+impl SubtreeReplay {
+    /// Loads `leaves`, a result of [`find_subtree_leaves`], from the snapshot with `summary`.
+    pub fn from_snapshot(
+        leaves: Range<u32>,
+        summary: ShardSummary,
+        mut read_part: impl FnMut(u32) -> Option<SnapshotPart>,
+    ) -> Option<Self> {
+        let mut accounts = Vec::with_capacity(leaves.len());
+        let end_index = count_snapshot_parts(leaves.end.min(summary.account_count));
+        for index in leaves.start / PART_ACCOUNTS..end_index {
+            read_part(index)?.pages.iter().for_each(|page| accounts.extend_from_slice(page));
+        }
+        Some(Self { leaves, accounts, summary, trie: None })
+    }
+
+    /// The latest applied chunk.
+    pub fn last_chunk(&self) -> ChunkPointer {
+        self.summary.last_chunk
     }
 
     /// Returns `None` if `chunk` is not the next one, or if one of its outcomes is impossible.
-    pub fn apply_chunk(mut self, Chunk { header, body }: &Chunk) -> Option<Self> {
-        if header.previous != self.summary.last_chunk || header.shard != self.base.shard {
+    pub fn apply_chunk(mut self, spec: &ChainSpec, Chunk { header, body }: &Chunk) -> Option<Self> {
+        if header.previous != self.summary.last_chunk {
             return None;
         }
         for &credit in body.incoming.iter().flat_map(|batch| &batch.credits) {
-            self.apply_credit(credit)?;
+            self.apply_credit(spec, credit)?;
         }
-        let parameters = self.spec.parameters();
-        for (signed, outcome) in body.transactions.iter().zip(&body.outcomes) {
-            let sender = self.get_account_mut(signed.transaction.from)?;
-            sender
-                .authority
-                .apply_transaction(&signed.transaction, header.height, parameters)
-                .ok()?;
-            match (&signed.transaction.operation, outcome) {
+        for (signed, &outcome) in body.transactions.iter().zip(&body.outcomes) {
+            let transaction = &signed.transaction;
+            let mut sender = self
+                .find_position(spec, transaction.from)
+                .and_then(|position| self.accounts.get_mut(position));
+            if let Some(Account { authority, .. }) = &mut sender {
+                authority.apply_transaction(transaction, header.height, spec.parameters()).ok()?;
+            }
+            match (&transaction.operation, outcome) {
                 (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
-                    let remainder = sender.balances.get(currency).0.checked_sub(amount.0)?;
-                    sender.balances.set(currency, Amount(remainder));
-                    if self.spec.get_shard(to) == header.shard {
-                        self.apply_credit(Credit { account: to, currency, amount })?;
+                    if let Some(Account { balances, .. }) = sender {
+                        let remainder = balances.get(currency).0.checked_sub(amount.0)?;
+                        balances.set(currency, Amount(remainder));
+                    }
+                    if spec.get_shard(to) == header.shard {
+                        self.apply_credit(spec, Credit { account: to, currency, amount })?;
                     }
                 }
-                (&Operation::OpenAccount { public_key }, Outcome::Opened(_)) => {
-                    self.append_account(Account::new(public_key, []));
+                (&Operation::OpenAccount { public_key }, Outcome::Opened(id))
+                    if self.find_position(spec, id).is_some() =>
+                {
+                    self.accounts.push(Account::new(public_key, []));
                 }
                 _ => {}
             }
         }
-        (self.summary.account_count == header.account_count)
-            .then(|| Self { summary: header.compute_summary(), ..self })
+        Some(Self { summary: header.compute_summary(), trie: None, ..self })
     }
 
-    /// Returns the state, unless it differs from the header of the last chunk.
-    pub fn build_state(self) -> Option<ShardState> {
-        let Self { base, pages, summary, .. } = self;
-        let mut leaf_hashes = Vec::with_capacity(summary.account_count as usize);
-        let mut base_pages = base.pages.iter().zip(base.trie.get_level(0).chunks(PAGE_ACCOUNTS));
-        for page in &pages {
-            match base_pages.next().filter(|(base_page, _)| Arc::ptr_eq(base_page, page)) {
-                Some((_, hashes)) => leaf_hashes.extend_from_slice(hashes),
-                None => leaf_hashes.extend(hash_accounts(page)),
-            }
-        }
-        let trie = Trie::from_leaves(leaf_hashes);
-        let state = ShardState { shard: base.shard, last_chunk: summary.last_chunk, pages, trie };
-        (state.summary() == summary).then_some(state)
+    /// Returns the proof of the account `id`, unless it does not yield the latest chunk's state root.
+    pub fn prove_account(
+        &mut self,
+        spec: &ChainSpec,
+        id: AccountId,
+        subtree_roots: &[Hash],
+    ) -> Option<AccountProof> {
+        let position = self.find_position(spec, id)?;
+        let account = self.accounts.get(position)?.clone();
+        let subtree_index = self.leaves.start as usize / self.leaves.len();
+        subtree_roots.get(subtree_index)?;
+        let trie = self.trie.get_or_insert_with(|| {
+            Trie::from_leaves(self.accounts.chunks(PAGE_ACCOUNTS).flat_map(hash_accounts).collect())
+        });
+        let mut path = trie.prove(&[position as u32]);
+        path.extend(Trie::from_leaves(subtree_roots.to_vec()).prove(&[subtree_index as u32]));
+        let proof = AccountProof { account, path };
+        proof.verify(id, spec.shard_count(), &self.summary).is_ok().then_some(proof)
     }
 
-    fn get_account_mut(&mut self, id: AccountId) -> Option<&mut Account> {
-        let index = find_leaf_index(self.spec, self.base.shard, self.summary.account_count, id)?;
-        let page = Arc::make_mut(&mut self.pages[index as usize / PAGE_ACCOUNTS]);
-        Some(&mut page[index as usize % PAGE_ACCOUNTS])
+    /// Returns the position of `id`, an account of this shard, if it belongs to this subtree.
+    fn find_position(&self, spec: &ChainSpec, id: AccountId) -> Option<usize> {
+        let index = u32::try_from(id.get_leaf_index(spec.shard_count())).ok()?;
+        self.leaves.contains(&index).then(|| (index - self.leaves.start) as usize)
     }
 
-    fn apply_credit(&mut self, Credit { account, currency, amount }: Credit) -> Option<()> {
-        let balances = &mut self.get_account_mut(account)?.balances;
-        balances.set(currency, Amount(balances.get(currency).0.checked_add(amount.0)?));
+    fn apply_credit(&mut self, spec: &ChainSpec, credit: Credit) -> Option<()> {
+        let Some(position) = self.find_position(spec, credit.account) else { return Some(()) };
+        let balances = &mut self.accounts.get_mut(position)?.balances;
+        let sum = balances.get(credit.currency).0.checked_add(credit.amount.0)?;
+        balances.set(credit.currency, Amount(sum));
         Some(())
-    }
-
-    fn append_account(&mut self, account: Account) {
-        let last_page = self.pages.pop_if(|page| page.len() < PAGE_ACCOUNTS).unwrap_or_default();
-        self.pages.push(last_page.iter().cloned().chain([account]).collect());
-        self.summary.account_count += 1;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::{OPENING_BALANCE, TestLedger};
-
-    #[test]
-    fn equals_execution_and_refuses_an_altered_or_missing_chunk() {
-        let mut ledger = TestLedger::default();
-        let (base, mut chunks) = (ledger.states[0].clone(), Vec::new());
-        let public_key = ledger.get_account(AccountId(1)).public_key();
-        for nonce in 0..PAGE_ACCOUNTS as u64 + 1 {
-            let mut transactions = vec![
-                ledger.sign_operation(AccountId(0), nonce, Operation::OpenAccount { public_key }),
-                ledger.sign_transfer(AccountId(4), AccountId(nonce % 9), 3, nonce),
-                ledger.sign_transfer(AccountId(5), AccountId(4), 2, nonce),
-                ledger.sign_transfer(AccountId(8), AccountId(4), 2 * OPENING_BALANCE.0, nonce),
-            ];
-            let rotation = Operation::RotateKey { public_key };
-            transactions
-                .extend((nonce == 0).then(|| ledger.sign_operation(AccountId(12), 0, rotation)));
-            chunks.push(ledger.advance(&transactions).remove(0).chunk);
-        }
-        let replay_chunks = |chunks: &[Chunk]| {
-            let replay = StateReplay::new(ledger.spec(), &base);
-            chunks.iter().try_fold(replay, StateReplay::apply_chunk)?.build_state()
-        };
-        assert!(ledger.states[0].pages.len() > base.pages.len());
-        assert_eq!(replay_chunks(&chunks).as_ref(), Some(&ledger.states[0]));
-        assert_eq!(replay_chunks(&chunks[1..]), None);
-        chunks[2].body.incoming[0].credits[0].amount.0 += 1;
-        assert_eq!(replay_chunks(&chunks), None);
     }
 }

@@ -13,8 +13,8 @@ use crate::{Account, AccountProofError, ShardState};
 
 const PART_VERSION: u8 = 1;
 /// The trie level whose nodes are the roots of parts.
-const PART_LEVEL: usize = 12;
-const PART_ACCOUNTS: u32 = 1 << PART_LEVEL;
+pub(crate) const PART_LEVEL: usize = 12;
+pub(crate) const PART_ACCOUNTS: u32 = 1 << PART_LEVEL;
 
 /// Snapshot data that does not match its summary.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,7 +77,7 @@ impl FrozenState {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SnapshotPart {
     index: u32,
-    pages: Vec<Page>,
+    pub(crate) pages: Vec<Page>,
     leaf_hashes: Vec<Hash>,
 }
 

@@ -1,23 +1,24 @@
 //! The history and snapshots of one shard, and the recovery of its state from them.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use basalt_runtime::{ShardState, StateReplay, count_snapshot_parts, verify_snapshot_part};
-use basalt_types::{ChainSpec, Chunk, CreditDetails, Height, ShardId, ShardSummary};
+use basalt_runtime::{
+    ShardState, SnapshotPart, SubtreeReplay, count_snapshot_parts, verify_snapshot_part,
+};
+use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId, ShardSummary};
 
 use crate::record_log::SegmentLimits;
 use crate::volume::Volume;
 use crate::{RecordLog, Result, SnapshotStore};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
-/// Fewer chunks are executed one by one, because a [`StateReplay`] rebuilds the whole trie.
-const MIN_BULK_REPLAY_CHUNKS: usize = 8;
 
 /// The data of one stored shard.
 pub struct ShardStore {
     shard: ShardId,
     chunks: RecordLog<Height, Chunk>,
     credit_details: RecordLog<Height, CreditDetails>,
+    subtree_roots: RecordLog<Height, Vec<Hash>>,
     snapshots: SnapshotStore,
 }
 
@@ -31,9 +32,10 @@ impl ShardStore {
         volume.open_directory(&directory)?;
         let chunks = RecordLog::open(volume, &format!("{directory}/chunks"), limits)?;
         let credit_details = RecordLog::open(volume, &format!("{directory}/credits"), limits)?;
+        let subtree_roots = RecordLog::open(volume, &format!("{directory}/roots"), limits)?;
         let snapshots = SnapshotStore::open(volume, &format!("{directory}/snapshots"))?;
         volume.sync_directory(&directory)?;
-        Ok(Self { shard, chunks, credit_details, snapshots })
+        Ok(Self { shard, chunks, credit_details, subtree_roots, snapshots })
     }
 
     /// Returns the id of the shard.
@@ -49,6 +51,22 @@ impl ShardStore {
     /// Returns the transfers behind the incoming batches of each chunk.
     pub fn credit_details(&self) -> &RecordLog<Height, CreditDetails> {
         &self.credit_details
+    }
+
+    /// Returns the result of [`ShardState::get_subtree_roots`] after each chunk that changed it.
+    /// The log only speeds up reads at past heights, so it need not be complete or synced.
+    pub fn subtree_roots(&self) -> &RecordLog<Height, Vec<Hash>> {
+        &self.subtree_roots
+    }
+
+    /// Adds the roots of `state`, whose latest chunk is `chunk`, to [`Self::subtree_roots`].
+    pub fn put_subtree_roots(&self, chunk: &Chunk, state: &ShardState) -> Result<()> {
+        let is_empty = chunk.body.incoming.is_empty() && chunk.body.transactions.is_empty();
+        let roots = state.get_subtree_roots();
+        if roots.len() == 1 || (is_empty && self.subtree_roots.get_last_key().is_some()) {
+            return Ok(());
+        }
+        self.subtree_roots.put(chunk.header.height, &roots.to_vec())
     }
 
     /// Returns the shard's snapshots. The genesis state is the snapshot at height 0.
@@ -76,12 +94,45 @@ impl ShardStore {
     pub fn load_snapshot(&self, summary: ShardSummary) -> Result<Option<ShardState>> {
         let mut read_result = Ok(());
         let parts = (0..count_snapshot_parts(summary.account_count)).map_while(|index| {
-            let bytes = self.snapshots.read_part(summary.last_chunk.height, index);
-            let bytes = bytes.map_err(|error| read_result = Err(error)).ok()??;
-            verify_snapshot_part(&summary, index, &bytes).ok()
+            self.load_part(&summary, index).map_err(|error| read_result = Err(error)).ok()?
         });
         let state = ShardState::from_parts(self.shard, summary, parts).ok();
         read_result.map(|()| state)
+    }
+
+    fn load_part(&self, summary: &ShardSummary, index: u32) -> Result<Option<SnapshotPart>> {
+        let bytes = self.snapshots.read_part(summary.last_chunk.height, index)?;
+        Ok(bytes.and_then(|bytes| verify_snapshot_part(summary, index, &bytes).ok()))
+    }
+
+    /// Replays the subtree with `leaves` up to `through`, from the nearer of `cached` and the newest
+    /// snapshot. Returns `None` if a required snapshot part or chunk is missing.
+    pub fn replay_subtree(
+        &self,
+        spec: &ChainSpec,
+        leaves: Range<u32>,
+        cached: Option<SubtreeReplay>,
+        through: Height,
+    ) -> Result<Option<SubtreeReplay>> {
+        let mut summaries = self.snapshots.list_complete().into_iter();
+        let Some(summary) = summaries.rfind(|summary| summary.last_chunk.height <= through) else {
+            return Ok(None);
+        };
+        let (usable_heights, mut read_result) = (summary.last_chunk.height..=through, Ok(()));
+        let load_part = |index| {
+            self.load_part(&summary, index).map_err(|error| read_result = Err(error)).ok()?
+        };
+        let replay = cached
+            .filter(|replay| usable_heights.contains(&replay.last_chunk().height))
+            .or_else(|| SubtreeReplay::from_snapshot(leaves, summary, load_part));
+        let Some(mut replay) = replay else { return read_result.map(|()| None) };
+        for height in self.chunks.list_keys(replay.last_chunk().height.next()..=through) {
+            match self.chunks.get(&height)?.and_then(|chunk| replay.apply_chunk(spec, &chunk)) {
+                Some(next) => replay = next,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(replay))
     }
 
     /// Applies the stored chunks up to `through`, until one does not continue `state`.
@@ -91,32 +142,11 @@ impl ShardStore {
         state: &mut ShardState,
         through: Height,
     ) -> Result<()> {
-        let heights = self.chunks.list_keys(state.summary().last_chunk.height.next()..=through);
-        if heights.len() >= MIN_BULK_REPLAY_CHUNKS
-            && let Some(result) = self.replay_in_bulk(StateReplay::new(spec, state), &heights)?
-        {
-            *state = result;
-            return Ok(());
-        }
-        for height in heights {
+        for height in self.chunks.list_keys(state.summary().last_chunk.height.next()..=through) {
             let Some(chunk) = self.chunks.get(&height)? else { break };
             let Ok(update) = state.execute_certified(spec, &chunk) else { break };
             state.commit(update);
         }
         Ok(())
-    }
-
-    fn replay_in_bulk(
-        &self,
-        mut replay: StateReplay,
-        heights: &[Height],
-    ) -> Result<Option<ShardState>> {
-        for height in heights {
-            match self.chunks.get(height)?.and_then(|chunk| replay.apply_chunk(&chunk)) {
-                Some(next) => replay = next,
-                None => return Ok(None),
-            }
-        }
-        Ok(replay.build_state())
     }
 }

@@ -1,21 +1,25 @@
 //! Proved accounts, from the current state or from a replay of a past one.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, ops::Range, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
-use basalt_runtime::{AccountProof, ShardState};
-use basalt_types::{AccountId, Height, ShardSummary};
+use basalt_runtime::{
+    AccountProof, MAX_SUBTREE_COUNT, ShardState, SubtreeReplay, find_subtree_leaves,
+};
+use basalt_store::StoreError;
+use basalt_types::{AccountId, Hash, Height, ShardId, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{BULK_QUERY_TIMEOUT, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
-/// Time without a read after which a replayed state is freed.
+/// Time without a read after which a replayed subtree is freed.
 const PAST_STATE_LIFETIME: Duration = Duration::from_secs(30);
-/// Number of heights by which a new [`Replay::base`] precedes the requested state.
-const BASE_STATE_AGE_BLOCKS: u64 = 16;
+/// The cached subtrees together take about as much memory as one state.
+const CACHED_SUBTREE_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_SUBTREE_COUNT).unwrap();
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountQuery {
@@ -34,6 +38,13 @@ pub(crate) struct AccountReply {
 }
 
 impl AccountQuery {
+    fn get_subtree_key(&self, replica: &Replica) -> Option<SubtreeKey> {
+        let index = u32::try_from(self.id.get_leaf_index(replica.spec.shard_count())).ok()?;
+        let account_count = self.summary.account_count;
+        (index < account_count && account_count <= basalt_types::MAX_ACCOUNTS_PER_SHARD)
+            .then(|| (replica.shard, find_subtree_leaves(account_count, index)))
+    }
+
     /// Returns the reply from `state`, if that state satisfies the query.
     fn build_reply(&self, replica: &Replica, state: &ShardState) -> Option<AccountReply> {
         let summary = state.summary();
@@ -66,97 +77,112 @@ impl Query for AccountQuery {
             return Ok(reply);
         }
         let (cache, replica) = (gateway.past_state.clone(), replica.clone());
-        gateway.limits.state_replays.run_blocking(move || cache.replay_state(&replica, &self)).await
+        gateway.limits.state_replays.run_blocking(move || cache.build_reply(&replica, &self)).await
     }
 }
 
-/// Two past states of one shard. Each takes at most as much memory as the current state.
-struct Replay {
-    /// An earlier state, so that reads at descending heights need not each start from a snapshot.
-    base: ShardState,
-    state: ShardState,
+/// A shard and the leaf indexes of one of its subtrees.
+type SubtreeKey = (ShardId, Range<u32>);
+
+struct PastSubtree {
+    replay: SubtreeReplay,
+    /// The roots of all subtrees after the same chunk.
+    roots: Vec<Hash>,
+    used_at: Instant,
 }
 
-/// The one replay that a node keeps, with the time of its latest use.
-pub(crate) struct PastStateCache(Mutex<Option<(Replay, Instant)>>);
+impl PastSubtree {
+    fn build_reply(&mut self, replica: &Replica, query: &AccountQuery) -> Option<AccountReply> {
+        if self.replay.last_chunk() != query.summary.last_chunk {
+            return None;
+        }
+        self.used_at = Instant::now();
+        let proof = self.replay.prove_account(&replica.spec, query.id, &self.roots)?;
+        Some(AccountReply { chunk_height: query.summary.last_chunk.height, proof })
+    }
+}
+
+/// Recently replayed subtrees, each at one height.
+pub(crate) struct PastStateCache(Mutex<LruCache<SubtreeKey, PastSubtree>>);
 
 impl PastStateCache {
-    /// Creates the cache and the task that frees an unused state.
+    /// Creates the cache and the task that frees unused subtrees.
     pub fn start() -> Arc<Self> {
-        let cache = Arc::new(Self(Mutex::new(None)));
+        let cache = Arc::new(Self(Mutex::new(LruCache::new(CACHED_SUBTREE_COUNT))));
         let weak_cache = Arc::downgrade(&cache);
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(PAST_STATE_LIFETIME).await;
                 let Some(cache) = weak_cache.upgrade() else { return };
-                let _expired =
-                    cache.0.lock().take_if(|(_, used_at)| used_at.elapsed() >= PAST_STATE_LIFETIME);
+                while cache.pop_expired().is_some() {}
             }
         });
         cache
     }
 
-    fn find_reply(&self, replica: &Replica, query: &AccountQuery) -> Option<AccountReply> {
-        let mut entry = self.0.lock();
-        let (replay, used_at) = entry.as_mut()?;
-        query.build_reply(replica, &replay.state).inspect(|_| *used_at = Instant::now())
+    fn pop_expired(&self) -> Option<(SubtreeKey, PastSubtree)> {
+        let mut subtrees = self.0.lock();
+        let is_expired = subtrees.peek_lru()?.1.used_at.elapsed() >= PAST_STATE_LIFETIME;
+        is_expired.then(|| subtrees.pop_lru())?
     }
 
-    fn replay_state(
+    fn find_reply(&self, replica: &Replica, query: &AccountQuery) -> Option<AccountReply> {
+        self.0.lock().get_mut(&query.get_subtree_key(replica)?)?.build_reply(replica, query)
+    }
+
+    fn build_reply(
         &self,
         replica: &Replica,
         query: &AccountQuery,
     ) -> Result<AccountReply, Problem> {
-        // The replay that this request waited for may have produced the same state.
-        if let Some(reply) = self.find_reply(replica, query) {
-            return Ok(reply);
-        }
-        let height = query.summary.last_chunk.height;
-        let cached = self.0.lock().take().map(|(replay, _)| replay);
-        let replay = replica.build_replay(cached, height)?;
-        *self.0.lock() = replay.map(|replay| (replay, Instant::now()));
-        self.find_reply(replica, query).ok_or_else(|| {
-            let detail =
-                format!("the state of shard {} at height {height} is not retained", replica.shard);
+        self.replay_subtree(replica, query).map_err(report_internal_error)?.ok_or_else(|| {
+            let (shard, height) = (replica.shard, query.summary.last_chunk.height);
+            let detail = format!("the state of shard {shard} at height {height} is not retained");
             Problem::new(ErrorCode::NotRetained, detail)
         })
     }
-}
 
-impl Replica {
-    /// Replays the shard through `height`, from the nearest of the `cached` states and the snapshots.
-    fn build_replay(
+    fn replay_subtree(
         &self,
-        cached: Option<Replay>,
-        height: Height,
-    ) -> Result<Option<Replay>, Problem> {
-        let store = self.get_store();
-        let snapshots = store.snapshots().list_complete().into_iter();
-        let snapshot_heights = snapshots.map(|snapshot| snapshot.last_chunk.height);
-        let snapshot_height =
-            snapshot_heights.filter(|&other| other <= height).max().unwrap_or_default();
-        let is_usable = |state: &ShardState| {
-            state.shard() == self.shard
-                && (snapshot_height..=height).contains(&state.summary().last_chunk.height)
+        replica: &Replica,
+        query: &AccountQuery,
+    ) -> Result<Option<AccountReply>, StoreError> {
+        let Some(key) = query.get_subtree_key(replica) else { return Ok(None) };
+        let (store, spec, pointer) = (replica.get_store(), &replica.spec, query.summary.last_chunk);
+        let reply_with_roots = |roots| -> Result<_, StoreError> {
+            let cached = self.0.lock().pop(&key).map(|subtree| subtree.replay);
+            let replay = store.replay_subtree(spec, key.1.clone(), cached, pointer.height)?;
+            Ok(replay.and_then(|replay| {
+                let mut subtree = PastSubtree { replay, roots, used_at: Instant::now() };
+                let reply = subtree.build_reply(replica, query)?;
+                let _evicted = self.0.lock().push(key.clone(), subtree);
+                Some(reply)
+            }))
         };
-        let advance_state = |mut state: ShardState, through: Height| {
-            store
-                .replay_chunks(&self.spec, &mut state, through)
-                .map(|()| state)
-                .map_err(report_internal_error)
-        };
-        let base_height = height.saturating_sub(BASE_STATE_AGE_BLOCKS).max(snapshot_height);
-        let base = match cached {
-            Some(Replay { base, state }) if is_usable(&state) => {
-                return Ok(Some(Replay { base, state: advance_state(state, height)? }));
-            }
-            cached => cached.map(|replay| replay.base).filter(is_usable),
-        };
-        let base = match base {
-            Some(base) => Some(advance_state(base, base_height)?),
-            None => store.load_state(&self.spec, base_height).map_err(report_internal_error)?,
-        };
-        base.map(|base| Ok(Replay { state: advance_state(base.clone(), height)?, base }))
-            .transpose()
+        if let Some(roots) = self.find_roots(replica, query)?
+            && let Some(reply) = reply_with_roots(roots)?
+        {
+            return Ok(Some(reply));
+        }
+        // A restored or small shard has no stored roots. This also deletes a corrupt snapshot.
+        let state = store.load_state(spec, pointer.height)?;
+        let state = state.filter(|state| state.summary() == query.summary);
+        state.map(|state| state.get_subtree_roots().to_vec()).map_or(Ok(None), reply_with_roots)
+    }
+
+    /// Returns the latest known roots at or below the height of `query`. They may be outdated.
+    fn find_roots(
+        &self,
+        replica: &Replica,
+        query: &AccountQuery,
+    ) -> Result<Option<Vec<Hash>>, StoreError> {
+        let (log, pointer) = (replica.get_store().subtree_roots(), query.summary.last_chunk);
+        if let Some((_, subtree)) =
+            self.0.lock().iter().find(|(_, subtree)| subtree.replay.last_chunk() == pointer)
+        {
+            return Ok(Some(subtree.roots.clone()));
+        }
+        let (height, _) = log.find_adjacent_keys(&pointer.height.next());
+        height.map_or(Ok(None), |height| log.get(&height))
     }
 }

@@ -7,7 +7,7 @@ use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{
     ChainSpec, Chunk, ChunkHeader, ChunkPointer, Hash, Height, ShardId, ValidatorId,
 };
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::header_chain::HeaderChain;
 use crate::server::MAX_REQUEST_ITEMS;
@@ -250,6 +250,8 @@ fn apply_chunks(
         if starts_snapshot_interval(spec, &chunk.header, snapshot_interval) {
             applied.snapshot = Some(view.state.freeze());
         }
+        let guard = RwLockWriteGuard::downgrade(guard);
+        stored.put_subtree_roots(&chunk, &guard.as_ref().expect(HAS_STATE).state)?;
         applied.chunks.push((chunk, transaction_hashes));
     }
     view.write().as_mut().expect(HAS_STATE).height = view_height.max(start_height);
