@@ -116,7 +116,10 @@ impl<S: Send + Sync, J: DeserializeOwned, B: BorshDeserialize> FromRequest<S> fo
         let content_type =
             content_type.as_ref().and_then(|value| value.to_str().ok()).unwrap_or_default();
         if is_media_type(content_type, JSON_MEDIA_TYPE) {
-            let json = Json::from_bytes(&bytes)
+            // Only a failure pays for axum's tracking of the path to the invalid field.
+            let json = serde_json::from_slice(&bytes)
+                .map(Json)
+                .or_else(|_| Json::from_bytes(&bytes))
                 .map_err(|rejection| ApiError::from_parse_error(rejection.body_text()))?;
             Ok(Self::Json(json.0))
         } else if is_media_type(content_type, BINARY_MEDIA_TYPE) {
@@ -155,7 +158,11 @@ impl Format {
         to_json: impl FnOnce(T) -> J,
     ) -> Response {
         match self {
-            Self::Json => Json(to_json(value)).into_response(),
+            // A `Vec` takes the serializer's many small writes faster than the buffer of `Json`.
+            Self::Json => {
+                let body = serde_json::to_vec(&to_json(value)).expect("API types have string keys");
+                ([(CONTENT_TYPE, JSON_MEDIA_TYPE)], body).into_response()
+            }
             Self::Binary => encode(&value).into_response(),
         }
     }
