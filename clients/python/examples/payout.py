@@ -113,14 +113,14 @@ class Payout:
 
     def sign_transfers(self, transfers: list[Transfer]) -> None:
         client, guard, genesis = self.client, self.guard, self.client.genesis
-        account = guard and guard.read_debits(client, self.sender, self.key)
+        account = guard.read_debits(client, self.sender, self.key) if guard else None
         expiry_height = client.get_head_height() + min(
             EXPIRY_BLOCKS, genesis.max_expiry_blocks // 2
         )
         statement = "UPDATE payments SET attempt = ?, state = ? WHERE reference = ?"
         with self.journal:
             for transfer in transfers:
-                if not guard:
+                if not (guard and account):
                     attempt = client.prepare_attempt(self.sender, self.key, transfer)
                 elif transfer in guard.debits:
                     self.journal.execute(

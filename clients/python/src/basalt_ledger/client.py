@@ -154,7 +154,7 @@ class Client:
         Raises `UnavailableError` if no node retains all of those heights.
         """
         parse_account_id(account_id)
-        query = {"from_height": from_height, "min_height": self.get_head_height()}
+        query: dict[str, Any] = {"from_height": from_height, "min_height": self.get_head_height()}
 
         def fetch_page(api_url: str) -> tuple[list[dict[str, Any]], str | None]:
             url = f"{api_url}/v1/accounts/{account_id}/statement"
@@ -209,7 +209,8 @@ class Client:
         batch_ids: dict[str, tuple[bytes, int]] = {}
         batch_receipts: dict[tuple[bytes, int], Receipt] = {}
         for index, attempt in enumerate(attempts):
-            if receipt := batch_receipts.get(batch_ids.get(attempt.transaction_hex)):
+            batch_id = batch_ids.get(attempt.transaction_hex)
+            if receipt := batch_receipts.get(batch_id) if batch_id else None:
                 results.append(replace(receipt, id=attempt.id))
                 continue
             if time.monotonic() >= resubmit_at:
