@@ -17,6 +17,8 @@ mod query;
 pub mod routes;
 pub mod schema;
 mod status;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod transaction;
 mod verifier;
 

@@ -3,13 +3,14 @@
 use basalt_api::{
     AccountProof, AccountResponse, ChunkProof, Encoded, ErrorCode, HeadResponse, OperationJson,
     ShardProof, TransactionProof, TransactionResponse, TransactionState, TransactionStatus,
+    testing::finalize_chunks,
 };
 use basalt_runtime::{
     VerifiedTransaction, build_shards_trie,
-    testing::{TestConfig, TestLedger, derive_consensus_key},
+    testing::{TestConfig, TestLedger},
 };
 use basalt_trie::Trie;
-use basalt_types::{bls::ShareSigner, *};
+use basalt_types::*;
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -18,7 +19,7 @@ pub struct MockChain {
     pub heights: Vec<FinalizedHeight>,
     pub mempool: Vec<Arc<VerifiedTransaction>>,
     /// Number of validators, out of 4, that sign the following blocks.
-    pub signer_count: u16,
+    pub signer_count: usize,
 }
 
 #[derive(Clone)]
@@ -71,48 +72,11 @@ impl MockChain {
     }
 
     fn finalize_block(&mut self) {
-        let (height, parent_hash) = (self.height().next(), self.ledger.context.parent_hash);
+        let parent_hash = self.ledger.context.parent_hash;
         let built_chunks = self.ledger.advance(&std::mem::take(&mut self.mempool));
         let chunks: Vec<Chunk> = built_chunks.into_iter().map(|built| built.chunk).collect();
-        let include_chunk = |chunk: &Chunk| IncludedChunk {
-            header: chunk.header.clone(),
-            seat_count: 4,
-            endorsements: AggregateSignature {
-                signers: Bitmap::default(),
-                signature: BlsSignature([0; 48]),
-            },
-            witness_bytes: 0,
-            certified_after_ms: 0,
-        };
-        let body =
-            BlockBody { chunks: chunks.iter().map(include_chunk).collect(), ..Default::default() };
-        let header = BlockHeader {
-            version: BLOCK_VERSION,
-            epoch: 0,
-            height,
-            parent_hash,
-            timestamp_ms: height.0 * 1000,
-            proposer: ValidatorId(0),
-            body_hash: body.compute_hash(),
-            shards_root: build_shards_trie(self.ledger.ledger().shards()).root(),
-            chain_state_hash: Hash::default(),
-        };
-        self.ledger.context.parent_hash = header.compute_hash();
-        let commit = self.sign_commit(&header);
-        let block = FinalizedBlock { block: Arc::new(Block { header, body }), commit };
+        let block = finalize_chunks(&mut self.ledger, parent_hash, &chunks, self.signer_count);
         self.heights.push(FinalizedHeight { block, chunks });
-    }
-
-    fn sign_commit(&self, header: &BlockHeader) -> Commit {
-        let (spec, round) = (self.ledger.spec(), Round(0));
-        let vote =
-            Vote { height: header.height, round, kind: VoteKind::Precommit(header.compute_hash()) };
-        let digest = Statement::Vote(vote).compute_digest(spec.chain_id());
-        let sign_share = |id| derive_consensus_key(ValidatorId(id)).sign_share(&digest);
-        let shares: Vec<_> = (0..self.signer_count).map(sign_share).collect();
-        let signers = Bitmap::from_indexes(spec.validator_count(), 0..shares.len());
-        let signature = spec.scheme().aggregate_shares(&shares).unwrap();
-        Commit { round, precommits: AggregateSignature { signers, signature } }
     }
 
     pub fn add_transaction(&mut self, signed: SignedTransaction) -> Result<(), ErrorCode> {

@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
+use basalt_api::testing::finalize_chunks;
 use basalt_gateway::{Backend, Gateway, GatewaySetup, NodeHealth};
 use basalt_mempool::{AdmissionError, check_transactions};
-use basalt_runtime::testing::{TestConfig, TestLedger, derive_consensus_key};
-use basalt_runtime::{LedgerState, ShardState, VerifiedTransaction, build_shards_trie};
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_runtime::{LedgerState, ShardState, VerifiedTransaction};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, BLOCK_VERSION, Bitmap, Block, BlockBody, BlockHeader, BlsSignature,
-    ChainSpec, Chunk, Commit, CreditDetails, FinalizedBlock, Hash, Height, IncludedChunk, PeerId,
-    Round, ShardId, SignedTransaction, Statement, ValidatorId, Vote, VoteKind,
+    ChainSpec, Chunk, CreditDetails, FinalizedBlock, Height, PeerId, ShardId, SignedTransaction,
+    ValidatorId,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -224,58 +223,14 @@ impl Cluster {
                 (Arc::new(built.chunk), details)
             });
         let chunks: Vec<_> = chunks.collect();
-        let block = self.build_block(parent_hash, &chunks);
-        self.ledger.context.parent_hash = block.block.header.compute_hash();
+        let (included, signer_count) =
+            (chunks.iter().map(|(chunk, _)| &**chunk), self.spec().validator_count());
+        let block = finalize_chunks(&mut self.ledger, parent_hash, included, signer_count);
         self.network.lock().barrier_height = Some(block.block.header.height);
         self.history.push(FinalizedHeight { block, chunks, ledger: self.ledger.ledger().clone() });
         for node in self.nodes.iter().filter(|node| !node.is_paused) {
             let applied_count = node.backend.state.read().0.0 as usize;
             self.history[applied_count..].iter().for_each(|finalized| node.apply_height(finalized));
-        }
-    }
-
-    fn build_block(
-        &self,
-        parent_hash: Hash,
-        chunks: &[(Arc<Chunk>, CreditDetails)],
-    ) -> FinalizedBlock {
-        let (spec, height) = (self.spec(), self.ledger.ledger().height());
-        let chunks = chunks.iter().map(|(chunk, _)| IncludedChunk {
-            header: chunk.header.clone(),
-            seat_count: 4,
-            endorsements: AggregateSignature {
-                signers: Bitmap::from_indexes(4, 0..3),
-                signature: BlsSignature([0; 48]),
-            },
-            witness_bytes: 700,
-            certified_after_ms: 250,
-        });
-        let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
-        let header = BlockHeader {
-            version: BLOCK_VERSION,
-            epoch: 0,
-            height,
-            parent_hash,
-            timestamp_ms: height.0 * 1000,
-            proposer: ValidatorId(0),
-            body_hash: body.compute_hash(),
-            shards_root: build_shards_trie(self.ledger.ledger().shards()).root(),
-            chain_state_hash: Hash::default(),
-        };
-        let vote =
-            Vote { height, round: Round(0), kind: VoteKind::Precommit(header.compute_hash()) };
-        let digest = Statement::Vote(vote).compute_digest(spec.chain_id());
-        let shares: Vec<_> = spec
-            .iter_validators()
-            .map(|validator| derive_consensus_key(validator).sign_share(&digest))
-            .collect();
-        let precommits = AggregateSignature {
-            signers: Bitmap::from_indexes(shares.len(), 0..shares.len()),
-            signature: spec.scheme().aggregate_shares(&shares).unwrap(),
-        };
-        FinalizedBlock {
-            block: Arc::new(Block { header, body }),
-            commit: Commit { round: Round(0), precommits },
         }
     }
 }
