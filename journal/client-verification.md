@@ -83,3 +83,13 @@ A run that loses a nonce to an equal transaction adopts it. Stopping instead wou
 that each lack the other's rows, and neither could continue. If the unpaid rows of a resumed run are
 scattered over more than 512 gaps, it derives new residues from them, and only the statement protects
 it against a run with another journal.
+
+The derived nonces cost nothing measurable. On a release `localnet` with 16 validators and 4 shards,
+100,000 distinct recipients took 16.2, 16.0 and 16.3 s, alternating with 16.0, 15.8 and 16.1 s for the
+random nonces of `--allow-repeat`. The Python example uses the same scheme with its own hash.
+
+## Python batches from chunks
+
+Transfers with one debit chunk and destination share their heights. The client now proves one of them,
+and finds the others in the verified chunk. On the same network at a load average near 40, 4,096
+transfers took 24.4, 14.1 and 25.8 s before, alternating with 2.1, 2.2 and 2.1 s after.

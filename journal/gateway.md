@@ -92,8 +92,38 @@ snapshot. The cache now also keeps a state 16 heights earlier, at up to twice th
 
 The versions were not run alternately for this table. A first comparison showed no gain (4,038; 2,092;
 4,780 ms), because the benchmark's 2 s limit ended it after the first read. That cold read is not
-faster, and it recurs every 17 heights of a descending scan. Replaying without hashing and rebuilding
-the trie once should reduce it; that has not been tried.
+faster, and it recurs every 17 heights of a descending scan.
+
+### Replaying one subtree
+
+Three alternating runs of `cargo bench -p basalt-gateway past` on the replica, in ms, at a load average
+near 40. An uncached read replays a median of 80 chunks of 7,500 transfers.
+
+| Design | Uncached | Descending | Ascending |
+|---|---|---|---|
+| Execute and hash every chunk | 1,889; 2,277; 2,050 | 701; 773; 519 | 21; 16; 23 |
+| Apply recorded outcomes, hash once (3f4327a) | 1,195; 1,151; 1,613 | 574; 701; 653 | 20; 24; 29 |
+| The same for one subtree (0d865b2, which removes the former) | 98; 105; 57 | 158; 192; 95 | 9; 9; 8 |
+
+Hashing was the wrong guess: without it, the profile was page faults and copies of 625,000 accounts. A
+proof needs only the account's subtree and the roots of the others. Replicas therefore store up to 32
+roots per non-empty chunk, 640 bytes at this size. What remains grows with the distance from the
+snapshot, at about 0.15 µs per transfer. Old snapshots are 4,096 blocks apart, so by extrapolation the
+worst read at 400 transfers per chunk takes 0.25 s. Stored witnesses would avoid the replay, but at 775
+bytes per transfer, so that was not built. Restored heights have no roots and replay the whole shard.
+
+## JSON batches
+
+4,096 transactions without signature checks, under the same conditions. Binary took 1.7 to 2.7 ms.
+
+| Change, each on top of the previous one | Three alternating runs, ms |
+|---|---|
+| None | 25.8; 21.0; 28.8 |
+| `const-hex` instead of `hex` | 18.1; 19.9; 26.2 |
+| Error paths only after a failure, and responses written to a `Vec` | 16.0; 17.8; 18.2 |
+
+The rest is spread over allocation and string parsing. On real nodes, which check the signatures,
+`scripts/time_features.py` gave 36 and 34 ms for JSON against 33 and 20 ms for binary, so the work stopped here.
 
 ## Retryable outages
 
