@@ -34,10 +34,7 @@ soon as endorsers prune the chunk, was wrong: the replica also learns headers by
 
 ## Open findings
 
-- A replica does not compare a certified chunk's incoming batches with the inbox. It reports a captured committee's
-  overdraft, while an inflated credit is caught only by the model.
-- A faulty replica can forward transactions with invalid signatures without being banned. Its queue is bounded, but it
-  can keep the background lane busy.
+- [credit-check.md](credit-check.md) covers inflated credits, and forwarded transactions with invalid signatures.
 - `witness_bytes` and `certified_after_ms` are not endorsed, so one faulty proposer can lower every byte budget. The
   planner now assumes at least 200 bytes per endorsed transaction, which limits that to about a third. A budget then grows by at most 1.6 per block.
 
@@ -142,3 +139,17 @@ Both tests were left unchanged.
 
 Seed 9084 then failed in the full run: an observer gave up a chunk's credit details after 60 requests during a 117 s
 partition, which left a gap in its statements. Details are now given up only beyond retention.
+
+## Review of the fourfold load in `saturated_ring`
+
+A model that wrote none of the three versions compared them. Verdict: the version of 3a1766f is **at least as strict** as
+both earlier ones. It needs the original 10 saturated heights per shard, keeps the later check of refusals, and has the same
+seed, limits and final assertions. All three were run on the same code:
+
+| Code | Original (a32c453) | Weakened (bb4a542) | Fourfold load |
+|---|---|---|---|
+| Unmodified | Passes, 19 of 19 heights saturated | The same | The same |
+| No grants at full demand, so the ring deadlocks | Fails | Fails | Fails |
+| Grants never bind | Fails | Fails | Fails |
+
+The original load saturates the ring today, so the test now runs at both loads.

@@ -29,7 +29,8 @@ pub struct ProtocolConfig {
     /// A witness goes to its committee without relays if all copies total at most this size.
     pub max_direct_bytes: usize,
     /// Chooses relays, send orders and relay timeouts by measured round trips rather than by the
-    /// region labels of the genesis. See `journal/round-trip-routing.md`.
+    /// region labels of the genesis. Avoiding a slow relay makes members decode, so turn it off if
+    /// the labels are correct and CPU is the limit. See `journal/round-trip-routing.md`.
     pub route_by_round_trip: bool,
     /// Always uses the smallest committee with at least this many seats, or the largest one.
     /// Off by default, because adapting to participation halves the work in a healthy network. A

@@ -127,11 +127,12 @@ fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
 
 #[test]
 fn saturated_ring_of_shards_drains() -> TestResult {
-    let workload = Workload {
-        requests_per_second: 80,
-        max_batch_length: 10,
-        recipients: Recipients::NextShard,
-    };
+    [20, 80].into_iter().try_for_each(check_saturated_ring)
+}
+
+fn check_saturated_ring(requests_per_second: u32) -> TestResult {
+    let workload =
+        Workload { requests_per_second, max_batch_length: 10, recipients: Recipients::NextShard };
     let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(1, 6, 4) };
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (8, 8);
     let mut simulation = start_simulation(scenario)?;

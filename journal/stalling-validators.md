@@ -1,0 +1,43 @@
+# Stalling validators
+
+**Problem.** With 20% of stake paused for 330 of every 370 ms, the reference network included 95.5% of chunks and
+credit p99 was 21.6 s. Half of those validators' acknowledgements were timely, so they kept their duties. A longer
+memory in the chain would let a faulty third exclude honest replicas (`distribution.md`).
+
+**Design (9980648).** A validator that sees its own timers fire late sets a flag in its acknowledgement, and the proposer
+marks it as late. A proposer could always mark anyone, so the flag needs no signature and the block format is unchanged.
+Withholding the acknowledgement would have been simpler, but durability and reads depend on it. Proposers ignore the flags
+if no timely quorum would remain, because such a block records no absence, even of stopped validators.
+
+## Real processes
+
+One machine that other builds shared, 32 validators, 8 shards, 3,000 transfers/s, with `SIGSTOP` on the largest validators
+from the start of the load. Runs alternated, and each pair had its own workload seed.
+
+| Stake paused, duration | Detection | Included, % | Credit p99, s |
+|---|---|---|---|
+| 20.4%, 120 s | Off | 98.8, 97.0, 96.2 | 3.23, 4.93, 4.34 |
+| | On | 100, 100, 100 | 2.33, 2.51, 2.25 |
+| 25%, 60 s, before the committee and budget changes up to 35e1b9f | Off | 96.2, 95.5, 97.3 | 6.00, 5.18, 3.63 |
+| | On | 99.2, 100, 98.0 | 3.89, 2.32, 5.19 |
+| All, 30 s at 1,000/s | Off | 86.9 | 28.3 |
+| | On | 87.9 | 18.7 |
+
+CPU overload did not trigger it. With all 32 validators on one core at 4,000/s, 20% of chunks were included with and
+without detection, and no validator reported stalling at the end.
+
+## Simulator
+
+52 validators, 8 shards, four regions, 60 s from the first pause, 6 seeds. Each cell is without, then with detection.
+
+| Stake, pause of period | Included, % | Last certificate p50, ms | Finality p99, ms |
+|---|---|---|---|
+| 20%, 330 of 370 ms | 99.1, 100 | 274, 174 | 920, 644 |
+| 20%, 200 of 400 ms | 100, 100 | 183, 171 | 512, 507 |
+| 20%, 500 of 1,300 ms | 98.5, 99.9 | 172, 169 | 775, 729 |
+| 20%, 700 of 2,300 ms | 98.0, 99.5 | 170, 167 | 909, 752 |
+| 40%, 330 of 370 ms | 96.6, 96.1 | 505, 484 | 1,588, 1,975 |
+| All, 200 of 400 ms | 99.4, 99.2 | 452, 451 | 1,041, 1,041 |
+
+Above a third of stake it gains nothing. The first rule, three stalls in 3 s, missed the fourth row entirely. The window is
+now 8 s, and the stalls must also fill a tenth of it, so that rare short stalls do not enlarge the committees.
