@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use crrl::ed25519::Scalar;
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
@@ -86,10 +86,11 @@ fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec
     inputs.push((ED25519_BASEPOINT_COMPRESSED.0, [0; 32]));
     let mut scalars = vec![Scalar::ZERO; inputs.len()];
     for (index, (claim, key_index)) in claims.iter().zip(key_indexes).enumerate() {
-        let randomizer = Scalar::from_u64(rand::random());
+        let randomizer = Scalar::from(rand::random::<u64>());
+        let response = Scalar::from_canonical_bytes(get_halves(claim)[1]).into_option()?;
         scalars[index] = randomizer;
         scalars[key_index] += randomizer * compute_challenge(claim);
-        scalars[base_index] -= randomizer * Scalar::decode(&get_halves(claim)[1])?;
+        scalars[base_index] -= randomizer * response;
     }
     let mut terms = Vec::with_capacity(inputs.len());
     for (point, scalar) in decompress_points(&inputs).into_iter().zip(scalars) {
@@ -104,5 +105,5 @@ fn build_message(claim: &SignatureClaim) -> Vec<u8> {
 
 pub(super) fn compute_challenge(claim: &SignatureClaim) -> Scalar {
     let hasher = Sha512::new_with_prefix(get_halves(claim)[0]).chain_update(claim.public_key.0);
-    Scalar::decode_reduce(&hasher.chain_update(build_message(claim)).finalize())
+    Scalar::from_bytes_mod_order_wide(&hasher.chain_update(build_message(claim)).finalize().into())
 }
