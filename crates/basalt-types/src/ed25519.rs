@@ -5,7 +5,6 @@
 //! implementation, which is slow on all others. Those use the `portable` module.
 
 mod curve;
-mod field;
 mod portable;
 
 use std::fmt;
@@ -195,8 +194,8 @@ mod tests {
                 claim.public_key.0 = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
                 let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
                 claim.signature.0[..32].copy_from_slice(&commitment);
-                let challenge = portable::compute_challenge(&claim);
-                let response = nonce + challenge * secret;
+                let challenge = portable::compute_challenge(&claim).encode();
+                let response = nonce + Scalar::from_bytes_mod_order(challenge) * secret;
                 claim.signature.0[32..].copy_from_slice(response.as_bytes());
                 assert_verdict(claim, true);
             }

@@ -1,17 +1,18 @@
-//! Decompression and multiscalar multiplication on the curve `y^2 - x^2 = 1 + d x^2 y^2`.
-//! Nothing here runs in constant time.
+//! Decompression and multiscalar multiplication on the curve `y^2 - x^2 = 1 + d x^2 y^2`, over the
+//! field arithmetic of crrl. Nothing here runs in constant time.
 //!
 //! The point types of the fast libraries cannot be built from a known `x`, which hints require.
 //! Addition is that of Hisil, Wong, Carter and Dawson, which is valid for all pairs of points.
 
-use curve25519_dalek::Scalar;
-
-use super::field::{FieldElement, LooseElement};
+use crrl::ed25519::Scalar;
+use crrl::field::GF25519 as FieldElement;
 
 /// The constant `d`, which is -121665 / 121666.
-const CURVE_D: FieldElement = FieldElement::from_halves(
-    0x52036cee2b6ffe738cc740797779e898,
-    0x00700a4d4141d8ab75eb4dca135978a3,
+const CURVE_D: FieldElement = FieldElement::w64be(
+    0x52036CEE2B6FFE73,
+    0x8CC740797779E898,
+    0x00700A4D4141D8AB,
+    0x75EB4DCA135978A3,
 );
 const SCALAR_BITS: usize = 253;
 const MAX_WINDOW_BITS: usize = 12;
@@ -25,7 +26,7 @@ pub(super) struct AffinePoint {
 
 impl AffinePoint {
     pub fn encode_x(&self) -> [u8; 32] {
-        self.x.to_bytes()
+        self.x.encode()
     }
 }
 
@@ -35,49 +36,43 @@ struct CompressedPoint {
     x_parity: u8,
     numerator: FieldElement,
     /// Never zero, because `-1 / d` is not a square.
-    denominator: LooseElement,
+    denominator: FieldElement,
 }
 
 impl CompressedPoint {
     /// As ZIP-215 requires, `y` need not be reduced, and `x = 0` may have either parity bit.
-    fn new(encoding: [u8; 32]) -> Self {
-        let (y, x_parity) = (FieldElement::from_bytes(encoding), encoding[31] >> 7);
+    fn new(mut encoding: [u8; 32]) -> Self {
+        let x_parity = encoding[31] >> 7;
+        encoding[31] &= 0x7f;
+        let y = FieldElement::decode_reduce(&encoding);
         let (square, one) = (y.square(), FieldElement::ONE);
-        Self {
-            y,
-            x_parity,
-            numerator: (square - one).propagate_carries(),
-            denominator: CURVE_D * square + one,
-        }
+        Self { y, x_parity, numerator: square - one, denominator: CURVE_D * square + one }
     }
 
     /// Returns the point if `x` is either solution.
     fn try_solution(&self, x: FieldElement) -> Option<AffinePoint> {
-        let is_solution = self.denominator * x.square() == self.numerator;
-        let x = if x.to_bytes()[0] & 1 == self.x_parity {
-            x
-        } else {
-            (FieldElement::ZERO - x).propagate_carries()
-        };
+        let is_solution = (x.square() * self.denominator).equals(self.numerator) != 0;
+        let x = if x.encode()[0] & 1 == self.x_parity { x } else { -x };
         is_solution.then_some(AffinePoint { x, y: self.y })
     }
-}
-
-/// Decompresses `point` with a square root.
-#[multiversion::multiversion(targets("x86_64+bmi2+adx"))]
-fn solve_for_x(point: &CompressedPoint) -> Option<AffinePoint> {
-    // If a solution exists, `x^2` is its square or the negation of that.
-    let x = point.numerator * (point.denominator * point.numerator).raise_to_root_exponent();
-    point.try_solution(x).or_else(|| point.try_solution(x * FieldElement::SQRT_MINUS_ONE))
 }
 
 /// Returns the point, if any, of each pair of an encoding and a hint. A hint that equals the point's
 /// `x` saves a square root, and any other hint has no effect.
 pub(super) fn decompress_points(inputs: &[([u8; 32], [u8; 32])]) -> Vec<Option<AffinePoint>> {
-    Vec::from_iter(inputs.iter().map(|&(encoding, hint)| {
-        let point = CompressedPoint::new(encoding);
-        point.try_solution(FieldElement::from_bytes(hint)).or_else(|| solve_for_x(&point))
-    }))
+    let (mut points, mut unsolved) = (Vec::with_capacity(inputs.len()), Vec::new());
+    for (index, (encoding, hint)) in inputs.iter().enumerate() {
+        let compressed = CompressedPoint::new(*encoding);
+        if points.push_mut(compressed.try_solution(FieldElement::decode_reduce(hint))).is_none() {
+            unsolved.push((index, compressed));
+        }
+    }
+    let mut inverses = Vec::from_iter(unsolved.iter().map(|(_, point)| point.denominator));
+    FieldElement::batch_invert(&mut inverses);
+    for ((index, compressed), inverse) in unsolved.into_iter().zip(inverses) {
+        points[index] = compressed.try_solution((compressed.numerator * inverse).sqrt().0);
+    }
+    points
 }
 
 /// A point and its scalar, prepared for many additions.
@@ -93,9 +88,8 @@ pub(super) struct Term {
 impl Term {
     pub fn new(AffinePoint { x, y }: AffinePoint, scalar: Scalar) -> Self {
         let mut bytes = [0; 36];
-        bytes[..32].copy_from_slice(scalar.as_bytes());
-        let halves = [y - x, y + x].map(|element| element * FieldElement::ONE_HALF);
-        Self { scalar: bytes, halves, product: CURVE_D * x * y }
+        bytes[..32].copy_from_slice(&scalar.encode());
+        Self { scalar: bytes, halves: [(y - x).half(), (y + x).half()], product: CURVE_D * x * y }
     }
 
     /// Returns the Booth digit of the window at `start_bit`: its top bit has a negative weight,
@@ -130,14 +124,14 @@ impl ExtendedPoint {
 
     /// Returns the point whose coordinates are the given pairs of numerator and denominator.
     #[inline(always)]
-    fn from_fractions(x: [LooseElement; 2], y: [LooseElement; 2]) -> Self {
+    fn from_fractions(x: [FieldElement; 2], y: [FieldElement; 2]) -> Self {
         Self { x: x[0] * y[1], y: y[0] * x[1], z: x[1] * y[1], t: x[0] * y[0] }
     }
 
     fn add_point(&self, other: &Self) -> Self {
         let differences = (self.y - self.x) * (other.y - other.x);
         let sums = (self.y + self.x) * (other.y + other.x);
-        let (z, t) = ((self.z + self.z) * other.z, (self.t + self.t) * other.t * CURVE_D);
+        let (z, t) = ((self.z * other.z).mul2(), (CURVE_D * self.t * other.t).mul2());
         Self::from_fractions([sums - differences, z + t], [sums + differences, z - t])
     }
 
@@ -163,7 +157,7 @@ impl ExtendedPoint {
     /// Returns whether the order of the point divides the cofactor 8.
     pub fn has_small_order(self) -> bool {
         let multiple = self.multiply_by_power_of_two(3);
-        multiple.y == multiple.z
+        multiple.y.equals(multiple.z) != 0
     }
 }
 
@@ -203,7 +197,7 @@ mod tests {
     use crate::{Hash, HashDomain};
 
     fn compress_point(point: AffinePoint) -> CompressedEdwardsY {
-        let mut bytes = point.y.to_bytes();
+        let mut bytes = point.y.encode();
         bytes[31] |= point.encode_x()[0] << 7;
         CompressedEdwardsY(bytes)
     }
@@ -229,15 +223,8 @@ mod tests {
             let expected = CompressedEdwardsY(encoding).decompress().map(|point| point.compress());
             assert_eq!(point.map(compress_point), expected, "{encoding:?}");
             let x = point.map_or(FieldElement::ONE, |point| point.x);
-            let hints = [
-                x.into(),
-                FieldElement::ZERO - x,
-                x + x,
-                (x * FieldElement::SQRT_MINUS_ONE).into(),
-            ]
-            .map(|hint| hint.propagate_carries().to_bytes());
-            let hints = hints.into_iter().chain([[0xff; 32]]);
-            for hinted in decompress_points(&Vec::from_iter(hints.map(|hint| (encoding, hint)))) {
+            let hints = [x.encode(), (-x).encode(), x.mul2().encode(), [0xff; 32]];
+            for hinted in decompress_points(&hints.map(|hint| (encoding, hint))) {
                 let encode = |point: AffinePoint| (point.encode_x(), compress_point(point));
                 assert_eq!(hinted.map(encode), point.map(encode), "{encoding:?}");
             }
@@ -251,20 +238,17 @@ mod tests {
         let dalek_points =
             Vec::from_iter(points.iter().map(|&point| compress_point(point).decompress().unwrap()));
         for term_count in (0..18).map(|exponent| 1 << exponent) {
-            let scalars = generate_encodings().map(Scalar::from_bytes_mod_order);
+            let scalars = generate_encodings().map(|bytes| Scalar::decode_reduce(&bytes));
             let scalars =
                 Vec::from_iter([-Scalar::ONE].into_iter().chain(scalars).take(term_count));
             let terms = points.iter().cycle().zip(&scalars);
             let sum =
                 sum_terms(&Vec::from_iter(terms.map(|(&point, &scalar)| Term::new(point, scalar))));
             let expected = dalek::EdwardsPoint::vartime_multiscalar_mul(
-                &scalars,
+                scalars.iter().map(|scalar| dalek::Scalar::from_bytes_mod_order(scalar.encode())),
                 dalek_points.iter().cycle().take(term_count),
             );
-            // The exponent is 8 (p - 5) / 8 + 3 = p - 2.
-            let inverse =
-                (sum.z.raise_to_root_exponent().square().square() * sum.z).square() * sum.z;
-            let actual = compress_point(AffinePoint { x: sum.x * inverse, y: sum.y * inverse });
+            let actual = compress_point(AffinePoint { x: sum.x / sum.z, y: sum.y / sum.z });
             assert_eq!(actual, expected.compress(), "term_count={term_count}");
             assert_eq!(sum.has_small_order(), expected.is_small_order(), "term_count={term_count}");
         }

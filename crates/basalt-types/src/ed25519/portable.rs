@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use curve25519_dalek::Scalar;
+use crrl::ed25519::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
@@ -86,11 +86,10 @@ fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec
     inputs.push((ED25519_BASEPOINT_COMPRESSED.0, [0; 32]));
     let mut scalars = vec![Scalar::ZERO; inputs.len()];
     for (index, (claim, key_index)) in claims.iter().zip(key_indexes).enumerate() {
-        let randomizer = Scalar::from(rand::random::<u64>());
-        let response = Scalar::from_canonical_bytes(get_halves(claim)[1]).into_option()?;
+        let randomizer = Scalar::from_u64(rand::random());
         scalars[index] = randomizer;
         scalars[key_index] += randomizer * compute_challenge(claim);
-        scalars[base_index] -= randomizer * response;
+        scalars[base_index] -= randomizer * Scalar::decode(&get_halves(claim)[1])?;
     }
     let mut terms = Vec::with_capacity(inputs.len());
     for (point, scalar) in decompress_points(&inputs).into_iter().zip(scalars) {
@@ -105,5 +104,5 @@ fn build_message(claim: &SignatureClaim) -> Vec<u8> {
 
 pub(super) fn compute_challenge(claim: &SignatureClaim) -> Scalar {
     let hasher = Sha512::new_with_prefix(get_halves(claim)[0]).chain_update(claim.public_key.0);
-    Scalar::from_bytes_mod_order_wide(&hasher.chain_update(build_message(claim)).finalize().into())
+    Scalar::decode_reduce(&hasher.chain_update(build_message(claim)).finalize())
 }
