@@ -1,5 +1,7 @@
 # Peer transport
 
+This file covers TCP. `quic.md` compares it with QUIC.
+
 Each of 800 processes has 799 connections and half a core. Figures come from
 `cargo run --release -p basalt-network --example fanout`: one node on one thread and 799 echoing
 observers in another process, over loopback on a 32-core virtual machine that ran other builds.

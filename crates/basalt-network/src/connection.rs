@@ -1,4 +1,4 @@
-//! Moves messages between the queues and one established connection.
+//! Moves messages between the queues and one established TCP connection.
 //!
 //! This drives rustls directly, because its stream adapter reads 4 kB per system call.
 

@@ -1,4 +1,4 @@
-//! TCP sockets and their options.
+//! TCP sockets, route properties and the failure detection times of both transports.
 
 use std::{io, mem::MaybeUninit, net::SocketAddr, time::Duration};
 

@@ -2,7 +2,8 @@
 //!
 //! A connection carries about one witness part per second, which is too little for a standard
 //! controller to grow its window or to recover it after a loss. Each part would take several round
-//! trips. So the start of a burst is exempt, and CUBIC governs everything after it.
+//! trips. So the start of a burst is exempt, and CUBIC governs everything after it. This deviates
+//! from RFC 9002. See `journal/quic.md`.
 
 use std::{any::Any, sync::Arc, time::Instant};
 

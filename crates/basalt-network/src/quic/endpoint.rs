@@ -150,6 +150,8 @@ pub(crate) async fn send_signal(connection: &Connection) -> io::Result<()> {
 
 /// Waits until the peer calls [`send_signal`].
 pub(crate) async fn receive_signal(connection: &Connection) -> io::Result<()> {
+    // The end of the signal must not admit a further stream, which would have no reader.
+    connection.set_max_concurrent_uni_streams((PRIORITY_COUNT as u8).into());
     connection.accept_uni().await.map(drop).map_err(convert_handshake_error)
 }
 
