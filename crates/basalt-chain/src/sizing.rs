@@ -51,10 +51,13 @@ pub fn derive_committee_sizes(
     // A quorum above all faulty stake includes an honest validator, so these sizes add no risk.
     let quorum = (faulty_stake * f64::from(TOTAL_STAKE_SEATS)) as u16 + 1;
     let count_members = |size| CommitteeProfile::new(genesis, size).member_count;
+    let permitted_seat_counts = MAX_INDEPENDENT_SEATS + 1..=genesis.compute_max_seat_count();
     for percent in WITHOUT_REPLACEMENT_PERCENTS {
         let seat_count = scale_seats(quorum, percent);
         let size = CommitteeSize { seat_count, quorum };
-        if seat_count > MAX_INDEPENDENT_SEATS && count_members(size) < count_members(largest) {
+        if permitted_seat_counts.contains(&seat_count)
+            && count_members(size) < count_members(largest)
+        {
             sizes.push(size);
         }
     }

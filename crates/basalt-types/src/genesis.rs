@@ -252,14 +252,19 @@ impl Genesis {
         Ok(())
     }
 
+    /// Returns the highest `seat_count` that every draw can fill. The genesis need not be valid.
+    pub fn compute_max_seat_count(&self) -> u16 {
+        let stakes = self.validators.iter().map(|validator| validator.stake);
+        let total_stake = stakes.clone().fold(0, u64::saturating_add).max(1);
+        let held_seats =
+            stakes.map(|stake| count_stake_seats(stake, total_stake)).fold(0, u16::saturating_add);
+        // A draw without replacement may leave out replicas with up to an eighth of the stake.
+        held_seats.saturating_sub(TOTAL_STAKE_SEATS / 8).max(MAX_INDEPENDENT_SEATS)
+    }
+
     fn validate_committee_sizes(&self) -> Result<(), GenesisError> {
         check_range("committee_sizes length", self.committee_sizes.len(), 1, 8)?;
-        let stakes = self.validators.iter().map(|validator| validator.stake);
-        let total_stake = stakes.clone().sum();
-        let held_seats: u16 = stakes.map(|stake| count_stake_seats(stake, total_stake)).sum();
-        // A draw without replacement may leave out replicas with up to an eighth of the stake.
-        let max_seat_count =
-            held_seats.saturating_sub(TOTAL_STAKE_SEATS / 8).max(MAX_INDEPENDENT_SEATS);
+        let max_seat_count = self.compute_max_seat_count();
         let mut min_seat_count = 1;
         for size in &self.committee_sizes {
             let seat_count = u64::from(size.seat_count);

@@ -81,3 +81,50 @@ fn is_derived_for_64_validators_but_not_for_512() {
         assert_eq!(sizes.unwrap().contains(&SIZE), expected);
     }
 }
+
+/// Checks the derived sizes and the largest permitted size for the stakes of `genesis`.
+fn assert_sizes_are_drawable(mut genesis: Genesis) {
+    for faulty_stake in [1e-9, 0.01, 0.14, 0.25, 1.0 / 3.0] {
+        genesis.committee_sizes = derive_committee_sizes(&genesis, faulty_stake).unwrap();
+        assert_eq!(genesis.validate(), Ok(()), "faulty_stake={faulty_stake}");
+    }
+    genesis.committee_sizes.push(CommitteeSize::new(genesis.compute_max_seat_count()));
+    let head = TestChain::new((genesis, Vec::new())).head;
+    let spec = head.spec();
+    for size in &spec.genesis().committee_sizes {
+        for shard in spec.iter_shards() {
+            let members = &head.duties().find_committee(shard, size.seat_count).unwrap().members;
+            assert_eq!(
+                members.iter().map(|member| member.seat_count).sum::<u16>(),
+                size.seat_count
+            );
+            for member in members.iter().filter(|_| size.get_draw() == SeatDraw::WithoutReplacement)
+            {
+                let stake = u128::from(spec.get_validator(member.validator).stake);
+                let seat_stake = u128::from(member.seat_count) * u128::from(spec.total_stake());
+                assert!(seat_stake <= 20_000 * stake, "{member:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn derives_valid_and_drawable_sizes_for_extreme_stakes() {
+    let distributions: [fn(u64) -> u64; 5] = [
+        |_| 1,
+        |index| if index == 0 { (1 << 53) - (1 << 14) } else { 1 },
+        |index| 1 << 51_u64.saturating_sub(index),
+        |index| 1_000_000 / (index + 1),
+        // Among 16,384 validators, those without a seat hold 40% of the stake.
+        |index| if index < 20 { 1227 } else { 1 },
+    ];
+    for (shard_count, replicas_per_shard) in [(2, 2), (8, 2), (8, 2048)] {
+        let (mut genesis, _) = build_genesis(shard_count, replicas_per_shard);
+        for compute_stake in distributions {
+            for (validator, index) in genesis.validators.iter_mut().zip(0..) {
+                validator.stake = compute_stake(index);
+            }
+            assert_sizes_are_drawable(genesis.clone());
+        }
+    }
+}
