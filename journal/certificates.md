@@ -42,3 +42,7 @@ may later omit one of two certificates whose errors cancel.
 
 Half of the remaining 25 ms is Miller loops, one per distinct message. Only fewer distinct messages
 would remove them.
+
+The figures above use signers in ascending order, but a chunk certificate lists them in the order of the
+committee's draw, so real blocks almost never used the cache. `sum_keys` now sorts its input, and the
+benchmark no longer does.

@@ -35,9 +35,8 @@ impl Validators {
     }
 
     fn sign_claim(&self, signer_count: usize) -> AggregateClaim {
-        let mut indexes =
+        let indexes =
             rand::seq::index::sample(&mut rand::rng(), VALIDATOR_COUNT, signer_count).into_vec();
-        indexes.sort();
         let digest = Hash(rand::random());
         let shares = indexes.iter().map(|&index| self.secret_keys[index].sign_share(&digest));
         let signature = self.scheme.aggregate_shares(&Vec::from_iter(shares)).unwrap();

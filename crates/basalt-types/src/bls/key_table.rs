@@ -24,9 +24,11 @@ impl KeyTable {
     }
 
     /// Returns the sum of the keys of `signers`, or `None` if there is none or one is unknown.
-    /// It is fastest for ascending ids.
     pub fn sum_keys(&self, signers: &[ValidatorId]) -> Option<PublicKey> {
-        self.keys.get(signers.iter().max()?.as_index())?;
+        // A chunk certificate lists its signers in the order of the committee's draw.
+        let mut signers = signers.to_vec();
+        signers.sort_unstable();
+        self.keys.get(signers.last()?.as_index())?;
         let subsets = signers.chunk_by(|left, right| {
             left < right && left.as_index() / WINDOW_SIZE == right.as_index() / WINDOW_SIZE
         });
@@ -62,12 +64,16 @@ mod tests {
     }
 
     #[test]
+    fn caches_the_sum_of_a_window_whose_signers_are_not_adjacent() {
+        let table = KeyTable::new((0..12).map(build_key).collect());
+        table.sum_keys(&[2, 9, 0].map(ValidatorId)).unwrap();
+        assert!(table.subset_sums[0][0b101].get().is_some());
+    }
+
+    #[test]
     fn sums_like_plain_addition_in_any_order() {
         let table = KeyTable::new((0..200).map(build_key).collect());
-        proptest!(|(mut ids in vec(0..200_u16, 1..150), is_sorted: bool)| {
-            if is_sorted {
-                ids.sort();
-            }
+        proptest!(|(ids in vec(0..200_u16, 1..150))| {
             let keys = Vec::from_iter(ids.iter().map(|&id| &table.keys[usize::from(id)]));
             let expected = AggregatePublicKey::aggregate(&keys, false).unwrap().to_public_key();
             let signers = Vec::from_iter(ids.into_iter().map(ValidatorId));
