@@ -140,6 +140,7 @@ pub fn compute_max_mandatory_witness_bytes(genesis: &Genesis) -> usize {
     let leaf_bytes = HASH_BYTES + 1 + amount_sizes.sum::<usize>();
     let shard_count = genesis.shards.len();
     count_max_empty_witness_bytes(shard_count)
+        + MAX_HINTS_PREAMBLE_BYTES
         + batch_count * count_batch_overhead_bytes(count_path_hashes(shard_count as u32, 0))
         + credit_count * (credit_bytes + leaf_bytes)
         + count_max_proof_hashes(MAX_ACCOUNTS_PER_SHARD, credit_count) * HASH_BYTES

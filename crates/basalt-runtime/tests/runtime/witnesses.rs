@@ -164,6 +164,15 @@ fn enforces_max_witness_bytes() {
     let transfers = Vec::from_iter(
         (0..100).map(|nonce| fixture.sign_transfer(AccountId(0), AccountId(1), 1, nonce)),
     );
+    let (context, state) = (&fixture.context, &fixture.states[0]);
+    let hinted = build_hinted_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap();
+    assert!((3840..=4096).contains(&hinted.witness.len()));
+    assert_eq!(validate_witness(context, &hinted.witness), Ok(hinted.chunk));
+    let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX).witness;
+    let oversized = [&[0xff, 4][..], &[0; 4 * 64], &plain].concat();
+    let expected =
+        ExecutionError::WitnessTooLarge { witness_bytes: oversized.len(), max_witness_bytes };
+    assert_eq!(validate_witness(context, &oversized), Err(expected.into()));
     assert!((3900..=4096).contains(&fixture.advance(&transfers)[0].witness.len()));
 
     let required_bytes = compute_max_mandatory_witness_bytes(fixture.spec().genesis());
@@ -203,6 +212,6 @@ fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     assert_eq!(validate_witness(&fixture.context, &built.witness), Ok(built.chunk));
 
     genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
-    assert_eq!(compute_max_mandatory_witness_bytes(&genesis), 5_939_556);
+    assert_eq!(compute_max_mandatory_witness_bytes(&genesis), 5_939_562);
     assert_eq!(validate_witness_limit(&genesis), Ok(()));
 }
