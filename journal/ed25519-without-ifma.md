@@ -71,3 +71,26 @@ probably comes from shared cores. Microseconds for 2,000 signatures, best run an
 - Hashing for 1,560 transfers takes 0.86 ms with AVX2 and needed no change.
 - Not tried: keeping the hints from admission, which takes the same roots and would save the
   producer's 12 ms, and a cache of decompressed keys.
+
+## A formally verified field
+
+`e5c79c5` replaced crrl with fiat-crypto 0.3.0 (five 51-bit limbs) and dalek's scalars, and `60831b9`
+reverted it. The condition for keeping it was a hinted batch within about 25% of crrl's time.
+`cargo bench -p basalt-types` on the idle machine without IFMA, alternating with the parent commit, in milliseconds:
+
+| Measure | crrl | fiat-crypto | Ratio of medians |
+|---|---|---|---|
+| 400 distinct senders, with hints | 3.2, 3.2, 3.9 | 4.2, 4.3, 4.3 | 1.34 |
+| 2,000 distinct senders, with hints | 12.8, 12.7, 12.8 | 16.6, 16.7, 16.7 | 1.30 |
+| 2,000 skewed senders, with hints | 12.1, 11.5, 11.3 | 15.4, 15.5, 17.0 | 1.35 |
+| 2,000 distinct senders, no hints | 28.1, 27.7, 27.7 | 33.1, 33.5, 34.1 | 1.21 |
+| Computing their hints | 15.2, 15.1, 15.1 | 17.3, 17.3, 17.6 | 1.15 |
+
+On the shared Zen 5, the ratio for 2,000 hinted signatures was 1.45 to 1.66 in six runs. It was 1.47 to
+1.59 with crrl's scalars, and 1.60 to 1.67 with fiat-crypto's four-limb multiplication, which has no
+verified addition and was not inlined.
+
+crrl stays, with more tests. Random operands almost never reach the rare carry paths, while a signer
+chooses `y` and `s`. `ed25519/arithmetic_tests.rs` therefore compares crrl's operations with big integers on
+2,125 operands at limb boundaries, and on all pairs of them for the field. The fuzz target `signatures`
+compares verdicts. Neither found a difference, which is evidence and not a proof.

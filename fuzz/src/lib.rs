@@ -8,6 +8,7 @@ mod ledger;
 mod messages;
 mod proofs;
 mod round_trip;
+mod signatures;
 mod store;
 mod target;
 mod text_files;
@@ -28,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("message", messages::build_message_seeds, messages::check_message),
     Target::new("erasure", messages::build_erasure_seeds, messages::check_erasure),
     Target::new("witness", ledger::build_witness_seeds, ledger::check_witness),
+    Target::new("signatures", signatures::build_batch_seeds, signatures::check_batch),
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
     Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
     Target::new("snapshot-part", ledger::build_snapshot_seeds, ledger::check_snapshot_part),

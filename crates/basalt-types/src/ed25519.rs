@@ -4,6 +4,8 @@
 //! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
 //! implementation, which is slow on all others. Those use the `portable` module.
 
+#[cfg(test)]
+mod arithmetic_tests;
 mod curve;
 mod portable;
 
@@ -152,7 +154,8 @@ fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
-    use proptest::prelude::*;
+    use proptest::proptest;
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
     use super::*;
 
@@ -185,19 +188,28 @@ mod tests {
         }
     }
 
+    /// Signs with the `encodings` of `R` and `A`, whose components of prime order have the discrete
+    /// logarithms `nonce` and `secret`.
+    fn sign_with_points(encodings: [[u8; 32]; 2], [nonce, secret]: [Scalar; 2]) -> SignatureClaim {
+        let signature = Signature(encodings.concat().try_into().unwrap());
+        let mut claim = SignatureClaim {
+            public_key: PublicKey(encodings[1]),
+            digest: Hash([1; 32]),
+            signature,
+        };
+        let challenge = Scalar::from_bytes_mod_order(portable::compute_challenge(&claim).encode());
+        claim.signature.0[32..].copy_from_slice((nonce + challenge * secret).as_bytes());
+        claim
+    }
+
     #[test]
     fn all_implementations_accept_points_of_mixed_order() {
         let (secret, nonce) = (Scalar::from(5_u8), Scalar::from(7_u8));
         for key_torsion in EIGHT_TORSION {
             for commitment_torsion in EIGHT_TORSION {
-                let mut claim = build_claims(1)[0];
-                claim.public_key.0 = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+                let key = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
                 let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
-                claim.signature.0[..32].copy_from_slice(&commitment);
-                let challenge = portable::compute_challenge(&claim).encode();
-                let response = nonce + Scalar::from_bytes_mod_order(challenge) * secret;
-                claim.signature.0[32..].copy_from_slice(response.as_bytes());
-                assert_verdict(claim, true);
+                assert_verdict(sign_with_points([commitment, key], [nonce, secret]), true);
             }
         }
     }
@@ -215,8 +227,7 @@ mod tests {
         }
     }
 
-    #[test]
-    fn all_implementations_accept_all_196_small_order_cases_of_zip_215() {
+    fn list_small_order_encodings() -> Vec<[u8; 32]> {
         let mut encodings: Vec<[u8; 32]> =
             EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
         // The non-canonical y coordinates p and p + 1.
@@ -231,6 +242,47 @@ mod tests {
         }
         encodings.sort();
         encodings.dedup();
+        encodings
+    }
+
+    /// Returns a valid claim whose points have small, mixed or prime order, and may recur.
+    fn generate_claim(rng: &mut StdRng, small_order_encodings: &[[u8; 32]]) -> SignatureClaim {
+        let scalars = [(); 2].map(|()| {
+            Scalar::from(if rng.random() { rng.random::<u128>() } else { rng.random_range(0..3) })
+        });
+        let encodings = scalars.map(|scalar| {
+            if scalar == Scalar::ZERO {
+                return *small_order_encodings.choose(rng).unwrap();
+            }
+            (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION.choose(rng).unwrap()).compress().0
+        });
+        sign_with_points(encodings, scalars)
+    }
+
+    #[test]
+    fn all_implementations_agree_on_mixed_batches_of_many_sizes() {
+        let (mut rng, encodings) = (StdRng::seed_from_u64(1), list_small_order_encodings());
+        let large_counts = [128, 256, 512, 1024, 4096].map(|count| count - 1..=count + 1);
+        for claim_count in (1..=70).chain(large_counts.into_iter().flatten()) {
+            let claims =
+                Vec::from_iter((0..claim_count).map(|_| generate_claim(&mut rng, &encodings)));
+            assert_batch_verdict(&claims, true);
+            let hints = compute_hints(&claims);
+            for index in [0, rng.random_range(0..claim_count), claim_count - 1] {
+                let mut claims = claims.clone();
+                // Bit 255 is the parity of `R`, so that the hint solves the equation with the wrong sign.
+                let bit_index = if rng.random() { 255 } else { rng.random_range(0..512) };
+                claims[index].signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
+                let expected = verify_with_commonware(&claims[index..=index]);
+                assert_batch_verdict(&claims, expected);
+                assert_eq!(verify_batch_without_ifma(&claims, &hints), expected, "{claims:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn all_implementations_accept_all_196_small_order_cases_of_zip_215() {
+        let encodings = list_small_order_encodings();
         assert_eq!(encodings.len(), 14);
         for key in &encodings {
             assert!(!PublicKey(*key).is_usable());
