@@ -96,6 +96,9 @@ One 70 s run on the quarter network cut a machine's power for 10 s, then isolate
 message. Both had all 199 peers within 2 s of the end of the partition. Every transfer finished (credit p99
 8.7 s), and the history check and the audit passed.
 
+The process tests run on loopback and therefore over TCP. With QUIC forced, 35 of 36 passed. The promise test
+connected no nodes, because its link proxies forward only TCP.
+
 ## Decision
 
 Neither wins everywhere, so the default is `auto`: QUIC, except on routes with an MTU of at least 16,000.
