@@ -21,6 +21,8 @@ const REPEATED_FAILURE_FACTOR: f64 = 0.5;
 const BACKLOG_FACTOR: f64 = 5.0;
 /// Replaces `BACKLOG_FACTOR` near capacity, where a whole backlog would overload a height.
 const CATCH_UP_FACTOR: f64 = 1.25;
+/// Smaller chunks that are slow do not show that larger ones would be much slower.
+const MIN_PROVEN_BYTES: f64 = 500_000.0;
 /// A chunk that uses this share of its budget has probably left transactions behind.
 const FULL_SHARE: f64 = 0.95;
 /// Number of blocks after which the size of an omitted chunk is tried again.
@@ -145,7 +147,8 @@ impl Budget {
     fn compute_from_times(&self, feedback: &Feedback) -> f64 {
         let used_time = (feedback.lead_time + feedback.slow_time - FIXED_TIME).max(f64::EPSILON);
         let headroom = TARGET_UTILIZATION * compute_window(feedback.lead_time) / used_time;
-        let proven_bytes = self.last_witness_bytes.max(feedback.load.median_bytes);
+        let proven_bytes =
+            self.last_witness_bytes.max(feedback.load.median_bytes).max(MIN_PROVEN_BYTES);
         let max_bytes =
             if headroom < MAX_FACTOR { CATCH_UP_FACTOR * proven_bytes } else { f64::MAX };
         // One sample is noisy, so the budget moves only half of the way.

@@ -56,7 +56,7 @@ impl Planner {
             timeout_ms: context.spec.parameters().endorsement_timeout_ms.into(),
             budget: Budget::new(context.config.max_chunk_bytes),
             schedule: Schedule::default(),
-            redundancy: estimator.choose_redundancy(context, false),
+            redundancy: estimator.choose_redundancy(context),
             estimator,
             typical_time: 0.0,
             congested_until: Height(0),
@@ -113,7 +113,7 @@ impl Planner {
             self.update_estimator(context, &feedback.load);
             self.budget.update(&feedback, self.schedule.lead_time);
         }
-        let new = self.estimator.choose_redundancy(context, self.schedule.has_long_lead());
+        let new = self.estimator.choose_redundancy(context);
         let old = std::mem::replace(&mut self.redundancy, new);
         // More redundancy gives smaller chunks rather than more load.
         self.budget.scale((old.count_copies() / new.count_copies()).min(1.0));

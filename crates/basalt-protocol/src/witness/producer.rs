@@ -65,7 +65,13 @@ impl Producer {
         let latest_start = (context.height_start + context.get_endorsement_deadline()) / 2;
         // Building ends at the send time, which leaves the whole window to the committee.
         let earliest_start = send_time.saturating_sub(plan.build_time);
-        if !context.is_due(next_attempt.max(earliest_start)) || context.now > latest_start {
+        if !context.is_due(next_attempt.max(earliest_start)) {
+            return;
+        }
+        if context.now > latest_start {
+            if self.obstacle == Some(OmissionCause::ProducerRecovering) {
+                self.obstacle = Some(OmissionCause::ProducerBehind);
+            }
             return;
         }
         if context.head.state().check_replication(&context.spec, self.shard).is_err() {

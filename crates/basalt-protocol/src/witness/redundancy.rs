@@ -12,10 +12,8 @@ use crate::context::Context;
 /// The share of seats assumed to be late although their validators acknowledge on time.
 const BASE_LATE_SHARE: f64 = 0.04;
 /// Highest accepted probability that a chunk misses its quorum.
-const MAX_OMISSION_RISK: f64 = 2e-4;
-/// Replaces `MAX_OMISSION_RISK` near capacity, where fewer members gain more than omissions cost.
-const MAX_LOADED_OMISSION_RISK: f64 = 6e-3;
-/// Omissions up to this share of the shards do not raise the estimate.
+const MAX_OMISSION_RISK: f64 = 1e-3;
+/// Omissions of one shard, or of up to this share of them, do not raise the estimate.
 const TOLERATED_OMITTED_SHARE: f64 = 0.035;
 const MAX_UNEXPLAINED_SHARE: f64 = 0.2;
 /// Per-block factor and decrement by which the estimate falls. Any spare part makes members decode.
@@ -71,20 +69,21 @@ impl RedundancyEstimator {
         self.unexplained_share =
             (UNEXPLAINED_DECAY * self.unexplained_share - UNEXPLAINED_DECREMENT).max(0.0);
         if let Some(omitted_share) = omitted_share {
+            let tolerated_share =
+                TOLERATED_OMITTED_SHARE.max(1.0 / f64::from(context.spec.shard_count()));
             let is_failing = count_omissions(context, self.shard) > 1;
             let excess_share =
-                if is_failing { 1.0 } else { (omitted_share - TOLERATED_OMITTED_SHARE).max(0.0) };
+                if is_failing { 1.0 } else { (omitted_share - tolerated_share).max(0.0) };
             self.unexplained_share =
                 (self.unexplained_share + excess_share / 2.0).min(MAX_UNEXPLAINED_SHARE);
         }
     }
 
-    pub fn choose_redundancy(&self, context: &Context, is_near_capacity: bool) -> Redundancy {
-        let max_risk = if is_near_capacity { MAX_LOADED_OMISSION_RISK } else { MAX_OMISSION_RISK };
+    pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
         let missing_share =
             context.punctuality.compute_missing_share(&context.spec).max(self.unexplained_share);
         let is_sufficient = |profile: &&CommitteeProfile| {
-            profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= max_risk
+            profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= MAX_OMISSION_RISK
         };
         // Independent seats give every height a chance of a quorum, however much stake is missing.
         let largest = self.profiles.iter().max_by_key(|CommitteeProfile { size, .. }| {
