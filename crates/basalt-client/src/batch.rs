@@ -180,6 +180,10 @@ impl<J: BatchJournal> BatchRun<'_, J> {
                 receipts.push(Receipt::from_state(id, state));
             }
         }
+        // The remaining ids are adopted attempts, whose credits a new tracker would not report.
+        if receipts.len() < self.entry_indexes.len() {
+            return Err(history_error.into());
+        }
         self.reset_tracker(head_height);
         self.apply_receipts(receipts).await
     }
@@ -303,7 +307,11 @@ impl<J: BatchJournal> BatchRun<'_, J> {
         self.adopt_foreign_attempts()?;
         let mut receipts = self.tracker.take_receipts();
         receipts.retain(|receipt| self.entry_indexes.contains_key(&receipt.id));
-        self.apply_receipts(receipts).await
+        self.apply_receipts(receipts).await?;
+        match self.tracker.unscheduled_repeat {
+            Some(id) => Err(format!("transaction {id} of another process equals an entry").into()),
+            None => Ok(()),
+        }
     }
 
     /// Replaces the attempts of the entries that another process executed. Those have lost their nonces.

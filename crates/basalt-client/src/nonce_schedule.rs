@@ -5,7 +5,7 @@
 //! sign with a higher nonce than another run, a run must have seen the lower one as unusable, and
 //! so it has seen whether that one executed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use basalt_api::AccountResponse;
 use basalt_runtime::{NonceError, NonceSet};
@@ -55,6 +55,7 @@ pub(crate) struct NonceSchedule {
     nonces: NonceSet,
     max_expiry_blocks: u32,
     unapplied_entries: HashMap<u32, (usize, Operation)>,
+    encoded_operations: HashSet<Vec<u8>>,
 }
 
 impl NonceSchedule {
@@ -62,17 +63,22 @@ impl NonceSchedule {
     pub fn new(
         spec: &ChainSpec,
         Deduplication { account, residues }: Deduplication,
-        operations: impl ExactSizeIterator<Item = Operation>,
+        operations: impl ExactSizeIterator<Item = Operation> + Clone,
     ) -> Option<Self> {
         let entry_count = operations.len();
         let schedule = Self {
             height: account.height,
             nonces: get_proved_nonces(&account)?.clone(),
             max_expiry_blocks: spec.parameters().max_expiry_blocks,
+            encoded_operations: operations.clone().map(|operation| encode(&operation)).collect(),
             unapplied_entries: residues.iter().copied().zip(operations.enumerate()).collect(),
             residues,
         };
         (schedule.unapplied_entries.len() == entry_count).then_some(schedule)
+    }
+
+    pub fn contains_operation(&self, operation: &Operation) -> bool {
+        self.encoded_operations.contains(&encode(operation))
     }
 
     pub fn is_unusable(&self, nonce: Nonce) -> bool {

@@ -52,6 +52,8 @@ pub(crate) struct Tracker {
     pub schedule: Option<NonceSchedule>,
     /// Entries of `schedule` that another process executed. Their receipts are reported too.
     pub foreign_attempts: Vec<(usize, Attempt)>,
+    /// A foreign transaction that applied an operation of `schedule` without using its nonce.
+    pub unscheduled_repeat: Option<TransactionId>,
 }
 
 impl Tracker {
@@ -68,6 +70,7 @@ impl Tracker {
             receipts,
             schedule,
             foreign_attempts,
+            unscheduled_repeat: None,
         }
     }
 
@@ -139,7 +142,16 @@ impl Tracker {
                 if let Some(&conflicting_id) = self.pending_by_nonce.get(&transaction.nonce) {
                     self.expire_transaction(conflicting_id);
                 }
-                let Some(entry_index) = entry_index else { continue };
+                let Some(entry_index) = entry_index else {
+                    if let Some(schedule) = &self.schedule
+                        && schedule.height < height
+                        && !matches!(outcome, Outcome::Declined(_))
+                        && schedule.contains_operation(&transaction.operation)
+                    {
+                        self.unscheduled_repeat = Some(id);
+                    }
+                    continue;
+                };
                 let (transaction, created_after) = (transaction.clone(), height.saturating_sub(1));
                 self.foreign_attempts.push((entry_index, Attempt { transaction, created_after }));
             }

@@ -153,3 +153,20 @@ async fn deduplicated_batch_pays_once_before_and_after_the_gap_of_its_nonces_clo
         assert_eq!(network.get_received_amount(), 107, "block_count={block_count}");
     }
 }
+
+#[tokio::test]
+async fn stops_if_another_run_pays_an_entry_with_another_residue() {
+    let network = MockNetwork::new();
+    let (client, sender) = (network.create_client(&[Honest]).await, create_sender());
+    let operations = [1, 2, 4].map(|amount| build_transfer(RECIPIENT, amount));
+    let account = client.get_sender_account(&sender).await.unwrap();
+    // A journal derives the residues of rows that were added later separately.
+    let residues =
+        operations.chunks(2).flat_map(|group| derive_nonce_residues(client.spec(), group));
+    let deduplication = Some(Deduplication { account, residues: residues.collect() });
+    prepare_run(&network, [1, 2, 4]).await.await;
+    let (entries, mut journal) = (operations.map(BatchEntry::New), MockJournal { is_full: false });
+    let result = client.execute_batch(&sender, &entries, deduplication, &mut journal).await;
+    assert_eq!(network.get_received_amount(), 7);
+    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+}
