@@ -126,4 +126,5 @@ certificates are close to its target of 516 ms.
 On another 32-core EPYC with AVX-512 IFMA, 6d4f71d held 25,000/s for 120 s (credit p99 2,566 ms, every chunk, last
 certificate p99 476 ms, clean audit). At 30,000/s, f01a1a5 finalized 26,526/s while a build and a second network ran.
 These are single runs without the baseline. A first machine without IFMA would explain the factor of 2.3, since
-signatures then cost four times as much, but its CPU flags were not recorded.
+signatures then cost four times as much, but its CPU flags were not recorded. A later check confirmed it: the first
+machine is a Zen 3 with AVX2 only. `one-machine.md` continues from here.

@@ -43,10 +43,30 @@ ignore attendance, so false absence records can only make committees larger.
 Growing divides the byte budget by the added copies. The first version also multiplied it back when the
 committee shrank, and a throttled shard then oscillated (7 of 12 chunks included in the simulator).
 
-## Drawing without replacement: not built
+## Drawing without replacement
 
-Calculated with a hypergeometric tail and a two-thirds quorum: 123 seats from 800 equal mandates, and 147
-from 9,600. Log-normal stakes need the finer mandates, so the gain is 2%, against 54% from the higher quorum.
+For the reference network it was only calculated, with a hypergeometric tail and a two-thirds quorum: 123
+seats from 800 equal mandates, and 147 from 9,600. Log-normal stakes need the finer mandates, so the gain is 2%,
+against 54% from the higher quorum.
+
+That missed the case in which it wins. If whole validators are drawn until the quorum is worth over a third of
+all stake, capture is impossible. The cost grows with the network, while that of independent seats levels off.
+
+| Validators | Without replacement | Independent seats |
+|---|---|---|
+| 64 on one machine, offered 50,000/s (`one-machine.md`) | All of it | 35,900 to 39,800/s |
+| 200, 35,000/s, one run each | 8,400 seats: certificate 350 / 500 ms, credit p99 2.96 s, 5,036 kB/s | 76 seats: 340 / 560 ms, 3.01 s, 4,695 kB/s |
+| 200, 6,250/s, 3 of 25 machines dead, one run each | 9,933 seats: 190 / 240 ms, 1,500 kB/s | 162 seats: 225 / 275 ms, 2,090 kB/s |
+
+The two tie at about 200 validators, and the reference genesis gets no such size. The largest independent size stays
+the last resort: with 30% of stake dead, the non-replicas of one shard may lack a quorum at every height.
+
+The first version added a field to the genesis, which changed every chain id and stored fixture. Sizes above 4,096
+seats were invalid, so they now select this draw and the format is unchanged.
+
+**The smallest committee near capacity lost** (4f76073, removed in ebecc18). Accepting a 0.6% omission risk under
+load selected 58 seats on the quarter network. At 35,000/s the run that used them most (173 of 439 chunks) included
+98.0% at credit p99 4.06 s, and the run fixed at 76 seats 100% at 3.01 s. The accepted risk is now 0.1% at any load.
 
 ## Seed bias
 

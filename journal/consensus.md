@@ -17,7 +17,7 @@ Verifying 64 certificates takes 95 ms of wall time with 8 validators on 4 cores.
 | Option | Verdict |
 |---|---|
 | Prevote at once, precommit after verification | Kept. The proposal arrives at 400 ms, and verification and the prevote certificate both finish at 500 ms, so verification adds almost nothing |
-| One summed signature per block | Not built. By the primitives' costs it saves about a quarter, since the 64 pairings remain, and no certificate could be checked alone |
+| One summed signature per block | Built later (`certificates.md`). By the primitives' costs it saves about a quarter, since the 64 pairings remain, and no certificate could be checked alone |
 | Broadcast each certificate early | Not built: 51,000 more messages inside the window |
 
 Prevoting on an unverified block is safe because Tendermint's locking argument does not use validity, and

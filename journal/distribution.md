@@ -12,7 +12,7 @@ differ by up to a factor of 2 in speed, and repeated runs by about 30 ms.
 - **Endorsements go to per-shard aggregators,** not to the proposer. The proposer then receives 128
   messages instead of 8,000 and verifies certificates in 4 ms batches. One aggregator is in the
   proposer's region, so the extra hop is local.
-- Regions come from the genesis. Choosing by measured round trip was not built: within a region all
+- Regions come from the genesis. Choosing by measured round trip came later (`round-trip-routing.md`): within a region all
   round trips are 2 ms, and collectors in every region already let the fastest path win.
 
 ## Parts
@@ -24,8 +24,8 @@ differ by up to a factor of 2 in speed, and repeated runs by about 30 ms.
 | 58 kB parts, no spares (kept) | 355 / 425 | 2,709 |
 | 58 kB parts, 10% spares, CUBIC instead of BBR | 370 / 450 | 2,728 |
 
-Without spares nobody decodes, and a silent relay costs one confirmation timeout. QUIC was not built: it
-uses 3 to 6 times the CPU per byte, and CPU is the limit.
+Without spares nobody decodes, and a silent relay costs one confirmation timeout. QUIC was left out at first
+for its CPU cost per byte; `quic.md` has the later comparison.
 
 ## Toward 100,000/s on the reference network
 
@@ -89,6 +89,7 @@ What remained: stalled chunk producers cost 2% of chunks, and three proposers st
 grace and dropped 37 to 63 chunks each. The grace is now unbounded for certificates that met the deadline; that was
 not measured with this fault. A longer memory in the chain's attendance would fix the producers, but would let a
 faulty third of stake keep a shard's honest replicas out for good, and suppress honest seed reveals. It was not built.
+`stalling-validators.md` has the fix.
 
 Several two-minute runs were discarded and repeated because one load partition was missing: its machine was lost,
 or its setup overran the start time. One history check of the hot receiver reported unsubmitted transfers. They were
@@ -107,9 +108,9 @@ The quarter network at 6,250/s, with the MTU set on each machine's route. One 50
 With large packets the last certificate takes 212 ms. In the first run machines were only 33% busy, so the likely cost
 is slow start: a 40 kB part exceeds the initial window and needs a second round trip. The planner probably makes it
 worse by taking the resulting tail for burst loss: half of the parts were relayed after 75 ms instead of 25, which is
-what pacing does. Next to try: 13 kB parts by default, and pacing only after omissions.
+what pacing does. Next to try: 13 kB parts by default, and pacing only after omissions. `quic.md` has the cause and the fix.
 
-## Which commit each published run used
+## Commits of the first published runs
 
 27ddf97: power loss and stopped shard. 5fd5977: hot sender, hot shard, flood, random stragglers, stalling validators
 and 75,000/s. f01a1a5: hot receiver, largest stragglers, lost region and MTU 1500. 6d4f71d: peak, 100,000/s and 12 seats.

@@ -37,3 +37,6 @@ not charge for decoding, which recovery parts cause, so a network that is short 
 The first runs were misleading: with two parts per witness, the minimum of four relays hid slow ones. The next ones sent
 spares even when healthy, because every new network omitted a chunk at height 1. Validators that began to vote after a
 producer dropped its parts as expired (fixed in 72878f9).
+
+On 25 real machines near capacity (200 validators, 35,000/s, alternating 25 s runs of 2cec9b9) the designs tied. Credit p99
+was 3.03, 3.35, 2.99 and 3.24 s with measurements, and 4.06, 3.18 and 2.95 s with labels.
