@@ -28,7 +28,6 @@ from basalt_ledger import (
 
 BATCH_SIZE = 2048
 MAX_ATTEMPT_COUNT = 3
-EXPIRY_BLOCKS = 48
 SCHEMA = """
     PRAGMA locking_mode = EXCLUSIVE;  -- The lock lasts until exit, which excludes a second run.
     PRAGMA synchronous = EXTRA;
@@ -69,6 +68,9 @@ class RepeatGuard:
         account = client.get_account(sender)
         if account is None or account.public_key != key.public_key:
             raise ValueError(f"account {sender} is not opened or has another key")
+        if self.from_height > account.height + 1:
+            limit = f"at most the next height, {account.height + 1}"
+            raise ValueError(f"--unpaid-below-height must be {limit}")
         has_sent = any(account.used_nonces)
         try:
             for entry in client.iter_statement(sender, self.from_height) if has_sent else ():
@@ -114,9 +116,7 @@ class Payout:
     def sign_transfers(self, transfers: list[Transfer]) -> None:
         client, guard, genesis = self.client, self.guard, self.client.genesis
         account = guard.read_debits(client, self.sender, self.key) if guard else None
-        expiry_height = client.get_head_height() + min(
-            EXPIRY_BLOCKS, genesis.max_expiry_blocks // 2
-        )
+        expiry_height = client.choose_expiry_height()
         statement = "UPDATE payments SET attempt = ?, state = ? WHERE reference = ?"
         with self.journal:
             for transfer in transfers:

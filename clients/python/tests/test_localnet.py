@@ -111,6 +111,9 @@ def test_example_pays_once_with_separate_journals(localnet, client, tmp_path):
         process.wait()
     rerun = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert (rerun.returncode, rerun.stdout.count("paid_by_another_run")) == (1, 50)
+    future_command = [*command, "--journal=d", "--unpaid-below-height=1000000"]
+    refusal = subprocess.run(future_command, capture_output=True, text=True, check=False, **options)
+    assert (refusal.returncode, "at most the next height" in refusal.stderr) == (1, True)
     subprocess.check_call([*command, "--journal=c", "--allow-repeat"], **options)
     with Client.from_network_file(localnet.network_file) as fresh_client:
         assert get_received_amount(fresh_client, recipient) == 200

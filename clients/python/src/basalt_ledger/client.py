@@ -38,6 +38,7 @@ MAX_STATEMENT_ENTRIES = 1000
 # For fewer attempts, separate proofs cost less than a chunk of a busy shard.
 MIN_ATTEMPTS_FOR_CHUNK = 32
 RESUBMISSION_BLOCKS = 4
+DEFAULT_EXPIRY_BLOCKS = 48
 # A random distance above the used nonces keeps processes that share an account from colliding.
 MAX_NONCE_DISTANCE = 1 << 24
 MAX_RANGES_FOR_DISTANCE = 512
@@ -168,12 +169,20 @@ class Client:
             if query["cursor"] is None:
                 return
 
+    def choose_expiry_height(self, expiry_blocks: int = DEFAULT_EXPIRY_BLOCKS) -> int:
+        """Return the height `expiry_blocks` above the head, limited by `max_expiry_blocks`."""
+        return self.get_head_height() + min(expiry_blocks, self.genesis.max_expiry_blocks // 2)
+
     def prepare_attempt(
-        self, sender: str, key: SigningKey, operation: Operation, expiry_blocks: int = 48
+        self,
+        sender: str,
+        key: SigningKey,
+        operation: Operation,
+        expiry_blocks: int = DEFAULT_EXPIRY_BLOCKS,
     ) -> Attempt:
         """Sign `operation` with an unused nonce, without submitting it."""
         height = self.get_head_height()
-        expiry_height = height + min(expiry_blocks, self.genesis.max_expiry_blocks // 2)
+        expiry_height = self.choose_expiry_height(expiry_blocks)
         transaction = Transaction(
             sender, self._allocate_nonce(sender, key), expiry_height, operation
         )
@@ -210,7 +219,8 @@ class Client:
         batch_receipts: dict[tuple[bytes, int], Receipt] = {}
         for index, attempt in enumerate(attempts):
             batch_id = batch_ids.get(attempt.transaction_hex)
-            if receipt := batch_receipts.get(batch_id) if batch_id else None:
+            receipt = batch_receipts.get(batch_id) if batch_id else None
+            if receipt:
                 results.append(replace(receipt, id=attempt.id))
                 continue
             if time.monotonic() >= resubmit_at:
