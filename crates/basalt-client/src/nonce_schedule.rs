@@ -11,7 +11,7 @@ use basalt_api::AccountResponse;
 use basalt_runtime::{NonceError, NonceSet};
 use basalt_types::{ChainSpec, Height, Nonce, Operation, Outcome, Transaction, encoding::encode};
 
-use crate::sender::get_proved_nonces;
+use crate::{sender::get_proved_nonces, tracker::find_destination};
 
 const MODULUS: u64 = 1 << u32::BITS;
 /// Number of consecutive residues that are ordered by destination. A destination that is out of
@@ -28,8 +28,7 @@ pub fn derive_nonce_residues(spec: &ChainSpec, operations: &[Operation]) -> Vec<
     sorted.iter().for_each(|(hash, _)| _ = hasher.update(hash));
     let prefix = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
     for window in sorted.chunks_mut(WINDOW_OPERATIONS) {
-        window
-            .sort_by_key(|&(_, index)| crate::tracker::find_destination(spec, &operations[index]));
+        window.sort_by_key(|&(_, index)| find_destination(spec, &operations[index]));
     }
     let mut residues = vec![0; operations.len()];
     for ((_, index), residue) in sorted.into_iter().zip(u32::from_le_bytes(prefix) / 2..) {

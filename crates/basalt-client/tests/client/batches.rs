@@ -114,17 +114,22 @@ async fn submits_nothing_if_the_journal_cannot_be_written() {
     assert!(network.submissions.lock().is_empty());
 }
 
+/// Returns the entries that pay `amounts`, and their deduplication as of the current height.
+async fn prepare_batch(client: &Client, amounts: [u64; 3]) -> (Vec<BatchEntry>, Deduplication) {
+    let operations = amounts.map(|amount| build_transfer(RECIPIENT, amount));
+    let account = client.get_sender_account(&create_sender()).await.unwrap();
+    let residues = derive_nonce_residues(client.spec(), &operations);
+    (operations.map(BatchEntry::New).into(), Deduplication { account, residues })
+}
+
 /// Reads the sender's account now, and returns a run that pays `amounts` once it is awaited.
 async fn prepare_run(
     network: &Arc<MockNetwork>,
     amounts: [u64; 3],
 ) -> impl Future<Output = Vec<TransactionState>> + use<> {
     let client = network.create_client(&[Honest]).await;
-    let operations = amounts.map(|amount| build_transfer(RECIPIENT, amount));
-    let account = client.get_sender_account(&create_sender()).await.unwrap();
-    let residues = derive_nonce_residues(client.spec(), &operations);
-    let entries = operations.map(BatchEntry::New).into();
-    execute_deduplicated(client, entries, Some(Deduplication { account, residues }))
+    let (entries, deduplication) = prepare_batch(&client, amounts).await;
+    execute_deduplicated(client, entries, Some(deduplication))
 }
 
 #[tokio::test]
@@ -169,4 +174,45 @@ async fn stops_if_another_run_pays_an_entry_with_another_residue() {
     let result = client.execute_batch(&sender, &entries, deduplication, &mut journal).await;
     assert_eq!(network.get_received_amount(), 7);
     assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+}
+
+#[tokio::test]
+async fn stops_without_the_history_of_an_unexpired_attempt() {
+    let network = MockNetwork::new();
+    let entries = simulate_crashed_run(&network).await;
+    network.chain.lock().finalize_blocks(2);
+    let client = network.create_client(&[LacksBlock(2)]).await;
+    let mut journal = MockJournal { is_full: false };
+    let result = client.execute_batch(&create_sender(), &entries, None, &mut journal).await;
+    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+    assert!(network.submissions.lock().is_empty());
+}
+
+#[tokio::test]
+async fn stops_without_the_block_that_credits_the_transfers_of_another_run() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[LacksBlock(3)]).await;
+    let (entries, deduplication) = prepare_batch(&client, [1, 2, 4]).await;
+    // Block 2 has the debits, and block 3 the credits.
+    prepare_run(&network, [1, 2, 4]).await.await;
+    network.submissions.lock().clear();
+    let mut journal = MockJournal { is_full: false };
+    let result =
+        client.execute_batch(&create_sender(), &entries, Some(deduplication), &mut journal).await;
+    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+    assert!(network.submissions.lock().is_empty());
+    assert_eq!(network.get_received_amount(), 7);
+}
+
+#[tokio::test]
+async fn concurrent_run_pays_an_entry_that_another_run_reports_as_declined() {
+    use TransactionState::{Credited, Declined};
+    let (network, amounts) = (MockNetwork::new(), [1, 2, OPENING_BALANCE.0 + 1]);
+    let delayed = prepare_run(&network, amounts).await;
+    assert_eq!(prepare_run(&network, amounts).await.await, [Credited, Credited, Declined]);
+    let deposit = network.chain.lock().ledger.sign_transfer(AccountId(6), SENDER, 4, 0);
+    network.chain.lock().mempool.push(deposit);
+    network.chain.lock().finalize_blocks(1);
+    assert_eq!(delayed.await, [Credited; 3]);
+    assert_eq!(network.get_received_amount(), amounts.iter().sum::<u64>());
 }

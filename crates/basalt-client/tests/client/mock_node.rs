@@ -58,6 +58,8 @@ pub enum Behavior {
     Drops,
     /// Retains no block below height 20.
     Pruned,
+    /// Does not retain the block at this height.
+    LacksBlock(usize),
 }
 
 pub struct MockNetwork {
@@ -181,7 +183,7 @@ async fn get_account(
 }
 
 async fn get_block(State((network, behavior)): Node, Path(height): Path<usize>) -> Reply<Vec<u8>> {
-    if behavior == Behavior::Pruned && height < 20 {
+    if (behavior == Behavior::Pruned && height < 20) || behavior == Behavior::LacksBlock(height) {
         return Err(MockError(ErrorCode::NotRetained));
     }
     Ok(encode(&network.chain.lock().heights[height - 1].block))

@@ -16,6 +16,12 @@ fn replace_replies(cluster: &Cluster, node: usize, reply: Option<Vec<u8>>) {
     cluster.network.lock().reply_faults.insert(node, Arc::new(move |_| reply.clone()));
 }
 
+fn replace_replies_with_error(cluster: &Cluster, nodes: &[usize], code: ErrorCode) {
+    for &node in nodes {
+        replace_replies(cluster, node, Some(encode(&Err::<(), _>(Problem::new(code, "")))));
+    }
+}
+
 #[tokio::test]
 async fn prefers_its_region_until_that_replica_fails() {
     let cluster = start_cluster();
@@ -96,13 +102,7 @@ async fn one_replica_cannot_make_an_executed_transaction_expire() {
 #[tokio::test]
 async fn does_not_pass_on_a_rejection_from_a_replica() {
     let cluster = start_cluster();
-    for node in [0, 2, 4] {
-        replace_replies(
-            &cluster,
-            node,
-            Some(encode(&Err::<(), _>(Problem::new(ErrorCode::NonceUsed, "")))),
-        );
-    }
+    replace_replies_with_error(&cluster, &[0, 2, 4], ErrorCode::NonceUsed);
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
     let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
     assert_eq!(
@@ -115,13 +115,7 @@ async fn does_not_pass_on_a_rejection_from_a_replica() {
 async fn reports_an_unknown_outcome_if_a_refusal_follows_a_lost_reply() {
     let cluster = start_cluster();
     replace_replies(&cluster, 0, None);
-    for node in [2, 4] {
-        replace_replies(
-            &cluster,
-            node,
-            Some(encode(&Err::<(), _>(Problem::new(ErrorCode::Overloaded, "")))),
-        );
-    }
+    replace_replies_with_error(&cluster, &[2, 4], ErrorCode::Overloaded);
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
     let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
     assert_eq!((problem.code, problem.disposition), (ErrorCode::Overloaded, Disposition::Unknown));
