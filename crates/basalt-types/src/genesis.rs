@@ -248,8 +248,7 @@ impl Genesis {
             2 * self.shards.len() as u64,
             1 << 15,
         )?;
-        check_range("max_batch_credits", parameters.max_batch_credits, 1, min_applied_credits)?;
-        Ok(())
+        check_range("max_batch_credits", parameters.max_batch_credits, 1, min_applied_credits)
     }
 
     /// Returns the highest `seat_count` that every draw can fill. The genesis need not be valid.

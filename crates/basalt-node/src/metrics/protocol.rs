@@ -75,7 +75,7 @@ define_protocol_metrics! {
     peer_bans: Counter, "Bans of peers that violated the protocol";
     installed_snapshots: Counter, "Snapshots downloaded from peers";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
-    invalid_chunks: Counter, "Finalized chunks that failed to execute";
+    invalid_chunks: Counter, "Finalized chunks that failed to execute or had false credits";
 }
 
 impl ProtocolMetrics {

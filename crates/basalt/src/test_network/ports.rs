@@ -2,7 +2,7 @@
 //! file may be one machine.
 
 use std::{
-    net::{Ipv4Addr, TcpListener},
+    net::{Ipv4Addr, TcpListener, UdpSocket},
     ops::Range,
 };
 
@@ -31,9 +31,12 @@ impl PortRange {
         Ok(Self { base_port, last_port: (end - 1) as u16 })
     }
 
-    /// Returns a random range in which every loopback port is free.
+    /// Returns a random range in which every loopback port is free for both TCP and UDP.
     pub fn find_free(node_count: usize) -> Result<Self> {
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        let is_free = |port| {
+            let address = (Ipv4Addr::LOCALHOST, port);
+            TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+        };
         (0..MAX_SEARCH_ATTEMPT_COUNT)
             .filter_map(|_| Self::new(rand::random_range(AUTOMATIC_BASE_PORTS), node_count).ok())
             .find(|range| (range.base_port..=range.last_port).all(is_free))
