@@ -1,6 +1,6 @@
 //! The finalized blocks: their links, their certificates and the stalls of shards.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -122,8 +122,10 @@ impl Chain {
             };
             permitted_counts.push(min_count..=seat_count);
         }
+        let mut chunk_counts = BTreeMap::new();
         for Block { height, chunks, .. } in &self.blocks {
             for ChunkHeader { shard, seat_count, endorser_count, .. } in chunks {
+                *chunk_counts.entry(seat_count).or_insert(0) += 1;
                 let expected = permitted_counts.iter().find(|counts| counts.end() == seat_count);
                 require!(
                     report,
@@ -133,8 +135,9 @@ impl Chain {
                 );
             }
         }
-        let chunk_count: usize = self.blocks.iter().map(|block| block.chunks.len()).sum();
+        let chunk_count: usize = chunk_counts.values().sum();
         report.add_coverage(format!("blocks: hashes of heights {:?}; seat and endorser counts of {chunk_count} chunks, without signatures", self.heights));
+        report.add_coverage(format!("chunks by seat_count: {chunk_counts:?}"));
     }
 }
 

@@ -1,5 +1,5 @@
-//! Loopback proxies between nodes. Each ordered pair has its own listener, so a proxy knows both
-//! ends of a connection without reading its TLS traffic.
+//! Loopback proxies between nodes. Each ordered pair has its own TCP and UDP port, so a proxy knows
+//! both ends of a connection without reading its encrypted traffic.
 
 use std::{
     collections::BTreeMap,
@@ -11,7 +11,7 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpListener, TcpStream, UdpSocket,
         tcp::{ReadHalf, WriteHalf},
     },
     sync::{mpsc, watch},
@@ -22,12 +22,16 @@ use tokio::{
 const SEGMENT_BYTES: usize = 16 << 10;
 /// A direction stops reading while this number of segments await delivery.
 const MAX_QUEUED_SEGMENTS: usize = 256;
+/// The UDP payload at an MTU of 1500. Larger datagrams are dropped, as on an ordinary link.
+const MAX_DATAGRAM_BYTES: usize = 1472;
+/// A port drops further delayed datagrams while this number await delivery.
+const MAX_DELAYED_DATAGRAMS: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LinkFault {
-    /// Data is held until the fault ends, as when TCP retransmits through a partition.
+    /// Datagrams are dropped. TCP data is held until the fault ends, as if it were retransmitted.
     Blocked,
-    /// Connections close, and data in transit is lost.
+    /// Datagrams are dropped. TCP connections close, and their data in transit is lost.
     Closed,
     Delayed(Duration),
 }
@@ -46,7 +50,12 @@ pub struct Proxies {
 impl Proxies {
     /// Returns the address through which node `link.0` reaches `target`, the port of node `link.1`.
     pub async fn add_listener(&mut self, link: Link, target: SocketAddr) -> io::Result<SocketAddr> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let (listener, socket) = bind_shared_port().await?;
+        let faults = self.faults.subscribe();
+        self.listeners.spawn(async move {
+            let result = forward_datagrams(socket, target, link, faults).await;
+            result.expect("the proxy can receive a datagram");
+        });
         let (address, faults) = (listener.local_addr()?, self.faults.subscribe());
         self.listeners.spawn(async move {
             let mut connections = JoinSet::new();
@@ -66,6 +75,63 @@ impl Proxies {
 
     pub fn clear_faults(&self) {
         self.faults.send_modify(LinkFaults::clear);
+    }
+}
+
+/// Binds one ephemeral port for both TCP and UDP, because a peer has a single address.
+async fn bind_shared_port() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        match UdpSocket::bind(listener.local_addr()?).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            result => return Ok((listener, result?)),
+        }
+    }
+}
+
+/// Forwards datagrams from `target` to the latest other sender, and all other ones to `target`.
+async fn forward_datagrams(
+    socket: UdpSocket,
+    target: SocketAddr,
+    link: Link,
+    faults: watch::Receiver<LinkFaults>,
+) -> io::Result<()> {
+    let (sender, mut receiver) = mpsc::channel(MAX_DELAYED_DATAGRAMS);
+    let receive_datagrams = async {
+        let (mut buffer, mut dialer) = ([0; MAX_DATAGRAM_BYTES + 1], None);
+        loop {
+            let (byte_count, source) = socket.recv_from(&mut buffer).await?;
+            let (direction, destination) = if source == target {
+                ((link.1, link.0), dialer)
+            } else {
+                // An observer has a new port after each restart.
+                dialer = Some(source);
+                (link, Some(target))
+            };
+            let (Some(destination), ..=MAX_DATAGRAM_BYTES) = (destination, byte_count) else {
+                continue;
+            };
+            let (bytes, fault) = (&buffer[..byte_count], faults.borrow().get(&direction).copied());
+            // A full queue or a failed send is packet loss.
+            match fault {
+                Some(LinkFault::Blocked | LinkFault::Closed) => {}
+                Some(LinkFault::Delayed(delay)) => {
+                    let _ = sender.try_send((Instant::now() + delay, bytes.to_vec(), destination));
+                }
+                None => drop(socket.send_to(bytes, destination).await),
+            }
+        }
+    };
+    let send_delayed_datagrams = async {
+        while let Some((due_at, bytes, destination)) = receiver.recv().await {
+            tokio::time::sleep_until(due_at).await;
+            let _ = socket.send_to(&bytes, destination).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = receive_datagrams => result,
+        result = send_delayed_datagrams => result,
     }
 }
 
@@ -147,6 +213,41 @@ mod tests {
         proxies.add_faults([(0, 1)].into_iter(), LinkFault::Closed);
         dialer.write_u8(3).await?;
         assert!(acceptor.read_u8().await.is_err());
+        Ok(())
+    }
+
+    async fn receive_first_byte(socket: &UdpSocket) -> io::Result<u8> {
+        let mut buffer = [0];
+        socket.recv(&mut buffer).await?;
+        Ok(buffer[0])
+    }
+
+    #[tokio::test]
+    async fn applies_faults_to_datagrams() -> io::Result<()> {
+        let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0));
+        let (dialer, acceptor) = (bind_socket().await?, bind_socket().await?);
+        let mut proxies = Proxies::default();
+        let proxy = proxies.add_listener((0, 1), acceptor.local_addr()?).await?;
+
+        for fault in [LinkFault::Blocked, LinkFault::Closed] {
+            proxies.add_faults([(0, 1)].into_iter(), fault);
+            dialer.send_to(&[1], proxy).await?;
+            acceptor.send_to(&[2], proxy).await?;
+            assert_eq!(receive_first_byte(&dialer).await?, 2);
+            proxies.clear_faults();
+            dialer.send_to(&[3; MAX_DATAGRAM_BYTES + 1], proxy).await?;
+            dialer.send_to(&[4; MAX_DATAGRAM_BYTES], proxy).await?;
+            assert_eq!(receive_first_byte(&acceptor).await?, 4);
+        }
+
+        let (delay, sent_at) = (Duration::from_millis(100), Instant::now());
+        proxies.add_faults([(0, 1)].into_iter(), LinkFault::Delayed(delay));
+        let restarted_dialer = bind_socket().await?;
+        restarted_dialer.send_to(&[5], proxy).await?;
+        assert_eq!(receive_first_byte(&acceptor).await?, 5);
+        assert!(sent_at.elapsed() >= delay);
+        acceptor.send_to(&[6], proxy).await?;
+        assert_eq!(receive_first_byte(&restarted_dialer).await?, 6);
         Ok(())
     }
 }

@@ -64,7 +64,7 @@ pub struct RunOptions {
 
 /// Runs the schedule. It fails on a violation, a crashed node, a failed audit or no recovery.
 pub async fn run_faults(options: &RunOptions) -> Result<()> {
-    // The proxies need about two descriptors per ordered pair of nodes.
+    // The proxies need about three descriptors per ordered pair of nodes.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 

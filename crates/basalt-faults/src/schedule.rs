@@ -32,7 +32,7 @@ pub enum Schedule {
     Partition,
     /// No data passes in one direction between two random sides
     OneWay,
-    /// Like partition, but the connections close
+    /// Like partition, but TCP connections close
     Disconnect,
     /// Up to half of the nodes have 300 ms of delay in each direction
     Slow,

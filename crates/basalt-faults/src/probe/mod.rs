@@ -32,6 +32,7 @@ use self::history::{Call, History, describe_node_reply};
 const SDK_CLIENT_COUNT: usize = 8;
 const CONFLICT_CLIENT_COUNT: usize = 4;
 const READER_COUNT: usize = 12;
+const PAST_READER_COUNT: usize = 2;
 const LISTING_CLIENT_COUNT: usize = 3;
 const OPENING_BALANCE: u64 = 1_000_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -148,6 +149,9 @@ impl Probe {
         for index in 0..READER_COUNT {
             clients.push(self.create_client("reader", index).read_accounts().boxed_local());
         }
+        for index in 0..PAST_READER_COUNT {
+            clients.push(self.create_client("past", index).read_past_accounts().boxed_local());
+        }
         for index in 0..LISTING_CLIENT_COUNT {
             clients.push(self.create_client("statement", index).read_statements().boxed_local());
             clients
@@ -194,6 +198,10 @@ impl Probe {
 
     fn create_sdk_client(&self) -> Result<Client> {
         Ok(Client::new(self.spec.clone(), self.endpoints.clone(), ClientOptions::default())?)
+    }
+
+    fn get_max_completed_height(&self) -> Height {
+        self.completed_heights.lock().values().copied().max().unwrap_or(self.start_height)
     }
 
     fn choose_account(&self) -> AccountId {

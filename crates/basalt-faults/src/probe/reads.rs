@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use basalt_api::AccountQuery;
+use basalt_types::AccountId;
 use serde_json::json;
 
 use super::ProbeClient;
@@ -24,6 +25,27 @@ impl ProbeClient<'_> {
                 self.call_random_node("account", request, |node| node.get_account(account, query));
             if let Some(response) = reply.await? {
                 self.observe_height(response.height);
+                self.report_completion(self.seen_height);
+            }
+        }
+    }
+
+    /// Also reads genesis accounts, because the probe's own are all in their shard's last subtree.
+    pub async fn read_past_accounts(mut self) -> Result<()> {
+        let genesis_account_count = self.probe.spec.genesis().first_registrar_account.0;
+        loop {
+            self.observe_height(self.probe.get_max_completed_height());
+            let account = if rand::random() {
+                self.probe.choose_account()
+            } else {
+                AccountId(rand::random_range(..genesis_account_count))
+            };
+            let height = Some(self.choose_past_height());
+            let query = AccountQuery { min_height: None, height, proof: None };
+            let request = json!({ "account": account, "min_height": null, "height": height });
+            let reply =
+                self.call_random_node("account", request, |node| node.get_account(account, query));
+            if reply.await?.is_some() {
                 self.report_completion(self.seen_height);
             }
         }
