@@ -60,10 +60,16 @@ fn draw_fault_kinds(rng: &mut ChaCha8Rng) -> Vec<FaultKind> {
 impl Scenario {
     /// Draws a network, a workload, faults and an adversary within the ledger's assumptions.
     pub fn from_seed(seed: u64) -> Self {
+        Self::from_seed_and_size(seed, None)
+    }
+
+    /// Like [`Self::from_seed`], but `validator_count` replaces the drawn number of validators.
+    pub fn from_seed_and_size(seed: u64, validator_count: Option<u16>) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         // Proposals use relays only above 32 validators.
         let is_large = rng.random_bool(0.02);
-        let validator_count = rng.random_range(if is_large { 33..=40 } else { 4..=13 });
+        let drawn_count = rng.random_range(if is_large { 33..=40 } else { 4..=13 });
+        let validator_count = validator_count.map_or(drawn_count, usize::from);
         let mut scenario = Self::new(seed, validator_count, rng.random_range(2..=4));
         scenario.draw_network(rng);
         scenario.draw_settings(rng);

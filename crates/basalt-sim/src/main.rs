@@ -26,6 +26,12 @@ struct Arguments {
     /// Runs only the seeds of the range that have this kind of faulty minority.
     #[arg(long)]
     only: Option<Minority>,
+    /// Sends forged chunks to the committee with the fewest members instead of the most.
+    #[arg(long)]
+    smallest_committee: bool,
+    /// Replaces each seed's number of validators.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1000))]
+    validators: Option<u16>,
 }
 
 /// The validators that are still faulty during the progress check.
@@ -44,9 +50,17 @@ impl Minority {
     }
 }
 
-fn run_seed(seed: u64) -> Counters {
+impl Arguments {
+    fn build_scenario(&self, seed: u64) -> Scenario {
+        let mut scenario = Scenario::from_seed_and_size(seed, self.validators);
+        scenario.adversary.targets_smallest_committee = self.smallest_committee;
+        scenario
+    }
+}
+
+fn run_seed(arguments: &Arguments, seed: u64) -> Counters {
     let result = catch_unwind(|| {
-        let scenario = Scenario::from_seed(seed);
+        let scenario = arguments.build_scenario(seed);
         tracing::info!("{scenario:?}");
         let mut simulation = Simulation::new(scenario);
         match simulation.run_until_recovered() {
@@ -63,14 +77,15 @@ fn run_seed(seed: u64) -> Counters {
 }
 
 fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
-    let Arguments { seed, count, threads, log, only } = Arguments::parse();
+    let arguments @ Arguments { seed, count, threads, log, only, .. } = Arguments::parse();
     let subscriber = tracing_subscriber::fmt().with_max_level(log).with_ansi(false);
     subscriber.without_time().with_target(false).init();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     let is_selected =
-        |&seed: &u64| only.is_none_or(|only| only.occurs_in(&Scenario::from_seed(seed)));
+        |&seed: &u64| only.is_none_or(|only| only.occurs_in(&arguments.build_scenario(seed)));
     let seeds = (seed..seed.saturating_add(count)).par_bridge().filter(is_selected);
-    let totals = seeds.map(run_seed).reduce(Counters::default, |mut totals, counters| {
+    let results = seeds.map(|seed| run_seed(&arguments, seed));
+    let totals = results.reduce(Counters::default, |mut totals, counters| {
         totals.merge(&counters);
         totals
     });

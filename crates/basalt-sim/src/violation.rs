@@ -20,6 +20,15 @@ pub enum Violation {
     LostEndorsedChunk { node: PeerId, shard: ShardId, height: Height },
     #[error("P2: shard {shard} at height {height} has {endorsed_seats} of {seat_count} seats")]
     MissingEndorsements { shard: ShardId, height: Height, endorsed_seats: u16, seat_count: u16 },
+    #[error(
+        "P2: the endorsers of shard {shard} at height {height} hold {endorsed_stake} of {total_stake} stake"
+    )]
+    InsufficientEndorserStake {
+        shard: ShardId,
+        height: Height,
+        endorsed_stake: u64,
+        total_stake: u64,
+    },
     #[error("P3: currency {currency} totals {actual} at height {height}, expected {expected}")]
     Supply { currency: CurrencyId, height: Height, actual: u128, expected: u128 },
     #[error("P3: transaction {hash} has outcome {actual:?}, expected {expected:?}")]

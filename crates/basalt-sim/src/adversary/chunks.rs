@@ -109,8 +109,13 @@ impl Adversary {
     fn send_chunk(&mut self, head: &ChainHead, built: BuiltChunk) {
         let header = built.chunk.header.clone();
         let (height, shard, chunk_hash) = (header.height, header.shard, header.compute_hash());
-        let largest = iter_committees(head, shard).max_by_key(|committee| committee.members.len());
-        let committee = self.find_captured(head, shard).or(largest);
+        let count_members = |committee: &&Committee| committee.members.len();
+        let target = if self.plan.targets_smallest_committee {
+            iter_committees(head, shard).min_by_key(count_members)
+        } else {
+            iter_committees(head, shard).max_by_key(count_members)
+        };
+        let committee = self.find_captured(head, shard).or(target);
         let committee = committee.expect("the genesis has a committee size");
         let (producer, seat_count) =
             (head.duties().get_chunk_producer(shard), committee.size.seat_count);

@@ -82,6 +82,8 @@ pub struct AdversaryPlan {
     pub probability: f64,
     /// Forges a chunk only with a quorum of its committee's seats, and so avoids being banned.
     pub waits_for_capture: bool,
+    /// Sends forged chunks to the committee with the fewest members instead of the most.
+    pub targets_smallest_committee: bool,
 }
 
 /// A message with its sender and recipients.

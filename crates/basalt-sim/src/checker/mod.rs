@@ -11,8 +11,8 @@ use basalt_chain::ChainHead;
 use basalt_protocol::{Message, SharedShardView};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{
-    AccountId, Chunk, CreditDetails, FinalizedBlock, Hash, Height, IncludedChunk, PeerId, ShardId,
-    Statement,
+    AccountId, Chunk, CreditDetails, FinalizedBlock, Hash, Height, IncludedChunk,
+    MAX_INDEPENDENT_SEATS, PeerId, ShardId, Statement,
 };
 
 pub(crate) use self::model::Model;
@@ -150,15 +150,25 @@ impl Checker {
             signers: signers.clone().map(|(_, member)| member.validator).collect(),
             signature: chunk.endorsements.signature,
         }]);
+        let endorsed_stake = spec.sum_stake(signers.clone().map(|(_, member)| member.validator));
+        let (height, total_stake) = (chunk.header.height, spec.total_stake());
         let endorsed_seats =
             signers.filter(|_| is_signed).map(|(_, member)| member.seat_count).sum();
         if 3 * endorsed_seats <= 2 * seat_count {
-            let height = chunk.header.height;
             return Err(Violation::MissingEndorsements {
                 shard,
                 height,
                 endorsed_seats,
                 seat_count,
+            });
+        }
+        // This does not trust the seats that the draw assigned.
+        if seat_count > MAX_INDEPENDENT_SEATS && 3 * endorsed_stake <= total_stake {
+            return Err(Violation::InsufficientEndorserStake {
+                shard,
+                height,
+                endorsed_stake,
+                total_stake,
             });
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use basalt_protocol::Standing;
 use basalt_store::{ShardStore, Store};
-use basalt_types::{Height, PeerId, Round};
+use basalt_types::{Height, MAX_INDEPENDENT_SEATS, PeerId, Round};
 
 use super::Simulation;
 use crate::genesis::MAX_SEGMENT_RECORDS;
@@ -66,6 +66,9 @@ impl Simulation {
             self.run_for(Duration::from_millis(330))?;
         }
         self.counters.add("chain.blocks", self.head().height().0);
+        let chunks = self.blocks().iter().flat_map(|record| &record.finalized.block.body.chunks);
+        let chunk_count = chunks.filter(|chunk| chunk.seat_count > MAX_INDEPENDENT_SEATS).count();
+        self.counters.add("chain.chunks_without_replacement", chunk_count as u64);
         self.checker.model.count_outcomes(&mut self.counters);
         Ok(())
     }

@@ -20,6 +20,7 @@ fn build_scenario(behavior: Behavior) -> Scenario {
         behaviors: vec![behavior],
         probability: 1.0,
         waits_for_capture: false,
+        targets_smallest_committee: false,
     };
     scenario
 }
@@ -57,6 +58,21 @@ fn committee_members_ban_the_producer_of_each_invalid_chunk() -> TestResult {
         assert!(simulation.counters().get("node.peer_banned") >= 4, "{behavior:?}");
     }
     Ok(())
+}
+
+#[test]
+fn committees_without_replacement_refuse_each_invalid_chunk() {
+    let behaviors =
+        [Behavior::Mint, Behavior::Overdraw, Behavior::ForgeSignature, Behavior::ReplayReceipt];
+    behaviors.par_iter().for_each(|&behavior| {
+        let mut scenario = build_scenario(behavior);
+        scenario.adversary.targets_smallest_committee = true;
+        let mut simulation = Simulation::new(scenario);
+        assert_eq!(simulation.run_for(120 * SECOND), Ok(()), "{behavior:?}");
+        assert_eq!(simulation.run_until_recovered(), Ok(()), "{behavior:?}");
+        assert!(simulation.counters().get(behavior.into()) > 0, "{behavior:?} never occurred");
+        assert!(simulation.counters().get("node.peer_banned") > 0, "{behavior:?}");
+    });
 }
 
 #[test]
