@@ -44,22 +44,32 @@ impl Context {
         self.unix_ms.wrapping_sub(self.estimate_network_time_ms()) as i64
     }
 
-    /// Returns when the height after the head starts: on schedule, but within about one block
-    /// interval from now, whatever the clocks say. `height_start` must still be the head's.
-    pub fn compute_height_start(&self) -> Duration {
+    /// Sets when the height after a new head starts: on schedule, but within about one block
+    /// interval from now, whatever the clocks say.
+    pub fn update_height_start(&mut self) {
         let network_time_ms = self.estimate_network_time_ms();
         let delay_ms = self.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
         let delay = Duration::from_millis(delay_ms);
         let interval = Duration::from_millis(self.spec.parameters().block_interval_ms.into());
-        if delay <= interval + self.scale_ms(MAX_ESTIMATE_ERROR_MS) {
-            return self.now + delay;
-        }
-        // The timestamps are unusable, so heights start at multiples of the slewed interval.
         let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
         let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
-        let is_overdue =
-            self.now > self.height_start + phase + self.scale_ms(MAX_ESTIMATE_ERROR_MS);
-        if is_overdue { self.now } else { self.now + slewed_interval - phase }
+        let (scheduled_start, slewed_start) =
+            (self.now + delay, self.now + slewed_interval - phase);
+        let max_error = self.scale_ms(MAX_ESTIMATE_ERROR_MS);
+        // A slow block can hide that its height started before its timestamp. Unless the network
+        // time has jumped, slewing continues until the schedules meet, so that no height is delayed.
+        let continues_slewing = self.skipped_start.take().is_some_and(|skipped_start| {
+            slewed_start < scheduled_start
+                && scheduled_start.abs_diff(skipped_start + interval) <= max_error
+        });
+        if delay <= interval + max_error && !continues_slewing {
+            self.height_start = scheduled_start;
+            return;
+        }
+        // The timestamps are unusable, so heights start at multiples of the slewed interval.
+        let is_overdue = self.now > self.height_start + phase + max_error;
+        self.height_start = if is_overdue { self.now } else { slewed_start };
+        self.skipped_start = Some(scheduled_start);
     }
 }
 

@@ -123,3 +123,25 @@ fn heights_start_together_while_timestamps_are_a_day_ahead() -> TestResult {
     assert!(elapsed.abs_diff(51 * SECOND) <= MAX_START_SPREAD, "50 heights took {elapsed:?}");
     Ok(())
 }
+
+#[test]
+fn no_height_is_delayed_when_the_clocks_catch_up_with_the_timestamps() -> TestResult {
+    for offset_ms in [1500, 1800, 2100] {
+        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        simulation.inject_fault(
+            FaultKind::ClockSkew { offset_ms },
+            (0..7).map(PeerId),
+            10 * SECOND,
+        );
+        // A block that waits for a missing chunk can be final after its timestamp despite an early start.
+        simulation.set_interceptor(build_filter(|_, _, message| {
+            find_manifest(message).is_none().then_some(Duration::ZERO)
+        }));
+        simulation.run_for(15 * SECOND)?;
+        for records in finalize_blocks(&mut simulation, 120)?.windows(2) {
+            let interval = records[1].finalized_at - records[0].finalized_at;
+            assert!(interval < SECOND * 11 / 10, "offset_ms={offset_ms}, interval {interval:?}");
+        }
+    }
+    Ok(())
+}
