@@ -5,11 +5,13 @@
 
 use std::time::Duration;
 
+use basalt_types::Block;
+
 use crate::context::Context;
 
-/// A head whose timestamp is further in the future than this was finalized with wrong clocks.
+/// A height that started more than this before its timestamp follows a block with wrong clocks.
 const MAX_ESTIMATE_ERROR_MS: u32 = 100;
-/// The block interval after such a head. It lets the clocks catch up with the timestamps.
+/// The block interval after such a height. It lets the clocks catch up with the timestamps.
 const SLEWED_INTERVAL_MS: u32 = 1020;
 
 /// Returns the lowest value that, with all lower ones, has more than half of the weight.
@@ -44,32 +46,33 @@ impl Context {
         self.unix_ms.wrapping_sub(self.estimate_network_time_ms()) as i64
     }
 
-    /// Sets when the height after a new head starts: on schedule, but within about one block
-    /// interval from now, whatever the clocks say.
-    pub fn update_height_start(&mut self) {
+    /// Returns a lower bound on the time from the start of the height of `block` to its proposal.
+    fn estimate_proposal_delay(&self, block: &Block) -> Duration {
+        let (chunks, timeout_ms) =
+            (&block.body.chunks, self.spec.parameters().endorsement_timeout_ms);
+        let is_complete = chunks.len() == usize::from(self.spec.shard_count());
+        let certified_ms = chunks.iter().map(|chunk| u32::from(chunk.certified_after_ms)).max();
+        let delay_ms = certified_ms.filter(|_| is_complete).unwrap_or(timeout_ms).min(timeout_ms);
+        Duration::from_millis(delay_ms.into())
+    }
+
+    /// Returns when the height after `head_block` starts: on schedule, but within about one block
+    /// interval from now, whatever the clocks say. `height_start` must still be the head's.
+    pub fn compute_height_start(&self, head_block: &Block) -> Duration {
         let network_time_ms = self.estimate_network_time_ms();
         let delay_ms = self.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
         let delay = Duration::from_millis(delay_ms);
         let interval = Duration::from_millis(self.spec.parameters().block_interval_ms.into());
-        let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
-        let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
-        let (scheduled_start, slewed_start) =
-            (self.now + delay, self.now + slewed_interval - phase);
-        let max_error = self.scale_ms(MAX_ESTIMATE_ERROR_MS);
-        // A slow block can hide that its height started before its timestamp. Unless the network
-        // time has jumped, slewing continues until the schedules meet, so that no height is delayed.
-        let continues_slewing = self.skipped_start.take().is_some_and(|skipped_start| {
-            slewed_start < scheduled_start
-                && scheduled_start.abs_diff(skipped_start + interval) <= max_error
-        });
-        if delay <= interval + max_error && !continues_slewing {
-            self.height_start = scheduled_start;
-            return;
+        let scheduled_interval = self.estimate_proposal_delay(head_block).saturating_add(delay);
+        if scheduled_interval <= interval + self.scale_ms(MAX_ESTIMATE_ERROR_MS) {
+            return self.now + delay;
         }
         // The timestamps are unusable, so heights start at multiples of the slewed interval.
-        let is_overdue = self.now > self.height_start + phase + max_error;
-        self.height_start = if is_overdue { self.now } else { slewed_start };
-        self.skipped_start = Some(scheduled_start);
+        let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
+        let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
+        let is_overdue =
+            self.now > self.height_start + phase + self.scale_ms(MAX_ESTIMATE_ERROR_MS);
+        if is_overdue { self.now } else { self.now + delay.min(slewed_interval - phase) }
     }
 }
 

@@ -70,8 +70,6 @@ pub(crate) struct Context {
     pub head: Arc<ChainHead>,
     /// When the height after `head` starts. It may be in the future.
     pub height_start: Duration,
-    /// While timestamps are in the future, the later start that they prescribe for that height.
-    pub skipped_start: Option<Duration>,
     /// Consecutive blocks that end with the head.
     pub recent_blocks: VecDeque<RecentBlock>,
     pub rng: ChaCha8Rng,
@@ -107,7 +105,6 @@ impl Context {
             shared_height: Arc::new(AtomicU64::new(head.height().0)),
             head,
             height_start: now.monotonic,
-            skipped_start: None,
             recent_blocks: VecDeque::new(),
             rng: ChaCha8Rng::from_seed(setup.random_seed),
             peers: PeerRecords::default(),
