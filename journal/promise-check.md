@@ -85,3 +85,90 @@ The control passed, and each mutation was detected at its first attempt.
 | `lowered-quorum` | `seed 0 failed at 1.884s: P2: shard 0 at height 1 has 32 of 63 seats` |
 | `repeated-credit` | `P5: BP91-2007 was read with 2000000 USD at height 13, expected 1000000` |
 | `stale-read` | `P5: request 1873 … was answered at height 19, after a reply at height 20` |
+
+# Second check: the changes after 154d081
+
+A model that wrote none of those changes repeated the check.
+
+## New promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A quorum of a committee without replacement holds over a third of stake | protocol.md | Simulator, now from stakes instead of the draw's seats; checker and audit in runs 14, 15, 17 and 21 |
+| Early sending and declined duties cost no promise | protocol.md | Leads of 210 to 400 ms occurred in every run, and `stalling` was 1 in run 18 |
+| A wrong clock costs only time | protocol.md | Simulator only |
+| Signature hints change no verdict | ledger.md | Runs 13, 15 and 21, and a quarter of the seeds. Wrong hints: crate tests |
+| P1 to P6 hold over QUIC | operations.md | Runs 12 and 15 to 21, and the test suite |
+| The sum of a block's certificates proves each endorsement | protocol.md | Audit, for honest blocks. Forged sums: crate tests only |
+| A past read from one subtree is correct | api.md | Checker, with 35,000 answers to the new `past` clients. The readers made under 20 such reads per run, all in one subtree |
+| `not_retained` means that every replica or validator lacks the data | api.md | No probe request or extra block read got it in any run; outages gave `history_unavailable`. A justified 410: crate tests only |
+| Simultaneous payouts of one file pay each row once | wallet.md | Runs 19 and 20 |
+
+## Fault runs
+
+Release builds on one machine with 32 cores, beside simulator runs. Runs 11 to 17 used the node of 776e73b, and
+the later ones have the fix below. The workload is `skewed` unless noted.
+
+| Seed | Validators, shards | Transport | Schedule | Seconds | Rate | Other settings | Chunks without replacement |
+|---|---|---|---|---|---|---|---|
+| 11 | 16, 4 | TCP | every named step | 120 | 500 | | 0 |
+| 12 | 16, 4 | QUIC | every named step | 120 | 500 | | 0 |
+| 13 | 10, 3 | TCP | random | 120 | 1,000 | hints, snapshot interval 8, 200,000 accounts | 0 |
+| 14 | 64, 8 | TCP | every named step | 120 | 500 | | 218 of 749 |
+| 15 | 56, 8 | QUIC | every named step | 120 | 1,000 | hints | 204 of 834 |
+| 16 | 12, 3 | QUIC | random | 240 | 1,000 | snapshot interval 4, 200,000 accounts | 0 |
+| 17 | 48, 6 | QUIC | random | 240 | 500 | `contention`, 9,933 fixed seats, snapshot interval 16 | all 909 |
+| 18 | 20, 4 | QUIC | slow, one-way | 80 | 500 | four validators stopped for 330 ms of every 380 | 0 |
+| 19, 20 | 10, 3 | QUIC | kill-shard, partition, kill-all, wipe, one-way | 150, 200 | 20 | `uniform`, 200,000 accounts, payouts | 0 |
+| 21 | 64, 8 | QUIC | random | 200 | 1,000 | hints | 223 of 1,212 |
+| 22 | 16, 4 | TCP | every named step | 200 | 500 | | 0 |
+
+All passed, except for the expected reports of runs 19 and 20. There, each payout file of 30,000 rows ran three
+times at once with separate journals. The payouts are in no history, so the load generator saw unexpected balances,
+and the checker counted exactly 30,000 and 180,000 unsubmitted transfers and nothing else. The statements showed
+each row of seven files once. Two further files were never sent: their commands started during an outage and gave
+up their first read after 15 s, although wallet.md said 120 s. The limit is deliberate, and the page now states it.
+
+## A delayed height at the end of slewing
+
+Seeds 0 to 9,999 passed on 776e73b. Only 2% of them have over 13 validators, so 2,000 more ran with
+`--validators 56 --smallest-committee`, which finalized 136,000 chunks without replacement. **Seed 1287 failed** the
+block rate check, with 4 blocks in 5.5 s. Fast clocks had left the timestamps ahead, so heights started early, at
+multiples of 1,020 ms. A node inferred this from a block that was final before its timestamp. A block that waits
+600 ms for a missing chunk hides such a lead, and the next height then absorbed all of it.
+
+| Design | Seed 1287 | Longest block interval in the new `clocks` test |
+|---|---|---|
+| 776e73b | Fails | 1.86 s |
+| Continue if the last height started at a multiple | Fails: one node had started its heights at once, as overdue | Under 1.1 s |
+| Remember slewing until the schedules meet (e3470e8) | Passes | Under 1.1 s |
+| Add the proposer's wait, which the block shows (f359b72, kept) | Passes | 1.26 s in the first case, under 1.5 s in all |
+
+Remembering was dropped on reasoning, not on a measurement: a node that alone began to slew would stay off its
+peers' schedule for up to 50 blocks. The new test was written with a limit of 1.1 s, and f359b72 raised that to
+1.5 s, the jitter that the progress check allows. The progress check itself is unchanged. With the fix, the 10,000
+seeds, the 2,000 large ones and the 3,896 Byzantine ones with `--smallest-committee` pass.
+
+Still open: during slewing, a node that is overdue once can stay so while blocks are slow. In seed 1287 one started
+its heights 400 ms before its peers, which shortens the window of the blocks that it proposes.
+
+## Planted bugs
+
+`scripts/planted-bugs` did not build, because its copy lacked the `fuzz` workspace member, as it had at 154d081.
+`--apply-only` passed regardless, and now also loads the workspace. The control passed, and the four mutations were
+detected, as was the new `inflated-seats`.
+
+## Review of the test changes
+
+Verdict: **no fault test's limit, timing, workload or seed was loosened** in 154d081..50b5762. The seed generator,
+the simulator's safety and progress checks, the model check and the fault runner were unchanged.
+
+| Change | Judgment |
+|---|---|
+| Forged chunks go to the committee with the most members, not to the last size | As strict: the last size used to be that committee. No forgery reached the small new committees, so a test and `--smallest-committee` now cover them |
+| `FalseTime` falsifies ping replies instead of `sent_at_ms` | That field is gone. The offsets and the probability of a future timestamp are the same |
+| A quarter of the seeds use hints, and one recovery test turns them off | Adds coverage, and removes a dependence on the CPU |
+| `saturated_ring` runs at two loads | Stricter |
+| The checker's P2 has a second bound above 4,096 seats | Exact for those sizes; the others keep theirs |
+| Network tests run over both transports, and the flooding test lost its wake-up message | Stricter |
+| The mandatory witness bound grew by 6 bytes | It counts the hint preamble; no fault test |
