@@ -38,6 +38,15 @@ pub(super) struct Feedback {
     /// The lead of the block's chunk.
     pub lead_time: f64,
     pub is_near_capacity: bool,
+    /// Whether enough stake is missing to explain an omission of any size.
+    pub has_missing_stake: bool,
+}
+
+impl Feedback {
+    fn is_overloaded(&self) -> bool {
+        // A block without chunks has no times that would tell overload from an outage.
+        self.load.is_overloaded() && !(self.has_missing_stake && self.load.omitted_share == 1.0)
+    }
 }
 
 /// The omission of a full chunk that followed an included one.
@@ -107,7 +116,7 @@ impl Budget {
 
     /// Adapts to one block and to the lead of the next chunk.
     pub fn update(&mut self, feedback: &Feedback, next_lead_time: f64) {
-        let is_overloaded = feedback.load.is_overloaded();
+        let is_overloaded = feedback.is_overloaded();
         // A late block leaves less lead. Without this factor the next one would be later still.
         let window_factor = compute_window(next_lead_time) / compute_window(feedback.lead_time);
         let byte_count = if is_overloaded || feedback.omission_count > 0 {
@@ -130,17 +139,23 @@ impl Budget {
     }
 
     fn compute_after_omission(&self, feedback: &Feedback) -> f64 {
-        if feedback.load.is_overloaded() {
+        if feedback.is_overloaded() {
             // A slow proposer looks like one block of overload.
             let factor =
                 if self.was_overloaded { REPEATED_FAILURE_FACTOR } else { OMISSION_FACTOR };
             factor * self.get_used_bytes()
-        } else if feedback.omission_count > 1 {
-            // Overdue credits soon make a small chunk invalid, so the backlog has to wait.
-            (REPEATED_FAILURE_FACTOR * self.byte_count).min(self.last_witness_bytes)
         } else {
-            let factor = if feedback.is_near_capacity { CATCH_UP_FACTOR } else { BACKLOG_FACTOR };
-            (OMISSION_FACTOR * self.byte_count).min(factor * self.last_witness_bytes)
+            let is_repeated = feedback.omission_count > 1;
+            let backlog_factor = if is_repeated && !feedback.has_missing_stake {
+                // Overdue credits soon make a small chunk invalid, so the backlog has to wait.
+                1.0
+            } else if feedback.is_near_capacity && !feedback.has_missing_stake {
+                CATCH_UP_FACTOR
+            } else {
+                BACKLOG_FACTOR
+            };
+            let factor = if is_repeated { REPEATED_FAILURE_FACTOR } else { OMISSION_FACTOR };
+            (factor * self.byte_count).min(backlog_factor * self.last_witness_bytes)
         }
     }
 
@@ -157,7 +172,7 @@ impl Budget {
 
     fn update_failure(&mut self, feedback: &Feedback) {
         let min_time = (FIXED_TIME - feedback.lead_time).max(0.0);
-        if feedback.omission_count == 1 && self.is_full() {
+        if feedback.omission_count == 1 && self.is_full() && !feedback.has_missing_stake {
             self.last_failure = Some(Failure { byte_count: self.byte_count, age_blocks: 0.0 });
         } else if feedback.load.omitted_share == 0.0 && feedback.slow_time <= min_time {
             // Size adds no measurable time, so the cause of the failure has ended.
@@ -165,10 +180,11 @@ impl Budget {
         } else if let Some(failure) = &mut self.last_failure {
             failure.age_blocks += 1.0;
         }
+        self.last_failure.take_if(|failure| failure.age_blocks > RETRY_BLOCKS);
     }
 
     /// Times give no warning of limits such as the queue of a link. So the budget levels off at a
-    /// size that has failed, and only then rises again, ever faster.
+    /// size that has failed before it rises again.
     fn compute_retry_limit(&self) -> f64 {
         self.last_failure.as_ref().map_or(f64::MAX, |failure| {
             let progress = failure.age_blocks / RETRY_BLOCKS - 1.0;

@@ -19,6 +19,8 @@ const CONGESTION_MEMORY_BLOCKS: u64 = 8;
 const PACED_PART_COUNT: usize = 12;
 /// Up to this height, chunks are omitted because validators are still starting.
 const LAST_STARTUP_HEIGHT: Height = Height(3);
+/// With more stake missing, producers and committees fail whatever the size of a chunk.
+const MAX_HARMLESS_MISSING_SHARE: f64 = 0.05;
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 
 /// How to build and send one chunk.
@@ -145,6 +147,8 @@ impl Planner {
             slow_time: own_time.max(load.estimate_slow_time()),
             lead_time: self.schedule.lead_time,
             is_near_capacity: load.is_congested() || self.schedule.has_long_lead(),
+            has_missing_stake: context.punctuality.compute_missing_share(&context.spec)
+                > MAX_HARMLESS_MISSING_SHARE,
             load,
         }
     }
@@ -172,7 +176,7 @@ impl Planner {
         if load.is_congested() {
             self.congested_until = height.saturating_add(CONGESTION_MEMORY_BLOCKS);
         }
-        // Omissions that smaller chunks may cure are no reason to add load.
+        // Omissions that smaller chunks may prevent are no reason to add load.
         let may_be_overloaded = if load.has_many_omissions() {
             load.is_congested() && !self.budget.is_minimal()
         } else {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use basalt_sim::{BlockRecord, FaultKind, Outage, Scenario, Simulation};
+use basalt_sim::{BlockRecord, FaultKind, Outage, Recipients, Scenario, Simulation, Workload};
 use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId};
 
 use crate::support::*;
@@ -50,4 +50,27 @@ fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResul
         simulation.run_until_recovered()?;
     }
     Ok(())
+}
+
+#[test]
+fn loss_of_a_region_leaves_budgets_that_hold_the_load() -> TestResult {
+    let workload =
+        Workload { requests_per_second: 40, max_batch_length: 80, recipients: Recipients::Uniform };
+    let mut simulation =
+        start_simulation(Scenario { account_count: 40_000, workload, ..Scenario::new(1, 48, 4) })?;
+    let blocks = finalize_blocks(&mut simulation, 5)?;
+    let chunks = &blocks[4].finalized.block.body.chunks;
+    let witness_bytes = chunks.iter().map(|chunk| chunk.witness_bytes).min().unwrap() as usize;
+    simulation.inject_fault(ISOLATION, (0..48).step_by(4).map(PeerId), 15 * SECOND);
+    for _ in 0..10 {
+        finalize_blocks(&mut simulation, 1)?;
+        for node in (1..48).step_by(4).map(PeerId) {
+            let byte_budget = simulation.get_status(node).unwrap().shards[0].byte_budget;
+            assert!(
+                2 * byte_budget > witness_bytes,
+                "byte_budget {byte_budget} for {witness_bytes}"
+            );
+        }
+    }
+    simulation.run_until_recovered()
 }
