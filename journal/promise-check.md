@@ -172,3 +172,14 @@ the simulator's safety and progress checks, the model check and the fault runner
 | The checker's P2 has a second bound above 4,096 seats | Exact for those sizes; the others keep theirs |
 | Network tests run over both transports, and the flooding test lost its wake-up message | Stricter |
 | The mandatory witness bound grew by 6 bytes | It counts the hint preamble; no fault test |
+
+## Repeat on 60fa011
+
+That commit changes chunk budgets and only adds a test. The 10,000 seeds and the 2,000 large ones passed. So did these
+runs of 120 s, in which all 300,023 transfers of the load were credited.
+
+| Seed | Validators, shards | Transport | Schedule | Rate | Other settings | Chunks without replacement |
+|---|---|---|---|---|---|---|
+| 23 | 16, 4 | TCP | every named step | 500 | | 0 |
+| 24 | 64, 8 | QUIC | every named step | 1,000 | hints | 270 of 888 |
+| 25 | 12, 3 | QUIC | random | 1,000 | snapshot interval 4, 200,000 accounts | 0 |
