@@ -142,15 +142,18 @@ multiples of 1,020 ms. A node inferred this from a block that was final before i
 | 776e73b | Fails | 1.86 s |
 | Continue if the last height started at a multiple | Fails: one node had started its heights at once, as overdue | Under 1.1 s |
 | Remember slewing until the schedules meet (e3470e8) | Passes | Under 1.1 s |
-| Add the proposer's wait, which the block shows (f359b72, kept) | Passes | 1.26 s in the first case, under 1.5 s in all |
+| Add the proposer's wait, which the block shows (f359b72) | Passes | 1.26 s in the first case, under 1.5 s in all |
+| Also add the time since the proposal arrived, and slew through the last 100 ms (kept) | Passes | Under 1.1 s |
 
 Remembering was dropped on reasoning, not on a measurement: a node that alone began to slew would stay off its
 peers' schedule for up to 50 blocks. The new test was written with a limit of 1.1 s, and f359b72 raised that to
-1.5 s, the jitter that the progress check allows. The progress check itself is unchanged. With the fix, the 10,000
-seeds, the 2,000 large ones and the 3,896 Byzantine ones with `--smallest-committee` pass.
+1.5 s, the jitter that the progress check allows. With f359b72, the 10,000 seeds, the 2,000 large ones and the 3,896
+Byzantine ones with `--smallest-committee` passed. A second model judged the raised limit to be a loosened fault test,
+restored 1.1 s and wrote the last design.
 
-Still open: during slewing, a node that is overdue once can stay so while blocks are slow. In seed 1287 one started
-its heights 400 ms before its peers, which shortens the window of the blocks that it proposes.
+Under f359b72 a node that was overdue once could stay so while blocks were slow: in seed 1287 one started its heights
+400 ms before its peers. The last design decides that from the proposer's start of the height instead of the node's
+own. No scripted test reproduces the old behavior; the one with a paused validator passes with both designs.
 
 ## Planted bugs
 

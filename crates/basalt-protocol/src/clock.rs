@@ -58,21 +58,34 @@ impl Context {
 
     /// Returns when the height after `head_block` starts: on schedule, but within about one block
     /// interval from now, whatever the clocks say. `height_start` must still be the head's.
-    pub fn compute_height_start(&self, head_block: &Block) -> Duration {
+    pub fn compute_height_start(
+        &self,
+        head_block: &Block,
+        proposal_received_at: Option<Duration>,
+    ) -> Duration {
         let network_time_ms = self.estimate_network_time_ms();
         let delay_ms = self.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
         let delay = Duration::from_millis(delay_ms);
         let interval = Duration::from_millis(self.spec.parameters().block_interval_ms.into());
-        let scheduled_interval = self.estimate_proposal_delay(head_block).saturating_add(delay);
-        if scheduled_interval <= interval + self.scale_ms(MAX_ESTIMATE_ERROR_MS) {
+        // Both bounds refer to the proposer's start of the height. With `height_start` in its place,
+        // a node that left its peers' schedule would stay off it.
+        let voting_time = self.now - proposal_received_at.unwrap_or(self.now);
+        let min_elapsed = self.estimate_proposal_delay(head_block) + voting_time;
+        let min_lead = min_elapsed.saturating_add(delay).saturating_sub(interval);
+        if min_lead.is_zero() {
             return self.now + delay;
         }
-        // The timestamps are unusable, so heights start at multiples of the slewed interval.
+        let max_error = self.scale_ms(MAX_ESTIMATE_ERROR_MS);
         let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
-        let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
-        let is_overdue =
-            self.now > self.height_start + phase + self.scale_ms(MAX_ESTIMATE_ERROR_MS);
-        if is_overdue { self.now } else { self.now + delay.min(slewed_interval - phase) }
+        let slewed_delay = if min_lead <= max_error {
+            (self.height_start + slewed_interval).saturating_sub(self.now)
+        } else {
+            // The timestamps are unusable, so heights start at multiples of the slewed interval.
+            let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
+            let is_overdue = min_elapsed > phase + max_error;
+            if is_overdue { Duration::ZERO } else { slewed_interval - phase }
+        };
+        self.now + delay.min(slewed_delay)
     }
 }
 

@@ -201,7 +201,8 @@ impl Node {
         self.server.publish_block(context, &finalized);
         self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
         context.advance_head(finalized.clone(), head.clone());
-        context.height_start = context.compute_height_start(&finalized.block);
+        context.height_start = context
+            .compute_height_start(&finalized.block, self.current.consensus.proposal_received_at);
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));

@@ -102,6 +102,8 @@ pub(crate) struct Consensus {
     candidates: Candidates,
     collector: Collector,
     pub monitor: ProposerMonitor,
+    /// When the latest justified proposal arrived.
+    pub proposal_received_at: Option<Duration>,
 }
 
 fn get_collectors(context: &Context, vote: Vote) -> Vec<ValidatorId> {
@@ -124,6 +126,7 @@ impl Consensus {
             candidates: Candidates::default(),
             collector: Collector::default(),
             monitor: ProposerMonitor::default(),
+            proposal_received_at: None,
         };
         if let Some((certificate, block)) = record.lock {
             consensus.prevote_certificates.insert(certificate.vote.round, certificate);

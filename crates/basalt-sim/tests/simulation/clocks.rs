@@ -140,9 +140,21 @@ fn blocks_stay_on_schedule_when_the_clocks_catch_up_with_the_timestamps() -> Tes
         simulation.run_for(15 * SECOND)?;
         for records in finalize_blocks(&mut simulation, 120)?.windows(2) {
             let interval = records[1].finalized_at - records[0].finalized_at;
-            // The progress check allows 500 ms of jitter.
-            assert!(interval < SECOND * 3 / 2, "offset_ms={offset_ms}, interval {interval:?}");
+            assert!(interval < SECOND * 11 / 10, "offset_ms={offset_ms}, interval {interval:?}");
         }
     }
     Ok(())
+}
+
+#[test]
+fn paused_validator_rejoins_the_schedule_while_timestamps_are_ahead() -> TestResult {
+    (0..5).into_par_iter().try_for_each(|phase_index| {
+        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let kind = FaultKind::ClockSkew { offset_ms: DAY_MS };
+        simulation.inject_fault(kind, (0..7).map(PeerId), 10 * SECOND);
+        simulation.run_for(15 * SECOND + SECOND * phase_index / 5)?;
+        simulation.inject_fault(FaultKind::Pause, [PeerId(0)], SECOND);
+        simulation.run_for(10 * SECOND)?;
+        check_schedule(&mut simulation, 20).map(drop)
+    })
 }
