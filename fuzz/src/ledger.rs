@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use basalt_runtime::testing::{TestLedger, derive_account_key};
 use basalt_runtime::{
     BuiltChunk, ExecutionError, ShardState, VerifiedBatch, VerifiedTransaction, WitnessError,
-    build_hinted_chunk, validate_witness, verify_snapshot_part,
+    build_chunk, validate_witness, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
 use basalt_types::{AccountId, Amount, Chunk, CurrencyId, Operation, ReceiptDelivery, ShardId};
@@ -56,8 +56,7 @@ pub fn build_witness_seeds() -> Seeds {
     let sign_transfer = |nonce| LEDGER.sign_transfer(AccountId(4), AccountId(8), 1, nonce);
     let transfers = Vec::from_iter((1000..1020).map(sign_transfer));
     let hinted =
-        build_hinted_chunk(&LEDGER.context, &LEDGER.states[0], &[], &transfers, usize::MAX, true)
-            .unwrap();
+        build_chunk(&LEDGER.context, &LEDGER.states[0], &[], &transfers, usize::MAX, true).unwrap();
     assert_eq!(hinted.chunk.body.transactions.len(), transfers.len());
     build_chunks().into_iter().chain([hinted]).map(|built| built.witness).collect()
 }

@@ -13,7 +13,7 @@ use basalt_protocol::{
 };
 use basalt_runtime::benchmarking::{Measurements, Sample, Workload, measure_hashing};
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
-use basalt_runtime::{ChunkContext, build_hinted_chunk, validate_witness};
+use basalt_runtime::{ChunkContext, build_chunk, validate_witness};
 use basalt_types::bls::ShareSigner;
 use basalt_types::ed25519::{compute_hints, has_ifma, verify_batch, verify_hinted_batch};
 use basalt_types::{BlsSecretKey, Hash, SignatureShare, Statement, ValidatorId};
@@ -91,15 +91,8 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
         let sample = workload.generate_sample(transfer_count, credit_count);
         let built = totals.record_time("build_chunk, us", || {
             let Sample { context, batches, candidates } = &sample;
-            build_hinted_chunk(
-                context,
-                workload.state(),
-                batches,
-                candidates,
-                usize::MAX,
-                has_hints,
-            )
-            .unwrap()
+            build_chunk(context, workload.state(), batches, candidates, usize::MAX, has_hints)
+                .unwrap()
         });
         let (header, witness) = (&built.chunk.header, built.witness.clone());
         assert_eq!(header.transaction_count as usize, transfer_count);

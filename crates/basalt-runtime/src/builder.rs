@@ -62,19 +62,9 @@ pub enum BuildError {
 ///
 /// The witness stays within `byte_budget`, with one exception: the mandatory batches, or else the
 /// oldest available batch, are always applied and do not reduce the transactions' reserve.
+/// With `has_hints`, it spends 64 bytes per transaction on a
+/// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
-    context: &ChunkContext,
-    state: &ShardState,
-    batches: &[Arc<VerifiedBatch>],
-    candidates: &[Arc<VerifiedTransaction>],
-    byte_budget: usize,
-) -> Result<BuiltChunk, BuildError> {
-    build_hinted_chunk(context, state, batches, candidates, byte_budget, false)
-}
-
-/// Like [`build_chunk`]. With `has_hints`, the witness spends 64 bytes of `byte_budget` per
-/// transaction on a [`basalt_types::ed25519::SignatureHint`].
-pub fn build_hinted_chunk(
     context: &ChunkContext,
     state: &ShardState,
     batches: &[Arc<VerifiedBatch>],

@@ -34,7 +34,7 @@ mod witness;
 mod witness_size;
 
 pub use account::{Account, AccountProof, AccountProofError, Authority, Balances};
-pub use builder::{BuildError, BuiltChunk, build_chunk, build_hinted_chunk};
+pub use builder::{BuildError, BuiltChunk, build_chunk};
 pub use execution::{ChunkContext, ExecutionError};
 pub use header_rules::HeaderError;
 pub use ledger::{

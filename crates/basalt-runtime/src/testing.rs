@@ -234,7 +234,7 @@ impl TestLedger {
         let mut candidates = candidates.to_vec();
         candidates.retain(|entry| self.spec().get_shard(entry.signed.transaction.from) == shard);
         let state = &self.states[shard.as_index()];
-        build_chunk(&self.context, state, &batches, &candidates, byte_budget)
+        build_chunk(&self.context, state, &batches, &candidates, byte_budget, false)
             .expect("every pending batch is available")
     }
 

@@ -51,6 +51,7 @@ impl TestChain {
             &[],
             &[],
             1 << 20,
+            false,
         );
         let header = built.unwrap().chunk.header;
         let seat_count = COMMITTEE_SIZE.seat_count;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::{BuiltChunk, build_hinted_chunk};
+use basalt_runtime::{BuiltChunk, build_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
@@ -99,7 +99,7 @@ impl Producer {
             // The state moves on if the height is finalized while the job waits for the lock.
             let is_current = state.summary() == chunk_context.ledger.shards()[shard.as_index()];
             let build = || {
-                build_hinted_chunk(
+                build_chunk(
                     &chunk_context,
                     state,
                     &batches,

@@ -48,7 +48,8 @@ impl Sample {
 
     /// Builds the chunk on `state` with the largest byte budget.
     pub fn build_chunk(&self, state: &ShardState) -> BuiltChunk {
-        build_chunk(&self.context, state, &self.batches, &self.candidates, usize::MAX).unwrap()
+        build_chunk(&self.context, state, &self.batches, &self.candidates, usize::MAX, false)
+            .unwrap()
     }
 
     /// Returns the sorted indexes of the leaves that the chunk touches.

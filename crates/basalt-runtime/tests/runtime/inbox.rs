@@ -36,7 +36,8 @@ fn list_applied_without(
 ) -> Result<Vec<BatchId>, BuildError> {
     let mut batches: Vec<Arc<VerifiedBatch>> = fixture.batches.values().rev().cloned().collect();
     batches.retain(|batch| batch.batch().id != withheld);
-    let built = build_chunk(&fixture.context, &fixture.states[0], &batches, &[], usize::MAX)?;
+    let built =
+        build_chunk(&fixture.context, &fixture.states[0], &batches, &[], usize::MAX, false)?;
     Ok(built.chunk.body.incoming.iter().map(|batch| batch.id).collect())
 }
 

@@ -5,8 +5,7 @@ use std::{ops::Range, sync::Arc};
 use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
 use basalt_runtime::{
     Account, BuiltChunk, ExecutionError, HeaderError, ShardState, WitnessError, WitnessLimitError,
-    build_hinted_chunk, compute_max_mandatory_witness_bytes, validate_witness,
-    validate_witness_limit,
+    build_chunk, compute_max_mandatory_witness_bytes, validate_witness, validate_witness_limit,
 };
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Parameters, ShardId};
 use proptest::prelude::*;
@@ -79,7 +78,7 @@ proptest! {
         let transfers: Vec<_> = (0..200).map(sign_transfer).collect();
         for has_hints in [false, true] {
             let (context, state) = (&fixture.context, &fixture.states[0]);
-            let built = build_hinted_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
+            let built = build_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
             prop_assert!((byte_budget.saturating_sub(400)..=byte_budget).contains(&built.witness.len()));
         }
     }
@@ -96,7 +95,7 @@ fn signature_hints_never_change_the_verdict() {
         Arc::make_mut(&mut transfers[7]).signed.signature.0[32] ^= u8::from(is_forged);
         let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX);
         let mut witness =
-            build_hinted_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap().witness;
+            build_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap().witness;
         assert_eq!(witness[hint_offsets.end..], plain.witness);
         let expected =
             if is_forged { Err(ExecutionError::InvalidSignature.into()) } else { Ok(plain.chunk) };
@@ -165,7 +164,7 @@ fn enforces_max_witness_bytes() {
         (0..100).map(|nonce| fixture.sign_transfer(AccountId(0), AccountId(1), 1, nonce)),
     );
     let (context, state) = (&fixture.context, &fixture.states[0]);
-    let hinted = build_hinted_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap();
+    let hinted = build_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap();
     assert!((3840..=4096).contains(&hinted.witness.len()));
     assert_eq!(validate_witness(context, &hinted.witness), Ok(hinted.chunk));
     let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX).witness;

@@ -54,7 +54,7 @@ impl Forger<'_> {
         }
         let candidates = self.list_candidates(&spec);
         let mut built =
-            build_chunk(&self.context, &self.state, &batches, &candidates, 1 << 20).ok()?;
+            build_chunk(&self.context, &self.state, &batches, &candidates, 1 << 20, false).ok()?;
         let built_hash = built.chunk.header.compute_hash();
         built.chunk.header.previous = previous;
         replace_bytes(&mut built.witness, &built_hash.0, &built.chunk.header.compute_hash().0)?;
