@@ -34,3 +34,40 @@ load, so the limit was the generator's signing loop.
 Pacing now starts only when slow certificates are 120 ms behind the median, and always decays. The old rule would
 have paced any network whose lead made its median early. At 200 Mbit/s the quarter network finalized 3,065/s with
 99.0% of chunks, or 190/s per shard against 57/s before.
+
+## At full size
+
+Two clusters, one 120 s run per cell. Each cell is the credit p99 and the share of chunks included.
+
+| Case | 776e73b | 17b15e0 |
+|---|---|---|
+| 25,000/s | 2.66 s; last certificate p99 380 ms, and 263 ms over 600 s | 2.63 s, 100%; 302 ms |
+| 100,000/s | 2.86 s, 100%, with the lead turned off | 2.85 s, 100%; the lead ended at 0 |
+| 150,000/s | 3.17 s, 99.99% | 3.04 s, 100% |
+| 175,000/s | | 20 to 61 s in three partitions, 99.87%. The fourth's disk was full of histories |
+| Region A lost | **37 s** | 4.62 s, 97.5% |
+| 200 Mbit/s | | 5,180/s, 94.0% |
+
+The lost region was a regression that the quarter network had not shown: omissions caused by the missing stake shrank the
+budgets. 60fa011 keeps them in that case. It gave 4.42 s, and lowered the p99 of the 30 s after a power loss from 3.85 to 3.40 s.
+
+At 200 Mbit/s the new budget rule trades as the earlier ones did (`distribution.md`): the rate is met and inclusion is one
+point short. The quarter network's 99.0% did not carry over. Throughput was 6,000 to 7,000/s from 15 to 45 s and then fell to
+about 4,100/s, so the budget probably overshoots and returns too slowly. No change was tried.
+
+The last certificate's p99 varies with the cluster. In the 60 s growth runs it is the maximum of 63 blocks, and was 436 and 437 ms.
+
+## Published runs
+
+Figures without a dagger in `docs/performance.md` are from 17b15e0. The others:
+
+| Commit | Figures |
+|---|---|
+| 776e73b | Reference network, except the committee sizes. The cluster was lost before its last audit, hence the rows without one |
+| cf7b587 | QUIC against TCP |
+| b4a9e9f, 4d4de91 | One machine (`one-machine.md`) |
+| 951d99c | The chunk check without IFMA |
+| 6d4f71d or earlier | Committee sizes, restarts, the one-hour run and proved reads |
+
+The payout with 4 shards is in `client-verification.md`. Two runs of the first cluster were lost because the generator's
+setup overran its start time.

@@ -102,8 +102,11 @@ connected no nodes, because its link proxies forward only TCP.
 ## Decision
 
 Neither wins everywhere, so the default is `auto`: QUIC, except on routes with an MTU of at least 16,000.
-That threshold is reasoned, and jumbo frames were not measured. Nor were 800 validators over QUIC, or snapshot
-transfers between regions.
+That threshold is reasoned, and jumbo frames were not measured. Nor were snapshot transfers between regions.
+
+One 120 s run of 776e73b had 800 validators over QUIC, with an MTU of 1500 on the routes. It finalized all 25,000/s
+with 99.87% of chunks and a credit p99 of 3.10 s, or 2.90 s without the first 35 s: after a start of all nodes the network
+took about 75 s to settle. A validator used 151 ms/s of CPU, against 101 over TCP with large packets, and at most 371 MB.
 
 A failed QUIC dial does not fall back to TCP. A paused process answers no QUIC packet while its kernel accepts
 TCP, so a pause would leave its connections on the slower transport for good.
