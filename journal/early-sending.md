@@ -52,8 +52,14 @@ The lost region was a regression that the quarter network had not shown: omissio
 budgets. 60fa011 keeps them in that case. It gave 4.42 s, and lowered the p99 of the 30 s after a power loss from 3.85 to 3.40 s.
 
 At 200 Mbit/s the new budget rule trades as the earlier ones did (`distribution.md`): the rate is met and inclusion is one
-point short. The quarter network's 99.0% did not carry over. Throughput was 6,000 to 7,000/s from 15 to 45 s and then fell to
-about 4,100/s, so the budget probably overshoots and returns too slowly. No change was tried.
+point short. The quarter network's 99.0% came from a short run. The first guess, a budget that overshoots, was wrong:
+omissions rose from 3% (blocks 20 to 39) to 13% (100 to 119) while witnesses shrank from about 85 to 60 kB. Two untested suspects:
+
+- Congestion is judged by the included chunks alone. Several blocks with 8 to 12 omissions had a p90 below the threshold,
+  so pacing decayed just when it was needed.
+- BBR's estimates may fall after repeated burst losses, which would explain the slow decline.
+
+No change was tried, since the lost region shows that one to the planner needs all fault runs repeated at full size.
 
 The last certificate's p99 varies with the cluster. In the 60 s growth runs it is the maximum of 63 blocks, and was 436 and 437 ms.
 
