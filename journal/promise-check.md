@@ -186,3 +186,43 @@ runs of 120 s, in which all 300,023 transfers of the load were credited.
 | 23 | 16, 4 | TCP | every named step | 500 | | 0 |
 | 24 | 64, 8 | QUIC | every named step | 1,000 | hints | 270 of 888 |
 | 25 | 12, 3 | QUIC | random | 1,000 | snapshot interval 4, 200,000 accounts | 0 |
+
+# Third check: 17b15e0
+
+A model that wrote none of the changes after 9224c7d reviewed them and repeated the check.
+
+## Fault runs
+
+Release builds on one machine with 32 cores, beside simulator runs. Each seed ran once. The checker and the audit
+found no violation, and every transfer of the load finished.
+
+| Seed | Validators, shards | Transport | Schedule | Seconds | Rate | Other settings | Transfers, reads checked |
+|---|---|---|---|---|---|---|---|
+| 26 | 16, 4 | TCP | every named step | 120 | 500 | | 64,833, 19,040 |
+| 27 | 64, 8 | QUIC | random | 200 | 1,000 | hints; 231 of 1,078 chunks without replacement | 204,450, 21,741 |
+| 28 | 10, 3 | TCP | pause, slow, wipe, one-way, rollback, kill-all | 200 | 500 | `contention`, snapshot interval 2 | 105,984, 21,988 |
+
+## Review of 654ad10
+
+**No test was loosened** in 9224c7d..17b15e0. One limit fell from 1.5 s to 1.1 s, one test is new, and the other
+changes follow the signature of `build_chunk`. Reading `compute_height_start` showed no panic or overflow.
+
+**Defect: a faulty proposer raises the block rate.** A block that omits a chunk, or has a false `certified_after_ms`,
+claims a wait of 600 ms. If it was proposed without that wait, honest nodes can judge the next height overdue and start
+it at once. Slewing recovers only 20 ms per block, so the timestamps move ever further ahead of the clocks, and
+expiry heights arrive early. The simulator's safety checks still passed.
+
+The measurements used temporary simulator scenarios:
+
+- **Faulty proposers** drop their block's last chunk: 13 validators, one and four regions, seeds 1 to 3. Without
+  them, 300 heights take 300.0 s in every design, and the starts of a height are within 1 ms.
+- **180 fault cases** of 7 validators: kills, a wipe, pauses, isolation and a halt, with clocks that had been 0 s,
+  1.8 s or a day ahead, with and without missing chunks. A height is *split* if its starts are over 50 ms apart.
+
+| Design | 300 heights, 1 faulty | 300 heights, 4 faulty | Most consecutive split heights in the fault cases |
+|---|---|---|---|
+| 654ad10 reverted | 299.7 to 300.0 s | 299.9 s | 13 |
+| 17b15e0 | 275.9 to 288.7 s | 205.1 to 234.6 s | 2 |
+| Proposed: overdue only if also so by the node's own `height_start` | 299.7 to 300.0 s | 299.9 s | 3 |
+
+The proposed design passed the `clocks` tests, seeds 0 to 9,999 and the large seed 1287. It is not part of 17b15e0.
