@@ -82,7 +82,9 @@ impl Context {
         } else {
             // The timestamps are unusable, so heights start at multiples of the slewed interval.
             let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
-            let is_overdue = min_elapsed > phase + max_error;
+            // A faulty proposer can overstate `min_elapsed`, which must not raise the block rate.
+            let own_elapsed = self.now.saturating_sub(self.height_start);
+            let is_overdue = min_elapsed.min(own_elapsed) > phase + max_error;
             if is_overdue { Duration::ZERO } else { slewed_interval - phase }
         };
         self.now + delay.min(slewed_delay)

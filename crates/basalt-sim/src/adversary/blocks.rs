@@ -77,6 +77,10 @@ impl Adversary {
                 }
             }
         }
+        if self.plan.overstates_certificate_times {
+            let timeout_ms = self.spec.parameters().endorsement_timeout_ms as u16;
+            body.chunks.iter_mut().for_each(|chunk| chunk.certified_after_ms = timeout_ms);
+        }
         let reveal = Statement::SeedReveal { height: header.height };
         let is_base_proposer = head.duties().get_base_proposer() == proposer;
         body.seed_reveal =

@@ -84,6 +84,8 @@ pub struct AdversaryPlan {
     pub waits_for_capture: bool,
     /// Sends forged chunks to the committee with the fewest members instead of the most.
     pub targets_smallest_committee: bool,
+    /// Forged proposals also claim that every certificate arrived at the endorsement timeout.
+    pub overstates_certificate_times: bool,
 }
 
 /// A message with its sender and recipients.

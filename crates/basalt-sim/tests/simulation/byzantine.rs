@@ -21,6 +21,7 @@ fn build_scenario(behavior: Behavior) -> Scenario {
         probability: 1.0,
         waits_for_capture: false,
         targets_smallest_committee: false,
+        overstates_certificate_times: false,
     };
     scenario
 }

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use basalt_protocol::Message;
-use basalt_sim::{Fault, FaultKind, Scenario, Simulation, Violation};
-use basalt_types::PeerId;
+use basalt_sim::{Behavior, Fault, FaultKind, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -156,5 +156,23 @@ fn paused_validator_rejoins_the_schedule_while_timestamps_are_ahead() -> TestRes
         simulation.inject_fault(FaultKind::Pause, [PeerId(0)], SECOND);
         simulation.run_for(10 * SECOND)?;
         check_schedule(&mut simulation, 20).map(drop)
+    })
+}
+
+#[test]
+fn false_certificate_times_do_not_raise_the_block_rate() -> TestResult {
+    [1, 4].into_par_iter().try_for_each(|region_count| {
+        let mut scenario = Scenario::new(1, 13, 2);
+        scenario.region_count = region_count;
+        scenario.adversary.validators = (0..4).map(ValidatorId).collect();
+        scenario.adversary.behaviors = vec![Behavior::FalseAbsence];
+        scenario.adversary.probability = 1.0;
+        scenario.adversary.overstates_certificate_times = true;
+        let mut simulation = start_simulation(scenario)?;
+        finalize_blocks(&mut simulation, 5)?;
+        let records = finalize_blocks(&mut simulation, 101)?;
+        let elapsed = records[100].finalized_at - records[0].finalized_at;
+        assert!(elapsed > 99 * SECOND, "region_count={region_count}: 100 blocks in {elapsed:?}");
+        Ok(())
     })
 }
