@@ -45,6 +45,10 @@ At capacity a transfer costs 0.51 ms of CPU time, against 2.3 ms in the baseline
 on a quiet host and failed on a contended one, where the generator also fell behind (submit delay p99 9.6 s).
 Series F repeats 54,000/s after later changes to the clock.
 
+A further machine alternated two commits at 54,000/s, with full 120 s warm-ups. Credit p99 was 4,489 (warm-up, the
+machine's first run), **3,544**, 2,774 and 2,772 ms for 9224c7d, and 2,755 (warm-up), 2,793, 2,748 and 2,753 ms for 17b15e0.
+Their witness paths are the same, so over all series 54,000/s held in 11 of 12 timed runs.
+
 ## Each change by itself
 
 2cec9b9 was offered 50,000/s for 30 s, with one change turned off at a time, alternating with the defaults. The

@@ -225,4 +225,5 @@ The measurements used temporary simulator scenarios:
 | 17b15e0 | 275.9 to 288.7 s | 205.1 to 234.6 s | 2 |
 | Proposed: overdue only if also so by the node's own `height_start` | 299.7 to 300.0 s | 299.9 s | 3 |
 
-The proposed design passed the `clocks` tests, seeds 0 to 9,999 and the large seed 1287. It is not part of 17b15e0.
+The proposed design passed the `clocks` tests, seeds 0 to 9,999 and the large seed 1287. 6b83d56 adopts it, with a test
+in which 100 blocks took 71 and 73 s before.
