@@ -227,3 +227,32 @@ The measurements used temporary simulator scenarios:
 
 The proposed design passed the `clocks` tests, seeds 0 to 9,999 and the large seed 1287. 6b83d56 adopts it, with a test
 in which 100 blocks took 71 and 73 s before.
+
+# Fourth check: 6b83d56
+
+A model that did not write that commit reviewed it, repeated the check and found no defect.
+
+## Review
+
+**No test was loosened** in 17b15e0..6b83d56. One test is new, and only it enables the new adversary option.
+
+**The new test covers the defect** through a false `certified_after_ms`. It omits no chunk, so a temporary variant
+did that instead. The table has the time of 100 blocks with one and four regions; the test requires over 99 s.
+
+| 4 of 13 validators propose | Fix disabled | 6b83d56 |
+|---|---|---|
+| `certified_after_ms` of 600 (the test) | 71.4 s, 73.1 s | 100.0 s, 100.1 s |
+| Blocks without their last chunk | 71.4 s, 74.1 s | 100.0 s, 99.9 s |
+| `certified_after_ms` of 0, 50, 100, 200, 300 or 450, or random up to 600 | Not run | 99.9 to 100.1 s |
+
+## Fault runs
+
+Release builds on one machine with 32 cores, beside builds and other tests. Each seed ran once, and runs 29 and 31
+overlapped. The checker and the audit found no violation, and every transfer of the load finished. These runs have no
+Byzantine proposer.
+
+| Seed | Validators, shards | Transport | Schedule | Seconds | Rate | Other settings | Transfers, reads checked |
+|---|---|---|---|---|---|---|---|
+| 29 | 16, 4 | TCP | every named step | 120 | 500 | | 64,546, 17,893 |
+| 30 | 64, 8 | QUIC | random | 180 | 1,000 | hints; 188 of 930 chunks without replacement | 184,250, 20,624 |
+| 31 | 13, 3 | QUIC | kill-shard, slow, pause, rollback, one-way, wipe, kill-all | 180 | 500 | `contention`; 72,631 transfers of the load declined | 95,586, 18,018 |
