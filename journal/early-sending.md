@@ -65,7 +65,7 @@ The last certificate's p99 varies with the cluster. In the 60 s growth runs it i
 
 ## Published runs
 
-Figures without a dagger in `docs/performance.md` are from 17b15e0. The only later change to the node, 6b83d56,
+Figures without a dagger in `docs/performance.md` are from 17b15e0. The only later change in behavior, 6b83d56,
 affects heights that start before their timestamps. The others:
 
 | Commit | Figures |

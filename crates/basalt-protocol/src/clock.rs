@@ -83,7 +83,7 @@ impl Context {
             // The timestamps are unusable, so heights start at multiples of the slewed interval.
             let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
             // A faulty proposer can overstate `min_elapsed`, which must not raise the block rate.
-            let own_elapsed = self.now.saturating_sub(self.height_start);
+            let own_elapsed = self.get_time_since_height_start();
             let is_overdue = min_elapsed.min(own_elapsed) > phase + max_error;
             if is_overdue { Duration::ZERO } else { slewed_interval - phase }
         };

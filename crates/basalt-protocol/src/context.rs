@@ -154,6 +154,11 @@ impl Context {
         )
     }
 
+    /// Returns zero before the height starts.
+    pub fn get_time_since_height_start(&self) -> Duration {
+        self.now.saturating_sub(self.height_start)
+    }
+
     /// Returns when the first proposer stops waiting for certificates.
     pub fn get_endorsement_deadline(&self) -> Duration {
         self.height_start
@@ -211,10 +216,7 @@ impl Context {
     }
 
     pub fn report_step(&mut self, step: HeightStep) {
-        self.report_event(Event::StepReached {
-            step,
-            elapsed: self.now.saturating_sub(self.height_start),
-        });
+        self.report_event(Event::StepReached { step, elapsed: self.get_time_since_height_start() });
     }
 
     /// Runs `work` on `lane`, then `finish` on the event loop.

@@ -35,6 +35,20 @@ impl Balances {
         }
     }
 
+    /// Adds `amount`. Returns `None` and changes nothing if the balance would overflow.
+    #[must_use]
+    pub(crate) fn add_amount(&mut self, currency: CurrencyId, amount: Amount) -> Option<()> {
+        self.set(currency, Amount(self.get(currency).0.checked_add(amount.0)?));
+        Some(())
+    }
+
+    /// Subtracts `amount`. Returns `None` and changes nothing if it exceeds the balance.
+    #[must_use]
+    pub(crate) fn subtract_amount(&mut self, currency: CurrencyId, amount: Amount) -> Option<()> {
+        self.set(currency, Amount(self.get(currency).0.checked_sub(amount.0)?));
+        Some(())
+    }
+
     /// Iterates over the nonzero balances in currency order.
     pub fn iter(&self) -> impl Iterator<Item = (CurrencyId, Amount)> {
         let nonzero = self.0.iter().enumerate().filter(|(_, amount)| **amount > 0);

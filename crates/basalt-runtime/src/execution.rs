@@ -9,9 +9,9 @@ use std::sync::Arc;
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, Amount, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash,
-    HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch,
-    ShardId, ShardSummary, SignedTransaction, Transaction,
+    AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash, HashDomain,
+    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch, ShardId,
+    ShardSummary, SignedTransaction, Transaction,
 };
 use foldhash::HashMap;
 
@@ -255,10 +255,7 @@ impl Executor<'_> {
         let mut add_amount = || {
             self.input.spec.genesis().currencies.get(credit.currency.as_index())?;
             let position = self.find_position(credit.account)?;
-            let balances = &mut self.state.leaves[position].balances;
-            let sum = balances.get(credit.currency).0.checked_add(credit.amount.0)?;
-            balances.set(credit.currency, Amount(sum));
-            Some(())
+            self.state.leaves[position].balances.add_amount(credit.currency, credit.amount)
         };
         add_amount().ok_or(ExecutionError::Credit { credit })
     }
@@ -305,10 +302,9 @@ impl Executor<'_> {
         credit: Credit,
     ) -> Result<Outcome, ExecutionError> {
         let balances = &mut self.state.leaves[sender_position].balances;
-        let Some(remainder) = balances.get(credit.currency).0.checked_sub(credit.amount.0) else {
+        if balances.subtract_amount(credit.currency, credit.amount).is_none() {
             return Ok(Outcome::Declined(DeclineReason::InsufficientFunds));
-        };
-        balances.set(credit.currency, Amount(remainder));
+        }
         if self.input.spec.get_shard(credit.account) == self.input.shard {
             self.apply_credit(credit)?;
         }

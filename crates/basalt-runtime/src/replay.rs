@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use basalt_trie::Trie;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Chunk, ChunkPointer, Credit, Hash, Operation, Outcome,
-    ShardSummary,
+    AccountId, ChainSpec, Chunk, ChunkPointer, Credit, Hash, Operation, Outcome, ShardSummary,
 };
 
 use crate::account::hash_accounts;
@@ -84,8 +83,7 @@ impl SubtreeReplay {
             match (&transaction.operation, outcome) {
                 (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
                     if let Some(Account { balances, .. }) = sender {
-                        let remainder = balances.get(currency).0.checked_sub(amount.0)?;
-                        balances.set(currency, Amount(remainder));
+                        balances.subtract_amount(currency, amount)?;
                     }
                     if spec.get_shard(to) == header.shard {
                         self.apply_credit(spec, Credit { account: to, currency, amount })?;
@@ -130,9 +128,6 @@ impl SubtreeReplay {
 
     fn apply_credit(&mut self, spec: &ChainSpec, credit: Credit) -> Option<()> {
         let Some(position) = self.find_position(spec, credit.account) else { return Some(()) };
-        let balances = &mut self.accounts.get_mut(position)?.balances;
-        let sum = balances.get(credit.currency).0.checked_add(credit.amount.0)?;
-        balances.set(credit.currency, Amount(sum));
-        Some(())
+        self.accounts.get_mut(position)?.balances.add_amount(credit.currency, credit.amount)
     }
 }

@@ -46,7 +46,7 @@ impl Assembler {
         {
             return;
         }
-        let elapsed_ms = context.now.saturating_sub(context.height_start).as_millis();
+        let elapsed_ms = context.get_time_since_height_start().as_millis();
         chunk.certified_after_ms = elapsed_ms.try_into().unwrap_or(u16::MAX);
         match context.head.validate_chunk(&chunk) {
             Ok(claim) => self.unverified.push(Offer { aggregator: from, chunk, claim }),

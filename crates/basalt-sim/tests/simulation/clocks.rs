@@ -134,9 +134,7 @@ fn blocks_stay_on_schedule_when_the_clocks_catch_up_with_the_timestamps() -> Tes
             10 * SECOND,
         );
         // A block that waits for a missing chunk can be final after its timestamp despite an early start.
-        simulation.set_interceptor(build_filter(|_, _, message| {
-            find_manifest(message).is_none().then_some(Duration::ZERO)
-        }));
+        simulation.set_interceptor(drop_witnesses(|_| true));
         simulation.run_for(15 * SECOND)?;
         for records in finalize_blocks(&mut simulation, 120)?.windows(2) {
             let interval = records[1].finalized_at - records[0].finalized_at;
