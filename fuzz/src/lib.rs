@@ -14,10 +14,10 @@ mod target;
 mod text_files;
 
 #[allow(dead_code)]
-#[path = "../../crates/basalt-chain/tests/chain/fixture.rs"]
+#[path = "../../crates/core/chain/tests/chain/fixture.rs"]
 mod test_chain;
 #[allow(dead_code)]
-#[path = "../../crates/basalt-gateway/tests/api/cluster.rs"]
+#[path = "../../crates/node/gateway/tests/api/cluster.rs"]
 mod test_cluster;
 
 use basalt_network::fuzzing as frames;

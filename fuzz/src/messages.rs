@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_protocol::{
     HeadReply, HeightMessage, Manifest, Message, PartLayout, Proposal, Request, SignedVote,
-    Standing, WitnessPart, decode_witness, encode_witness,
+    VotingState, WitnessPart, decode_witness, encode_witness,
 };
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
@@ -74,8 +74,12 @@ pub fn build_message_seeds() -> Seeds {
         Request::SnapshotOffer { shard },
         Request::SnapshotPart { shard, height, index: 0 },
     ];
-    let reply =
-        HeadReply { nonce: 1, height, standing: Standing::Voting, latest_vote: Some(signed) };
+    let reply = HeadReply {
+        nonce: 1,
+        height,
+        voting_state: VotingState::Voting,
+        latest_vote: Some(signed),
+    };
     let height_messages = build_height_messages(&block, signed);
     let mut messages = vec![
         Message::Transactions { shard, transactions: chunk.body.transactions.clone() },

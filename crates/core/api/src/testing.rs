@@ -1,0 +1,59 @@
+//! Finalized blocks for the tests of API servers and clients. Commits are valid; certificates are not.
+
+use std::sync::Arc;
+
+use basalt_runtime::build_shards_trie;
+use basalt_runtime::testing::{TestLedger, derive_consensus_key};
+use basalt_types::bls::ShareSigner;
+use basalt_types::{
+    AggregateSignature, BLOCK_VERSION, Bitmap, Block, BlockBody, BlockHeader, BlsSignature,
+    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, IncludedChunk, Round, SigningPayload,
+    ValidatorId, Vote, VoteKind,
+};
+
+/// Builds the block of `chunks`, which `ledger` has just included, and makes it the parent of the
+/// next chunks. The first `signer_count` validators sign it.
+pub fn finalize_chunks<'a>(
+    ledger: &mut TestLedger,
+    parent_hash: Hash,
+    chunks: impl IntoIterator<Item = &'a Chunk>,
+    signer_count: usize,
+) -> FinalizedBlock {
+    let chunks = chunks.into_iter().map(|chunk| IncludedChunk {
+        header: chunk.header.clone(),
+        seat_count: 4,
+        endorsements: AggregateSignature {
+            signers: Bitmap::from_indexes(4, 0..3),
+            signature: BlsSignature([0; 48]),
+        },
+        witness_bytes: 700,
+        certified_after_ms: 250,
+    });
+    let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
+    let height = ledger.ledger().height();
+    let header = BlockHeader {
+        version: BLOCK_VERSION,
+        epoch: 0,
+        height,
+        parent_hash,
+        timestamp_ms: height.0 * 1000,
+        proposer: ValidatorId(0),
+        body_hash: body.compute_hash(),
+        shards_root: build_shards_trie(ledger.ledger().shards()).root(),
+        chain_state_hash: Hash::default(),
+    };
+    ledger.context.parent_hash = header.compute_hash();
+    let commit = sign_commit(ledger.spec(), &header, signer_count);
+    FinalizedBlock { block: Arc::new(Block { header, body }), commit }
+}
+
+fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) -> Commit {
+    let (height, round) = (header.height, Round(0));
+    let vote = Vote { height, round, kind: VoteKind::Precommit(header.compute_hash()) };
+    let digest = SigningPayload::Vote(vote).compute_digest(spec.chain_id());
+    let signers = spec.iter_validators().take(signer_count);
+    let shares = Vec::from_iter(signers.map(|id| derive_consensus_key(id).sign_share(&digest)));
+    let signers = Bitmap::from_indexes(spec.validator_count(), 0..signer_count);
+    let signature = spec.scheme().aggregate_shares(&shares).expect("the shares are valid");
+    Commit { round, precommits: AggregateSignature { signers, signature } }
+}

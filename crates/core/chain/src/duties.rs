@@ -1,0 +1,213 @@
+//! The assignment of validators to the duties of one height.
+//!
+//! The duties of height `h` follow from the state after block `h - 2`, so every node knows them
+//! one height in advance. The base proposer and the committees depend on the seed alone. All
+//! other duties pass over absent validators.
+
+use std::sync::{Arc, OnceLock};
+
+use basalt_types::{Bitmap, Hash, Height, Round, ShardId, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::draw::{
+    Purpose, StakeTable, draw_fraction, generate_fractions, generate_spaced_fractions,
+    scale_fraction,
+};
+use crate::{Committee, Topology};
+
+/// Number of regions, largest first, that get a vote collector.
+const MAX_COLLECTOR_REGIONS: usize = 4;
+const MIN_COLLECTOR_COUNT: usize = 3;
+/// Bounds the search for a validator that differs from earlier draws.
+const MAX_REDRAW_COUNT: usize = 16;
+/// Rounds are grouped by this number, and a group avoids repeating a proposer.
+const DISTINCT_PROPOSER_ROUNDS: u32 = 8;
+/// A region with fewer present validators leaves relaying to the whole network.
+const MIN_REGIONAL_RELAY_COUNT: usize = 16;
+
+/// The inputs from which the duties of one height are drawn.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DrawInput {
+    pub seed: Hash,
+    pub absent: Bitmap,
+}
+
+/// Who does what at one height.
+#[derive(Debug)]
+pub struct Duties {
+    topology: Arc<Topology>,
+    height: Height,
+    input: DrawInput,
+    present: StakeTable,
+    present_by_region: Vec<StakeTable>,
+    chunk_producers: Vec<ValidatorId>,
+    regional_aggregators: Vec<ValidatorId>,
+    /// Indexed by shard, then by committee size.
+    committees: Vec<Vec<OnceLock<Committee>>>,
+}
+
+impl Duties {
+    pub(crate) fn new(topology: Arc<Topology>, height: Height, input: DrawInput) -> Self {
+        let spec = topology.spec.clone();
+        let filter_present = |table: &StakeTable| {
+            let validators = table.validators().iter().copied();
+            StakeTable::new(&spec, validators.filter(|id| !input.absent.contains(id.as_index())))
+        };
+        let size_count = spec.genesis().committee_sizes.len();
+        let mut duties = Self {
+            present: filter_present(&topology.all_validators),
+            present_by_region: topology.regions.iter().map(filter_present).collect(),
+            chunk_producers: Vec::new(),
+            regional_aggregators: Vec::new(),
+            committees: vec![vec![OnceLock::new(); size_count]; spec.shard_count().into()],
+            topology,
+            height,
+            input,
+        };
+        duties.chunk_producers =
+            spec.iter_shards().map(|shard| duties.predict_chunk_producer(shard, height)).collect();
+        let region = &duties.present_by_region
+            [duties.topology.get_region_index(duties.get_proposer(Round(0)))];
+        let fractions = generate_spaced_fractions(&duties.input.seed, Purpose::Aggregators);
+        duties.regional_aggregators = fractions
+            .take(spec.shard_count().into())
+            .map(|fraction| region.select_validator(fraction))
+            .collect();
+        duties
+    }
+
+    /// The height that the duties belong to.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Returns whether `validator` has recently acknowledged blocks on time.
+    pub fn is_present(&self, validator: ValidatorId) -> bool {
+        !self.input.absent.contains(validator.as_index())
+    }
+
+    /// Returns the only validator that may contribute to the seed at this height.
+    pub fn get_base_proposer(&self) -> ValidatorId {
+        let fraction = draw_fraction(&self.input.seed, Purpose::BaseProposer);
+        self.topology.all_validators.select_validator(fraction)
+    }
+
+    /// Returns the block proposer of `round`.
+    pub fn get_proposer(&self, round: Round) -> ValidatorId {
+        let mut failed = Vec::new();
+        for earlier in round.0 - round.0 % DISTINCT_PROPOSER_ROUNDS..round.0 {
+            failed.push(self.draw_proposer(Round(earlier), &failed));
+        }
+        self.draw_proposer(round, &failed)
+    }
+
+    /// Draws the proposer of `round`, avoiding the `failed` proposers of earlier rounds.
+    fn draw_proposer(&self, round: Round, failed: &[ValidatorId]) -> ValidatorId {
+        let draws = || self.draw_present(Purpose::Proposer(round));
+        let get_region = |id| self.topology.get_region_index(id);
+        let preferred = match round.0 {
+            0 => Some(self.get_base_proposer()).filter(|&base| self.is_present(base)),
+            // Round 0 may have failed because its proposer's whole region is unreachable.
+            1 => draws().find(|&id| get_region(id) != get_region(failed[0])),
+            _ => None,
+        };
+        let untried = preferred.or_else(|| draws().find(|id| !failed.contains(id)));
+        untried.or_else(|| draws().next()).expect("two-thirds of stake is always present")
+    }
+
+    /// Returns the validators that aggregate the votes of `round`: the proposer and one validator
+    /// in each other large region. Voters act on the first certificate that reaches them.
+    pub fn get_collectors(&self, round: Round) -> Vec<ValidatorId> {
+        let proposer = self.get_proposer(round);
+        let mut collectors = vec![proposer];
+        let fraction = draw_fraction(&self.input.seed, Purpose::Collectors(round));
+        for (index, region) in self.present_by_region.iter().enumerate().take(MAX_COLLECTOR_REGIONS)
+        {
+            if index != self.topology.get_region_index(proposer) && region.total_stake() > 0 {
+                collectors.push(region.select_validator(fraction));
+            }
+        }
+        for validator in self.draw_present(Purpose::Collectors(round)) {
+            if collectors.len() < MIN_COLLECTOR_COUNT && !collectors.contains(&validator) {
+                collectors.push(validator);
+            }
+        }
+        collectors
+    }
+
+    /// Returns the replica that builds the chunk of `shard`.
+    pub fn get_chunk_producer(&self, shard: ShardId) -> ValidatorId {
+        self.chunk_producers[shard.as_index()]
+    }
+
+    /// Returns the chunk producer of `shard` at `height`, provided participation does not change.
+    ///
+    /// The turn rotates over regions first, so each region produces an equal share of every
+    /// height's chunks and consecutive producers do not fail together.
+    pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
+        let mut candidates = self.topology.spec.get_replicas(shard).to_vec();
+        if candidates.iter().any(|&replica| self.is_present(replica)) {
+            candidates.retain(|&replica| self.is_present(replica));
+        }
+        let get_region = |validator: &ValidatorId| self.topology.get_region_index(*validator);
+        candidates.sort_by_key(get_region);
+        let regions: Vec<_> =
+            candidates.chunk_by(|left, right| get_region(left) == get_region(right)).collect();
+        let turn = height.saturating_add(shard.0.into()).0 as usize;
+        let region = regions[turn % regions.len()];
+        region[turn / regions.len() % region.len()]
+    }
+
+    /// Returns the validators that turn the endorsements of `shard` into a certificate: one in the
+    /// region of the first proposer, and the chunk producer as a backup. They may coincide.
+    pub fn get_aggregators(&self, shard: ShardId) -> [ValidatorId; 2] {
+        [self.regional_aggregators[shard.as_index()], self.get_chunk_producer(shard)]
+    }
+
+    /// Returns the relay of each of the first `part_count` witness parts of `shard`. Relays are in
+    /// the producer's region, so a part crosses between regions at most once.
+    pub fn get_relays(&self, shard: ShardId, part_count: usize) -> Vec<ValidatorId> {
+        let region_index = self.topology.get_region_index(self.get_chunk_producer(shard));
+        let mut table = &self.present_by_region[region_index];
+        let is_regional = table.validators().len() >= MIN_REGIONAL_RELAY_COUNT;
+        if !is_regional {
+            table = &self.present;
+        }
+        let count_sharing = |producers: &[ValidatorId]| {
+            let shares_table = |id: &&ValidatorId| {
+                !is_regional || self.topology.get_region_index(**id) == region_index
+            };
+            producers.iter().filter(shares_table).count()
+        };
+        // The table is cut into one slice per shard. For each part index the shards take different
+        // slices. Successive indexes are evenly spaced over the slices and within a slice.
+        let slice_count = count_sharing(&self.chunk_producers) as u64;
+        let first_slice = count_sharing(&self.chunk_producers[..shard.as_index()]) as u64;
+        generate_spaced_fractions(&self.input.seed, Purpose::Relays)
+            .map(|fraction| {
+                let slice = (first_slice + scale_fraction(fraction, slice_count)) % slice_count;
+                u64::MAX / slice_count * slice + fraction / slice_count
+            })
+            .map(|fraction| table.select_validator(fraction))
+            .take(part_count)
+            .collect()
+    }
+
+    /// Returns the committee of `shard` with `seat_count` seats, if the genesis permits both.
+    pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<&Committee> {
+        let sizes = &self.topology.spec.genesis().committee_sizes;
+        let size_index = sizes.iter().position(|size| size.seat_count == seat_count)?;
+        let draw = || Committee::draw(&self.topology, &self.input.seed, shard, sizes[size_index]);
+        Some(self.committees.get(shard.as_index())?[size_index].get_or_init(draw))
+    }
+
+    /// Returns the present validator at `fraction / 2^64` of the present stake.
+    pub fn select_present(&self, fraction: u64) -> ValidatorId {
+        self.present.select_validator(fraction)
+    }
+
+    fn draw_present(&self, purpose: Purpose) -> impl Iterator<Item = ValidatorId> + '_ {
+        let fractions = generate_fractions(&self.input.seed, purpose).take(MAX_REDRAW_COUNT);
+        fractions.map(|fraction| self.select_present(fraction))
+    }
+}

@@ -1,0 +1,242 @@
+//! The latest block of a chain, and the construction and validation of its successor.
+
+use std::sync::Arc;
+
+use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
+use basalt_types::bls::AggregateClaim;
+use basalt_types::encoding::decode;
+use basalt_types::{
+    BLOCK_VERSION, Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height,
+    IncludedChunk, ShardId, SigningPayload, ValidatorId,
+};
+
+use crate::error::check_hash;
+use crate::{BlockError, ChainState, Duties, Topology};
+
+/// A block's hash, the state after it, and the duties of the two heights that follow.
+#[derive(Debug)]
+pub struct ChainHead {
+    topology: Arc<Topology>,
+    hash: Hash,
+    timestamp_ms: u64,
+    state: ChainState,
+    duties: [Arc<Duties>; 2],
+}
+
+fn draw_duties(topology: &Arc<Topology>, state: &ChainState, input_index: usize) -> Arc<Duties> {
+    let height = state.height().saturating_add(input_index as u64 + 1);
+    Arc::new(Duties::new(topology.clone(), height, state.draw_inputs[input_index].clone()))
+}
+
+impl ChainHead {
+    /// Returns the head at height 0, whose hash is the chain id.
+    pub fn from_genesis(spec: Arc<ChainSpec>) -> Self {
+        let (hash, state) = (*spec.chain_id(), ChainState::from_genesis(&spec));
+        Self::from_state(spec, hash, 0, state)
+    }
+
+    /// Returns the head at `header`, which the caller must know to be finalized.
+    pub fn from_checkpoint(
+        spec: Arc<ChainSpec>,
+        header: &BlockHeader,
+        checkpoint: &[u8],
+    ) -> Result<Self, BlockError> {
+        let state: ChainState = decode(checkpoint)?;
+        check_hash("chain_state_hash", state.compute_hash(), header.chain_state_hash)?;
+        Ok(Self::from_state(spec, header.compute_hash(), header.timestamp_ms, state))
+    }
+
+    fn from_state(spec: Arc<ChainSpec>, hash: Hash, timestamp_ms: u64, state: ChainState) -> Self {
+        let topology = Arc::new(Topology::new(spec));
+        let duties = [0, 1].map(|input_index| draw_duties(&topology, &state, input_index));
+        Self { topology, hash, timestamp_ms, state, duties }
+    }
+
+    /// The chain's description.
+    pub fn spec(&self) -> &Arc<ChainSpec> {
+        &self.topology.spec
+    }
+
+    /// The validators' regions.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Height of the block.
+    pub fn height(&self) -> Height {
+        self.state.height()
+    }
+
+    /// Hash of the block.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The state after the block.
+    pub fn state(&self) -> &ChainState {
+        &self.state
+    }
+
+    /// Shard summaries and inboxes after the block.
+    pub fn ledger(&self) -> &Arc<LedgerState> {
+        self.state.ledger()
+    }
+
+    /// Duties of the next height.
+    pub fn duties(&self) -> &Arc<Duties> {
+        &self.duties[0]
+    }
+
+    /// Returns the chunk producer of `shard` at a `height` above this block. The result is exact
+    /// for the next two heights and a prediction beyond them.
+    pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
+        match self.duties.iter().find(|duties| duties.height() == height) {
+            Some(duties) => duties.get_chunk_producer(shard),
+            None => self.duties[1].predict_chunk_producer(shard, height),
+        }
+    }
+
+    /// Returns the scheduled start of the next height, which is its lowest valid timestamp.
+    pub fn get_next_timestamp_ms(&self) -> u64 {
+        self.timestamp_ms.saturating_add(self.spec().parameters().block_interval_ms.into())
+    }
+
+    /// Returns what building or validating a chunk of the next height needs.
+    pub fn get_chunk_context(&self) -> ChunkContext {
+        ChunkContext {
+            spec: self.spec().clone(),
+            parent_hash: self.hash,
+            ledger: self.ledger().clone(),
+        }
+    }
+
+    /// Builds the next block around `body`.
+    pub fn build_block(
+        &self,
+        proposer: ValidatorId,
+        timestamp_ms: u64,
+        body: BlockBody,
+    ) -> Result<Block, BlockError> {
+        let (header, _) = self.execute_body(proposer, timestamp_ms, &body)?;
+        Ok(Block { header, body })
+    }
+
+    /// Returns the head after `block`. Checks every rule except those of
+    /// [`Self::verify_signatures`], which a commit certificate implies.
+    pub fn apply_block(&self, block: &Block) -> Result<Self, BlockError> {
+        let header = &block.header;
+        if header.height != self.height().next() {
+            return Err(BlockError::Height {
+                actual: header.height,
+                expected: self.height().next(),
+            });
+        }
+        check_hash("parent_hash", header.parent_hash, self.hash)?;
+        let (expected, state) =
+            self.execute_body(header.proposer, header.timestamp_ms, &block.body)?;
+        if (header.version, header.epoch) != (expected.version, expected.epoch) {
+            return Err(BlockError::Unsupported { version: header.version, epoch: header.epoch });
+        }
+        check_hash("body_hash", header.body_hash, expected.body_hash)?;
+        check_hash("shards_root", header.shards_root, expected.shards_root)?;
+        check_hash("chain_state_hash", header.chain_state_hash, expected.chain_state_hash)?;
+        Ok(Self {
+            topology: self.topology.clone(),
+            hash: header.compute_hash(),
+            timestamp_ms: header.timestamp_ms,
+            duties: [self.duties[1].clone(), draw_duties(&self.topology, &state, 1)],
+            state,
+        })
+    }
+
+    /// Verifies the sum of the chunk certificates, the seed reveal and the acknowledgements of
+    /// `block`. The sum proves every endorsement, though a single certificate's bytes may be wrong.
+    pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
+        let (spec, body) = (self.spec(), &block.body);
+        let chunk_claims: Vec<_> = body
+            .chunks
+            .iter()
+            .map(|chunk| self.build_chunk_claim(chunk))
+            .collect::<Result<_, _>>()?;
+        // The bytes of the reveal determine the next seed, so it must not be part of the sum.
+        let mut claims = Vec::new();
+        if let Some(signature) = body.seed_reveal {
+            let digest = SigningPayload::SeedReveal { height: block.header.height }
+                .compute_digest(spec.chain_id());
+            claims.push(AggregateClaim { digest, signers: vec![block.header.proposer], signature });
+        }
+        if let Some(acknowledgements) = &body.acknowledgements {
+            acknowledgements.late.check_bit_count(spec.validator_count())?;
+            let payload = SigningPayload::Acknowledgement { block_hash: self.hash };
+            claims.push(spec.build_claim(payload, &acknowledgements.aggregate)?);
+        }
+        if !spec.scheme().verify_summed_claims(&chunk_claims, &claims) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        Ok(())
+    }
+
+    /// Checks that the next block may include `chunk`, provided the returned claim holds.
+    pub fn validate_chunk(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
+        self.ledger().validate_header(self.spec(), &chunk.header)?;
+        self.check_chunk_position(chunk)?;
+        self.build_chunk_claim(chunk)
+    }
+
+    fn check_chunk_position(&self, chunk: &IncludedChunk) -> Result<(), BlockError> {
+        check_hash("chunk parent_hash", chunk.header.parent_hash, self.hash)?;
+        self.state.check_replication(self.spec(), chunk.header.shard)
+    }
+
+    fn build_chunk_claim(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
+        let (shard, seat_count) = (chunk.header.shard, chunk.seat_count);
+        let committee = self.duties().find_committee(shard, seat_count);
+        let committee = committee.ok_or(BlockError::UnknownCommittee { shard, seat_count })?;
+        chunk.endorsements.signers.check_bit_count(committee.members.len())?;
+        let signers: Vec<_> = committee.iter_signers(&chunk.endorsements.signers).collect();
+        let endorsed_seats = signers.iter().map(|member| member.seat_count).sum();
+        let quorum = committee.size.quorum;
+        if endorsed_seats < quorum {
+            return Err(BlockError::InsufficientSeats { shard, endorsed_seats, quorum });
+        }
+        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        Ok(AggregateClaim {
+            digest: payload.compute_digest(self.spec().chain_id()),
+            signers: signers.iter().map(|member| member.validator).collect(),
+            signature: chunk.endorsements.signature,
+        })
+    }
+
+    fn execute_body(
+        &self,
+        proposer: ValidatorId,
+        timestamp_ms: u64,
+        body: &BlockBody,
+    ) -> Result<(BlockHeader, ChainState), BlockError> {
+        let min_timestamp_ms = self.get_next_timestamp_ms();
+        if timestamp_ms < min_timestamp_ms {
+            return Err(BlockError::Timestamp { timestamp_ms, min_timestamp_ms });
+        }
+        self.spec()
+            .find_validator(proposer.into())
+            .ok_or(BlockError::UnknownProposer { proposer })?;
+        let base_proposer = self.duties().get_base_proposer();
+        if body.seed_reveal.is_some() != (proposer == base_proposer) {
+            return Err(BlockError::SeedReveal { proposer, base_proposer });
+        }
+        let state = self.state.apply_body(self.spec(), proposer, body)?;
+        body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            epoch: 0,
+            height: state.height(),
+            parent_hash: self.hash,
+            timestamp_ms,
+            proposer,
+            body_hash: body.compute_hash(),
+            shards_root: build_shards_trie(state.ledger().shards()).root(),
+            chain_state_hash: state.compute_hash(),
+        };
+        Ok((header, state))
+    }
+}

@@ -1,0 +1,63 @@
+//! Which validators acknowledge blocks, and which of them are passed over for duties.
+//!
+//! A block counts a miss against a validator only if it shows timely acknowledgements from more
+//! than two-thirds of stake and its proposer did not count the previous misses. Absence takes two
+//! misses, so one faulty proposer cannot cause it, and one timely acknowledgement ends it.
+
+use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const ABSENT_SCORE: u8 = 2;
+const MAX_SCORE: u8 = 3;
+const TIMELY_DISCOUNT: u8 = 2;
+
+/// Per-validator records, indexed by validator id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Participation {
+    pub acknowledged_heights: Vec<Height>,
+    miss_scores: Vec<u8>,
+    last_scoring_proposer: Option<ValidatorId>,
+}
+
+impl Participation {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            acknowledged_heights: vec![Height(0); validator_count],
+            miss_scores: vec![0; validator_count],
+            last_scoring_proposer: None,
+        }
+    }
+
+    /// Records the `acknowledgements` of `height` that a block of `proposer` carries.
+    pub fn record_acknowledgements(
+        &mut self,
+        spec: &ChainSpec,
+        height: Height,
+        proposer: ValidatorId,
+        acknowledgements: &Acknowledgements,
+    ) {
+        let signers = &acknowledgements.aggregate.signers;
+        let timely_stake = acknowledgements.sum_timely_stake(spec);
+        let counts_misses =
+            timely_stake >= spec.quorum_stake() && self.last_scoring_proposer != Some(proposer);
+        if counts_misses {
+            self.last_scoring_proposer = Some(proposer);
+        }
+        for (index, score) in self.miss_scores.iter_mut().enumerate() {
+            if signers.contains(index) {
+                self.acknowledged_heights[index] = height;
+            }
+            if acknowledgements.is_timely(index) {
+                *score = score.saturating_sub(TIMELY_DISCOUNT);
+            } else if counts_misses {
+                *score = MAX_SCORE.min(*score + 1);
+            }
+        }
+    }
+
+    pub fn build_absent_set(&self) -> Bitmap {
+        let validator_count = self.miss_scores.len();
+        let absent = (0..validator_count).filter(|&index| self.miss_scores[index] >= ABSENT_SCORE);
+        Bitmap::from_indexes(validator_count, absent)
+    }
+}

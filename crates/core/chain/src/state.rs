@@ -1,0 +1,97 @@
+//! The state that every node derives from the finalized blocks.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use basalt_runtime::LedgerState;
+use basalt_types::{BlockBody, ChainSpec, Hash, HashDomain, Height, ShardId, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BlockError, duties::DrawInput, participation::Participation};
+
+/// A shard is suspended once its latest chunk is this far above its durable height.
+pub const MAX_UNREPLICATED_BLOCKS: u64 = 64;
+
+/// Everything needed to validate the next block. Its encoding is a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    ledger: Arc<LedgerState>,
+    /// Inputs for the duties of the next two heights.
+    pub(crate) draw_inputs: [DrawInput; 2],
+    participation: Participation,
+}
+
+impl ChainState {
+    /// Returns the state at height 0.
+    pub fn from_genesis(spec: &ChainSpec) -> Self {
+        let participation = Participation::new(spec.validator_count());
+        let draw_inputs = [1_u64, 2].map(|height| DrawInput {
+            seed: Hash::from_value(HashDomain::Seed, &(spec.chain_id(), height)),
+            absent: participation.build_absent_set(),
+        });
+        Self { ledger: Arc::new(LedgerState::from_genesis(spec)), draw_inputs, participation }
+    }
+
+    /// Height of the last applied block.
+    pub fn height(&self) -> Height {
+        self.ledger.height()
+    }
+
+    /// Shard summaries and inboxes.
+    pub fn ledger(&self) -> &Arc<LedgerState> {
+        &self.ledger
+    }
+
+    /// Returns the hash that the block header commits to.
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashDomain::ChainState, self)
+    }
+
+    /// Returns the highest block for which the chain holds an acknowledgement by `validator`.
+    pub fn get_acknowledged_height(&self, validator: ValidatorId) -> Height {
+        self.participation.acknowledged_heights[validator.as_index()]
+    }
+
+    /// Returns the height through which several replicas have confirmed the chunks of `shard` on
+    /// disk: three of twelve or more replicas, otherwise two.
+    pub fn get_durable_height(&self, spec: &ChainSpec, shard: ShardId) -> Height {
+        let replicas = spec.get_replicas(shard);
+        let mut heights: Vec<_> =
+            replicas.iter().map(|&id| self.get_acknowledged_height(id)).collect();
+        heights.sort_unstable_by_key(|&height| Reverse(height));
+        let copy_count = (replicas.len() / 4).clamp(2, 3);
+        heights[copy_count - 1].saturating_sub(1)
+    }
+
+    /// Checks that enough replicas keep up with `shard` for it to add a chunk.
+    pub fn check_replication(&self, spec: &ChainSpec, shard: ShardId) -> Result<(), BlockError> {
+        let durable_height = self.get_durable_height(spec, shard);
+        let chunk_height = self.ledger.shards()[shard.as_index()].last_chunk.height;
+        if chunk_height.count_blocks_since(durable_height) >= MAX_UNREPLICATED_BLOCKS {
+            return Err(BlockError::UnderReplicated { shard, durable_height });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply_body(
+        &self,
+        spec: &ChainSpec,
+        proposer: ValidatorId,
+        body: &BlockBody,
+    ) -> Result<Self, BlockError> {
+        let headers: Vec<_> = body.chunks.iter().map(|chunk| &chunk.header).collect();
+        let ledger = Arc::new(self.ledger.apply_headers(spec, &headers)?);
+        let mut participation = self.participation.clone();
+        if let Some(acknowledgements) = &body.acknowledgements {
+            participation.record_acknowledgements(spec, self.height(), proposer, acknowledgements);
+        }
+        let [_, next_input] = &self.draw_inputs;
+        let following_input = DrawInput {
+            seed: Hash::from_value(
+                HashDomain::Seed,
+                &(next_input.seed, ledger.height().0, body.seed_reveal),
+            ),
+            absent: participation.build_absent_set(),
+        };
+        Ok(Self { ledger, draw_inputs: [next_input.clone(), following_input], participation })
+    }
+}

@@ -1,0 +1,135 @@
+use basalt_chain::{BlockError, ChainHead};
+use basalt_types::{encoding::encode, *};
+
+use crate::fixture::{COMMITTEE_SIZE, TestChain, build_genesis};
+
+const SHARD: ShardId = ShardId(1);
+const INVALID_SIGNATURE: Result<(), BlockError> =
+    Err(BlockError::Certificate(CertificateError::InvalidSignature));
+
+fn build_chain_and_block() -> (TestChain, Block) {
+    let chain = TestChain::new(build_genesis(4, 4));
+    let chunks =
+        vec![chain.certify_chunk(ShardId(0), usize::MAX), chain.certify_chunk(SHARD, usize::MAX)];
+    let body = BlockBody {
+        chunks,
+        seed_reveal: None,
+        acknowledgements: chain.acknowledge_without(&[ValidatorId(0)]),
+    };
+    let block = chain.propose_block(chain.head.duties().get_base_proposer(), body);
+    assert_eq!(chain.head.verify_signatures(&block), Ok(()));
+    (chain, block)
+}
+
+#[test]
+fn requires_a_quorum_of_seats_rather_than_members() {
+    let chain = TestChain::new(build_genesis(4, 4));
+    let members = &chain.head.duties().find_committee(SHARD, 12).unwrap().members;
+    assert!(members.len() < 12, "some member must hold several seats");
+    for member_count in 1..=members.len() {
+        let endorsed_seats = members[..member_count].iter().map(|member| member.seat_count).sum();
+        let quorum = COMMITTEE_SIZE.quorum;
+        let expected = (endorsed_seats < quorum).then_some(BlockError::InsufficientSeats {
+            shard: SHARD,
+            endorsed_seats,
+            quorum,
+        });
+        assert_eq!(
+            chain.head.validate_chunk(&chain.certify_chunk(SHARD, member_count)).err(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn rejects_a_committee_size_outside_the_genesis() {
+    let (chain, mut block) = build_chain_and_block();
+    block.body.chunks[1].seat_count = 1;
+    assert_eq!(
+        chain.head.verify_signatures(&block),
+        Err(BlockError::UnknownCommittee { shard: SHARD, seat_count: 1 })
+    );
+}
+
+#[test]
+fn rejects_each_forged_signature() {
+    let (chain, block) = build_chain_and_block();
+    let mut forged = block.clone();
+    forged.body.chunks[1].endorsements.signature =
+        chain.certify_chunk(SHARD, 1).endorsements.signature;
+    assert_eq!(chain.head.verify_signatures(&forged), INVALID_SIGNATURE);
+
+    let mut forged = block.clone();
+    forged.body.seed_reveal =
+        Some(chain.sign_payload(
+            SigningPayload::SeedReveal { height: Height(2) },
+            &[block.header.proposer],
+        ));
+    assert_eq!(chain.head.verify_signatures(&forged), INVALID_SIGNATURE);
+
+    let mut forged = block;
+    forged.body.acknowledgements.as_mut().unwrap().aggregate.signers =
+        Bitmap::from_indexes(16, 0..16);
+    assert_eq!(chain.head.verify_signatures(&forged), INVALID_SIGNATURE);
+}
+
+#[test]
+fn rejects_a_forged_reveal_whose_error_a_chunk_signature_cancels() {
+    let (chain, mut block) = build_chain_and_block();
+    let reveal = block.body.seed_reveal.as_mut().unwrap();
+    std::mem::swap(reveal, &mut block.body.chunks[0].endorsements.signature);
+    assert_eq!(chain.head.verify_signatures(&block), INVALID_SIGNATURE);
+}
+
+#[test]
+fn rejects_each_wrong_commitment() {
+    let (chain, block) = build_chain_and_block();
+    for field in ["parent_hash", "body_hash", "shards_root", "chain_state_hash"] {
+        let (mut altered, actual) = (block.clone(), Hash([7; 32]));
+        let hash = match field {
+            "parent_hash" => &mut altered.header.parent_hash,
+            "body_hash" => &mut altered.header.body_hash,
+            "shards_root" => &mut altered.header.shards_root,
+            _ => &mut altered.header.chain_state_hash,
+        };
+        let expected = std::mem::replace(hash, actual);
+        assert_eq!(
+            chain.head.apply_block(&altered).err(),
+            Some(BlockError::HashMismatch { field, actual, expected })
+        );
+    }
+}
+
+#[test]
+fn rejects_an_early_timestamp_and_a_withheld_reveal() {
+    let (chain, mut block) = build_chain_and_block();
+    block.body.seed_reveal = None;
+    let proposer = block.header.proposer;
+    assert_eq!(
+        chain.head.apply_block(&block).err(),
+        Some(BlockError::SeedReveal { proposer, base_proposer: proposer })
+    );
+    block.header.timestamp_ms = 999;
+    assert_eq!(
+        chain.head.apply_block(&block).err(),
+        Some(BlockError::Timestamp { timestamp_ms: 999, min_timestamp_ms: 1000 })
+    );
+}
+
+#[test]
+fn continues_from_a_checkpoint_only_with_its_own_header() {
+    let mut chain = TestChain::new(build_genesis(4, 4));
+    let first = chain.append_block(ValidatorId(0), BlockBody::default());
+    let checkpoint = encode(chain.head.state());
+    let second = chain.append_block(ValidatorId(1), BlockBody::default());
+    let restore =
+        |header| ChainHead::from_checkpoint(chain.head.spec().clone(), header, &checkpoint);
+    assert_eq!(
+        restore(&first.header).unwrap().apply_block(&second).unwrap().state(),
+        chain.head.state()
+    );
+    assert!(matches!(
+        restore(&second.header),
+        Err(BlockError::HashMismatch { field: "chain_state_hash", .. })
+    ));
+}

@@ -1,0 +1,100 @@
+//! A chain with real signatures, advanced without consensus.
+
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_runtime::testing::{TestConfig, derive_consensus_key};
+use basalt_runtime::{ShardState, build_chunk};
+use basalt_types::bls::ShareSigner;
+use basalt_types::*;
+
+pub const COMMITTEE_SIZE: CommitteeSize = CommitteeSize { seat_count: 12, quorum: 9 };
+
+pub fn build_genesis(shard_count: u16, replicas_per_shard: u16) -> (Genesis, Vec<ShardState>) {
+    let config = TestConfig {
+        shard_count,
+        replicas_per_shard,
+        accounts_per_shard: 2,
+        ..TestConfig::default()
+    };
+    let states: Vec<_> = (0..shard_count).map(|shard| config.build_state(ShardId(shard))).collect();
+    let mut genesis = config.build_genesis(&states);
+    genesis.committee_sizes = vec![COMMITTEE_SIZE];
+    for (index, validator) in genesis.validators.iter_mut().enumerate() {
+        validator.region = (index / usize::from(shard_count) % 4).to_string();
+    }
+    (genesis, states)
+}
+
+pub struct TestChain {
+    pub head: ChainHead,
+    states: Vec<ShardState>,
+}
+
+impl TestChain {
+    pub fn new((genesis, states): (Genesis, Vec<ShardState>)) -> Self {
+        Self { head: ChainHead::from_genesis(Arc::new(ChainSpec::new(genesis).unwrap())), states }
+    }
+
+    pub fn sign_payload(&self, payload: SigningPayload, signers: &[ValidatorId]) -> BlsSignature {
+        let digest = payload.compute_digest(self.head.spec().chain_id());
+        let shares: Vec<_> =
+            signers.iter().map(|&id| derive_consensus_key(id).sign_share(&digest)).collect();
+        self.head.spec().scheme().aggregate_shares(&shares).unwrap()
+    }
+
+    /// Returns an empty chunk endorsed by the first `member_count` members.
+    pub fn certify_chunk(&self, shard: ShardId, member_count: usize) -> IncludedChunk {
+        let built = build_chunk(
+            &self.head.get_chunk_context(),
+            &self.states[shard.as_index()],
+            &[],
+            &[],
+            1 << 20,
+            false,
+        );
+        let header = built.unwrap().chunk.header;
+        let seat_count = COMMITTEE_SIZE.seat_count;
+        let committee = self.head.duties().find_committee(shard, seat_count).unwrap();
+        let mut signers: Vec<_> = committee.iter_validators().take(member_count).collect();
+        signers.sort();
+        let signature = self.sign_payload(
+            SigningPayload::Endorsement { chunk_hash: header.compute_hash() },
+            &signers,
+        );
+        let endorsements =
+            AggregateSignature { signers: committee.build_bitmap(&signers), signature };
+        IncludedChunk { header, seat_count, endorsements, witness_bytes: 0, certified_after_ms: 0 }
+    }
+
+    pub fn acknowledge_without(&self, silent: &[ValidatorId]) -> Option<Acknowledgements> {
+        let spec = self.head.spec();
+        let ids: Vec<_> = spec.iter_validators().filter(|id| !silent.contains(id)).collect();
+        let signature = self
+            .sign_payload(SigningPayload::Acknowledgement { block_hash: self.head.hash() }, &ids);
+        let signers =
+            Bitmap::from_indexes(spec.validator_count(), ids.iter().map(|id| id.as_index()));
+        let late = Bitmap::from_indexes(spec.validator_count(), []);
+        Some(Acknowledgements { aggregate: AggregateSignature { signers, signature }, late })
+    }
+
+    pub fn propose_block(&self, proposer: ValidatorId, mut body: BlockBody) -> Block {
+        if proposer == self.head.duties().get_base_proposer() {
+            let payload = SigningPayload::SeedReveal { height: self.head.height().next() };
+            body.seed_reveal = Some(self.sign_payload(payload, &[proposer]));
+        }
+        self.head.build_block(proposer, self.head.get_next_timestamp_ms(), body).unwrap()
+    }
+
+    pub fn append_block(&mut self, proposer: ValidatorId, body: BlockBody) -> Block {
+        let block = self.propose_block(proposer, body);
+        for included in &block.body.chunks {
+            let chunk = Chunk { header: included.header.clone(), body: ChunkBody::default() };
+            let state = &mut self.states[chunk.header.shard.as_index()];
+            state.commit(state.execute_certified(self.head.spec(), &chunk).unwrap());
+        }
+        self.head.verify_signatures(&block).unwrap();
+        self.head = self.head.apply_block(&block).unwrap();
+        block
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of block validity, duties and committee sizing.
+
+mod blocks;
+mod duties;
+mod fixture;
+mod participation;
+mod seed_bias;
+mod sizing;
+mod without_replacement;

@@ -1,0 +1,143 @@
+//! Blocks: chunk headers with their certificates, and the votes that finalize them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AggregateSignature, Bitmap, BlsSignature, ChainSpec, ChunkHeader, Hash, HashDomain, Height,
+    Round, ShardId, ValidatorId,
+};
+
+/// Version of the block format and of everything that a block commits to.
+pub const BLOCK_VERSION: u16 = 1;
+
+/// The part of a block that validators vote on and light clients verify.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    /// Equals [`BLOCK_VERSION`].
+    pub version: u16,
+    /// Number of the validator set that signs the block. The genesis set is epoch 0.
+    pub epoch: u32,
+    /// Position in the chain, from 1.
+    pub height: Height,
+    /// Hash of the preceding block, or the chain id at height 1.
+    pub parent_hash: Hash,
+    /// Scheduled start of this height, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    /// The validator that built the block.
+    pub proposer: ValidatorId,
+    /// Hash of the [`BlockBody`].
+    pub body_hash: Hash,
+    /// Merkle root of every shard's [`crate::ShardSummary`] after this block.
+    pub shards_root: Hash,
+    /// Hash of the chain state after this block, which includes every inbox.
+    pub chain_state_hash: Hash,
+}
+
+impl BlockHeader {
+    /// Returns the block hash.
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashDomain::BlockHeader, self)
+    }
+}
+
+/// A chunk header with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IncludedChunk {
+    /// The endorsed header.
+    pub header: ChunkHeader,
+    /// Size of the committee that certifies the chunk: one of the genesis `committee_sizes`.
+    pub seat_count: u16,
+    /// Endorsements by a quorum of that committee.
+    pub endorsements: AggregateSignature,
+    /// Size of the witness according to its producer. Advisory: no validity rule reads it.
+    pub witness_bytes: u32,
+    /// Time from the start of the height until the proposer had the certificate. Advisory.
+    pub certified_after_ms: u16,
+}
+
+/// Signatures of the validators that have stored the parent block and are ready for duties.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgements {
+    /// Signatures of [`crate::SigningPayload::Acknowledgement`] for the parent block.
+    pub aggregate: AggregateSignature,
+    /// Signers that reached the proposer much later than a quorum did.
+    pub late: Bitmap,
+}
+
+impl Acknowledgements {
+    /// Returns whether the validator at `index` signed and was not late.
+    pub fn is_timely(&self, index: usize) -> bool {
+        self.aggregate.signers.contains(index) && !self.late.contains(index)
+    }
+
+    /// Returns the stake of the timely signers.
+    pub fn sum_timely_stake(&self, spec: &ChainSpec) -> u64 {
+        spec.sum_stake(spec.iter_validators().filter(|id| self.is_timely(id.as_index())))
+    }
+}
+
+/// The contents of a block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockBody {
+    /// At most one chunk per shard, in shard order.
+    pub chunks: Vec<IncludedChunk>,
+    /// The signature of [`crate::SigningPayload::SeedReveal`], present exactly if the proposer is the
+    /// height's base proposer.
+    pub seed_reveal: Option<BlsSignature>,
+    /// Who acknowledged the parent block.
+    pub acknowledgements: Option<Acknowledgements>,
+}
+
+impl BlockBody {
+    /// Returns the hash that the header commits to.
+    pub fn compute_hash(&self) -> Hash {
+        Hash::from_value(HashDomain::BlockBody, self)
+    }
+
+    /// Returns the chunk of `shard`, unless it was omitted.
+    pub fn find_chunk(&self, shard: ShardId) -> Option<&IncludedChunk> {
+        let index = self.chunks.binary_search_by_key(&shard, |chunk| chunk.header.shard).ok()?;
+        Some(&self.chunks[index])
+    }
+}
+
+/// A block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Block {
+    pub header: BlockHeader,
+    pub body: BlockBody,
+}
+
+/// Precommits of one round by more than two-thirds of stake.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Commit {
+    pub round: Round,
+    pub precommits: AggregateSignature,
+}
+
+/// A block header with its proof of finality.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct FinalizedHeader {
+    pub header: BlockHeader,
+    pub commit: Commit,
+}
+
+/// A block with its proof of finality.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct FinalizedBlock {
+    pub block: Arc<Block>,
+    pub commit: Commit,
+}
+
+impl FinalizedBlock {
+    /// Returns the header and commit, without the body.
+    pub fn to_finalized_header(&self) -> FinalizedHeader {
+        FinalizedHeader { header: self.block.header.clone(), commit: self.commit.clone() }
+    }
+}

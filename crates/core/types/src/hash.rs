@@ -1,0 +1,46 @@
+//! BLAKE3 hashes with domain separation.
+
+use borsh::BorshSerialize;
+
+define_byte_array! {
+    /// A BLAKE3 hash.
+    #[derive(Default)]
+    Hash, 32
+}
+
+/// The first byte of every unkeyed hash input, so that no two kinds of value share an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+#[allow(missing_docs)]
+pub enum HashDomain {
+    Genesis = 1,
+    Transaction = 2,
+    TransactionOutcome = 3,
+    ChunkHeader = 4,
+    ChunkBody = 5,
+    ReceiptBatch = 6,
+    ReceiptDetails = 7,
+    ShardSummary = 8,
+    BlockHeader = 9,
+    BlockBody = 10,
+    ChainState = 11,
+    SigningPayload = 12,
+    Seed = 13,
+    WitnessPart = 14,
+    WitnessManifest = 15,
+    AccountLeaf = 16,
+    AccountAuthority = 17,
+    DerivedKey = 18,
+    Proposal = 19,
+}
+
+impl Hash {
+    /// Hashes `domain` followed by the canonical encoding of `value`.
+    pub fn from_value<T: BorshSerialize + ?Sized>(domain: HashDomain, value: &T) -> Self {
+        // BLAKE3 uses SIMD only on contiguous input, so the encoding is buffered.
+        let mut input = Vec::with_capacity(128);
+        input.push(domain as u8);
+        value.serialize(&mut input).expect("writing to a Vec cannot fail");
+        Self(blake3::hash(&input).into())
+    }
+}

@@ -1,0 +1,45 @@
+//! Types shared by every part of the Basalt ledger: identifiers, wire types, their canonical
+//! encoding, hashing, signatures and the genesis.
+
+#[macro_use]
+mod macros;
+
+mod bitmap;
+mod block;
+pub mod bls;
+mod chain_spec;
+mod chunk;
+pub mod ed25519;
+pub mod encoding;
+mod genesis;
+mod hash;
+mod ids;
+mod receipt;
+mod transaction;
+mod vote;
+
+pub use bitmap::Bitmap;
+pub use block::{
+    Acknowledgements, BLOCK_VERSION, Block, BlockBody, BlockHeader, Commit, FinalizedBlock,
+    FinalizedHeader, IncludedChunk,
+};
+pub use bls::{AggregateSignature, BlsPublicKey, BlsSecretKey, BlsSignature, SignatureShare};
+pub use chain_spec::{CertificateError, ChainSpec};
+pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
+pub use ed25519::{PublicKey, SecretKey, Signature};
+pub use genesis::{
+    CommitteeSize, Currency, GENESIS_VERSION, Genesis, GenesisError, GenesisShard,
+    GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS,
+    MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw, TOTAL_STAKE_SEATS,
+    count_stake_seats,
+};
+pub use hash::{Hash, HashDomain};
+pub use ids::{
+    AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
+};
+pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
+pub use transaction::{
+    DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,
+    Transaction, TransactionId,
+};
+pub use vote::{SigningPayload, Vote, VoteCertificate, VoteKind};

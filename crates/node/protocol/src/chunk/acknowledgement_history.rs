@@ -1,0 +1,64 @@
+//! Which validators are often late.
+//!
+//! The chain restores a validator's duties after one timely acknowledgement, so a validator that
+//! is late only at times keeps them. This local record has a longer memory. It affects only which
+//! parts a producer sends first and how it plans its chunks.
+
+use basalt_types::{Acknowledgements, ChainSpec, ValidatorId};
+
+/// Selects the last 4 blocks of a history.
+const RECENT_BLOCKS_MASK: u16 = 0b1111;
+
+/// Returns whether `history` has two separate runs of misses, or two recent misses. One earlier
+/// run is a restart, which says nothing about the next block.
+fn has_repeated_misses(history: u16) -> bool {
+    let run_count = (history & !(history << 1)).count_ones();
+    run_count >= 2 || (history & RECENT_BLOCKS_MASK).count_ones() >= 2
+}
+
+pub(crate) struct AcknowledgementHistory {
+    /// One bit per block and validator, set for a late or missing acknowledgement.
+    miss_histories: Vec<u16>,
+}
+
+impl AcknowledgementHistory {
+    pub fn new(spec: &ChainSpec) -> Self {
+        Self { miss_histories: vec![0; spec.validator_count()] }
+    }
+
+    pub fn record_acknowledgements(&mut self, acknowledgements: &Acknowledgements) {
+        for (index, history) in self.miss_histories.iter_mut().enumerate() {
+            *history = *history << 1 | u16::from(!acknowledgements.is_timely(index));
+        }
+    }
+
+    pub fn is_unreliable(&self, validator: ValidatorId) -> bool {
+        has_repeated_misses(self.miss_histories[validator.as_index()])
+    }
+
+    /// Returns the share of stake that is unreliable or missed the last block.
+    pub fn compute_missing_share(&self, spec: &ChainSpec) -> f64 {
+        let is_missing = |&id: &ValidatorId| {
+            self.is_unreliable(id) || self.miss_histories[id.as_index()] & 1 == 1
+        };
+        spec.sum_stake(spec.iter_validators().filter(is_missing)) as f64 / spec.total_stake() as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_outage_is_forgotten_after_three_blocks_and_two_are_not() {
+        for (history, expected) in [
+            (0b1, false),
+            (0b11, true),
+            (0b111_1100, true),
+            (0b111_1000, false),
+            (0b101 << 13, true),
+        ] {
+            assert_eq!(has_repeated_misses(history), expected, "history {history:b}");
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Chooses the size, committee and send times of a shard's next chunk from how recent chunks fared.
+//!
+//! The main input is the finalized blocks, so all replicas reach nearly the same values without
+//! coordination. No validity rule depends on them. Times are shares of the endorsement timeout.
+
+use std::time::Duration;
+
+use basalt_types::{Block, Height, ShardId};
+
+use super::budget::{Budget, Feedback};
+use super::network_load::NetworkLoad;
+use super::redundancy::{Redundancy, RedundancyEstimator, count_omissions};
+use super::schedule::{LEAD_TARGET_TIME, Schedule};
+use crate::driver::context::Context;
+
+/// For this many blocks after congestion, it still explains a few omissions.
+const CONGESTION_MEMORY_BLOCKS: u64 = 8;
+/// Smaller parts make each relay's burst shorter.
+const PACED_PART_COUNT: usize = 12;
+/// Up to this height, chunks are omitted because validators are still starting.
+const LAST_STARTUP_HEIGHT: Height = Height(3);
+/// With more stake missing, producers and committees fail whatever the size of a chunk.
+const MAX_HARMLESS_MISSING_SHARE: f64 = 0.05;
+const BUILD_MS_PER_MEGABYTE: u32 = 40;
+
+/// How to build and send one chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    pub byte_budget: usize,
+    pub part_bytes: usize,
+    pub redundancy: Redundancy,
+    /// Expected time to build the chunk.
+    pub build_time: Duration,
+    /// How long before the start of the height the first part is sent.
+    pub lead_time: Duration,
+    /// Time over which the parts are spread.
+    pub pacing_time: Duration,
+    /// Median time from sending to a certificate in the last block.
+    pub typical_latency: Duration,
+}
+
+pub(crate) struct Planner {
+    shard: ShardId,
+    timeout_ms: f64,
+    budget: Budget,
+    schedule: Schedule,
+    estimator: RedundancyEstimator,
+    redundancy: Redundancy,
+    typical_time: f64,
+    congested_until: Height,
+}
+
+impl Planner {
+    pub fn new(context: &Context, shard: ShardId) -> Self {
+        let estimator = RedundancyEstimator::new(context, shard);
+        Self {
+            shard,
+            timeout_ms: context.spec.parameters().endorsement_timeout_ms.into(),
+            budget: Budget::new(context.config.max_chunk_bytes),
+            schedule: Schedule::default(),
+            redundancy: estimator.choose_redundancy(context),
+            estimator,
+            typical_time: 0.0,
+            congested_until: Height(0),
+        }
+    }
+
+    pub fn get_plan(&self, context: &Context) -> Plan {
+        Plan {
+            byte_budget: self.byte_budget(),
+            part_bytes: context.config.part_bytes.min(if self.schedule.is_paced() {
+                self.byte_budget() / PACED_PART_COUNT
+            } else {
+                usize::MAX
+            }),
+            redundancy: self.redundancy,
+            build_time: self.estimate_build_time(context),
+            pacing_time: self.convert_time(self.schedule.pacing_time),
+            lead_time: self.lead_time(),
+            typical_latency: self.convert_time(self.typical_time),
+        }
+    }
+
+    pub fn byte_budget(&self) -> usize {
+        self.budget.byte_count()
+    }
+
+    pub fn lead_time(&self) -> Duration {
+        self.convert_time(self.schedule.lead_time)
+    }
+
+    /// Takes note of the size of the current chunk, which a block that omits it will not show.
+    pub fn observe_announcement(&mut self, context: &Context, witness_bytes: u32) {
+        // After an omission the size includes a backlog.
+        if count_omissions(context, self.shard) == 0 {
+            self.budget.record_announcement(witness_bytes);
+        }
+    }
+
+    /// Takes note of `block`, which has just become the head.
+    pub fn observe_block(&mut self, context: &Context, block: &Block) {
+        // The first blocks and the empty block that ends a halt say nothing about capacity.
+        if block.header.height <= LAST_STARTUP_HEIGHT
+            || (block.body.chunks.is_empty() && block.body.acknowledgements.is_none())
+        {
+            return;
+        }
+        // Nor does a block whose times a stalling proposer measured, unless most validators are late.
+        if !context.acknowledgement_history.is_unreliable(block.header.proposer)
+            || context.acknowledgement_history.compute_missing_share(&context.spec) >= 0.5
+        {
+            let feedback = self.collect_feedback(context, block);
+            self.typical_time = feedback.lead_time + feedback.load.median_time;
+            self.update_schedule(context, &feedback);
+            self.update_estimator(context, &feedback.load);
+            self.budget.update(&feedback, self.schedule.lead_time);
+        }
+        let new = self.estimator.choose_redundancy(context);
+        let old = std::mem::replace(&mut self.redundancy, new);
+        // More redundancy gives smaller chunks rather than more load.
+        self.budget.scale((old.count_copies() / new.count_copies()).min(1.0));
+    }
+
+    fn convert_time(&self, time: f64) -> Duration {
+        Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64)
+    }
+
+    fn estimate_build_time(&self, context: &Context) -> Duration {
+        context.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(self.budget.get_used_bytes() / 1e6)
+    }
+
+    fn collect_feedback(&mut self, context: &Context, block: &Block) -> Feedback {
+        let is_running = |&shard: &ShardId| !context.head.ledger().is_stalled(shard);
+        let running_count = context.spec.iter_shards().filter(is_running).count();
+        let load = NetworkLoad::measure(block, running_count, self.timeout_ms);
+        let mut own_time = 0.0;
+        if let Some(chunk) = block.body.find_chunk(self.shard) {
+            self.budget.record_chunk(chunk);
+            own_time = f64::from(chunk.certified_after_ms) / self.timeout_ms;
+        }
+        // A chunk of ordinary size that is late on its own had a slow producer or relay.
+        if !self.budget.is_outlier(&load) {
+            own_time = own_time.min(LEAD_TARGET_TIME);
+        }
+        Feedback {
+            omission_count: count_omissions(context, self.shard),
+            slow_time: own_time.max(load.estimate_slow_time()),
+            lead_time: self.schedule.lead_time,
+            is_near_capacity: load.is_congested() || self.schedule.has_long_lead(),
+            has_missing_stake: context.acknowledgement_history.compute_missing_share(&context.spec)
+                > MAX_HARMLESS_MISSING_SHARE,
+            load,
+        }
+    }
+
+    fn update_schedule(&mut self, context: &Context, feedback: &Feedback) {
+        let has_backlog = match feedback.omission_count {
+            0 => self.budget.is_full(),
+            1 => self.budget.is_outlier(&feedback.load),
+            _ => true,
+        };
+        // The head's chunk has to be applied before the next one is built.
+        let ready_at = context.now + 2 * self.estimate_build_time(context);
+        let max_lead = context.scale_ms(context.config.max_lead_ms.into());
+        let max_lead = max_lead.min(context.height_start.saturating_sub(ready_at));
+        self.schedule.update_lead(
+            // A shard with a backlog takes all the lead that it can get.
+            feedback.slow_time.max(f64::from(has_backlog)),
+            max_lead.as_millis() as f64 / self.timeout_ms,
+        );
+        self.schedule.update_pacing(&feedback.load);
+    }
+
+    fn update_estimator(&mut self, context: &Context, load: &NetworkLoad) {
+        let height = context.head.height();
+        if load.is_congested() {
+            self.congested_until = height.saturating_add(CONGESTION_MEMORY_BLOCKS);
+        }
+        // Omissions that smaller chunks may prevent are no reason to add load.
+        let may_be_overloaded = if load.has_many_omissions() {
+            load.is_congested() && !self.budget.is_minimal()
+        } else {
+            height <= self.congested_until
+        };
+        self.estimator.observe_block(context, (!may_be_overloaded).then_some(load.omitted_share));
+    }
+}

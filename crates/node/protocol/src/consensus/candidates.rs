@@ -1,0 +1,106 @@
+//! The blocks that may become the current height's, and their verification.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_chain::ChainHead;
+use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
+
+use crate::driver::context::{Context, HeightJob};
+use crate::{HeightMessage, HeightStep, peer::retry::Retry};
+
+/// A certificate often overtakes the proposal, which takes two hops.
+const FETCH_DELAY_MS: u32 = 30;
+const FETCH_TIMEOUT_MS: u32 = 150;
+
+/// A block that extends the head.
+pub(super) struct Candidate {
+    pub block: Arc<Block>,
+    pub head: Arc<ChainHead>,
+    /// `None` while the signatures are being verified.
+    pub has_valid_signatures: Option<bool>,
+}
+
+/// Holds at most two blocks per round: its proposal and the block with its prevote certificate.
+#[derive(Default)]
+pub(super) struct Candidates {
+    /// `None` marks a block that does not extend the head.
+    blocks: BTreeMap<Hash, Option<Candidate>>,
+    fetches: BTreeMap<Hash, Retry>,
+    /// For a block with a certificate, a validator that reported it as its lock.
+    holders: BTreeMap<Hash, ValidatorId>,
+}
+
+impl Candidates {
+    pub fn get(&self, block_hash: &Hash) -> Option<&Candidate> {
+        self.blocks.get(block_hash)?.as_ref()
+    }
+
+    /// Returns `None` while the block is missing or being verified.
+    pub fn get_validity(&self, block_hash: &Hash) -> Option<bool> {
+        self.blocks
+            .get(block_hash)?
+            .as_ref()
+            .map_or(Some(false), |candidate| candidate.has_valid_signatures)
+    }
+
+    /// Adds `block` and starts its verification.
+    pub fn insert(&mut self, context: &mut Context, block: Arc<Block>) {
+        let block_hash = block.header.compute_hash();
+        // A foreign body says nothing about the validity of the block with this hash.
+        if self.blocks.contains_key(&block_hash)
+            || block.body.compute_hash() != block.header.body_hash
+        {
+            return;
+        }
+        let Ok(head) = context.head.apply_block(&block) else {
+            self.blocks.insert(block_hash, None);
+            return;
+        };
+        let candidate =
+            Candidate { block: block.clone(), head: Arc::new(head), has_valid_signatures: None };
+        self.blocks.insert(block_hash, Some(candidate));
+        let parent = context.head.clone();
+        let work = move || parent.verify_signatures(&block).is_ok();
+        context.spawn_height_job(
+            HeightJob::new_urgent("verify_block"),
+            work,
+            move |node, is_valid| {
+                if let Some(Some(candidate)) =
+                    node.current.consensus.candidates.blocks.get_mut(&block_hash)
+                {
+                    candidate.has_valid_signatures = Some(is_valid);
+                    node.context.report_step(HeightStep::BlockVerified);
+                }
+            },
+        );
+    }
+
+    pub fn handle_fetched_block(&mut self, context: &mut Context, block: Arc<Block>) {
+        if self.fetches.contains_key(&block.header.compute_hash()) {
+            self.insert(context, block);
+        }
+    }
+
+    pub fn record_holder(&mut self, certificate: &VoteCertificate, holder: ValidatorId) {
+        self.holders.extend(certificate.vote.kind.get_block_hash().zip(Some(holder)));
+    }
+
+    /// Asks for the block of `certificate`, if that is missing: first its holder, which is known to
+    /// be running, then the signers.
+    pub fn fetch_block(&mut self, context: &mut Context, certificate: &VoteCertificate) {
+        if let Some(block_hash) = certificate.vote.kind.get_block_hash()
+            && !self.blocks.contains_key(&block_hash)
+            && let Some(attempt_index) = self.fetches.entry(block_hash).or_default().poll(
+                context,
+                FETCH_DELAY_MS,
+                FETCH_TIMEOUT_MS,
+            )
+        {
+            let signers =
+                certificate.aggregate.signers.iter().map(|index| ValidatorId(index as u16));
+            let holder = self.holders.remove(&block_hash);
+            let peer = holder.or_else(|| context.choose_peer(signers, attempt_index));
+            context.send_at_height(peer, HeightMessage::CandidateRequest { block_hash });
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Making, relaying and receiving proposals.
+
+use std::sync::Arc;
+
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{
+    Block, BlockBody, ChainSpec, Signature, SigningPayload, ValidatorId, VoteCertificate, VoteKind,
+};
+use rand::seq::SliceRandom;
+
+use super::{AcknowledgementPool, Assembler, Consensus, TIMEOUT_STEP_MS};
+use crate::{
+    HeightMessage, HeightStep, Proposal, consensus::write_ahead::WriteAhead,
+    driver::context::Context, peer::retry::Retry,
+};
+
+/// Up to this many validators, the proposer sends to each of them itself.
+const MAX_DIRECT_RECIPIENTS: usize = 32;
+const RELAYS_PER_GROUP: usize = 2;
+/// Time without a prevote certificate after which the proposer chooses new relays.
+const RESEND_TIMEOUT_MS: u32 = 400;
+const MAX_SEND_COUNT: u32 = 3;
+const READ_GRACE_MS: u32 = 10;
+
+/// How far the chain may fall behind its schedule and still make up for it with early heights.
+const MAX_SCHEDULE_LAG_MS: u32 = 2000;
+
+impl Consensus {
+    pub fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        (proposal, signature): (Arc<Proposal>, Signature),
+        should_relay: bool,
+    ) {
+        let round = proposal.round;
+        let is_redundant =
+            self.round_state.proposal.is_some() && (!should_relay || self.round_state.has_relayed);
+        let is_obsolete = round < self.round() && self.proposed_rounds.contains(&round);
+        if is_obsolete || (round == self.round() && is_redundant) {
+            return;
+        }
+        // Relays multiply a proposal before they validate its block.
+        let (byte_count, limit) =
+            (count_encoded_bytes(&*proposal), compute_max_bytes(&context.spec));
+        if byte_count > limit {
+            return context
+                .ban_peer(from, format!("proposal of {byte_count} bytes, limit {limit}"));
+        }
+        let proposer = context.head.duties().get_proposer(round);
+        let digest = proposal.compute_digest(context.spec.chain_id());
+        if proposal.block.header.height != context.height()
+            || !context.spec.get_validator(proposer).network_key.verify(&digest, &signature)
+        {
+            return context.ban_peer(from, "proposal with an invalid signature or height");
+        }
+        for certificate in
+            [&proposal.entry_certificate, &proposal.earlier_prevotes].into_iter().flatten()
+        {
+            // Otherwise any peer could replay a faulty proposer's invalid certificate, at the
+            // cost of a pairing on the event loop each time.
+            if !context.is_banned(proposer.into()) {
+                self.handle_certificate(context, proposer, certificate.clone());
+            }
+        }
+        if round <= self.round() {
+            self.proposed_rounds.insert(round);
+        }
+        if round != self.round() {
+            return;
+        }
+        if should_relay && !std::mem::replace(&mut self.round_state.has_relayed, true) {
+            let own_id = context.identity().id;
+            let groups =
+                context.head.topology().groups().iter().filter(|group| group.contains(&own_id));
+            let recipients: Vec<_> = groups.flatten().copied().filter(|&id| id != own_id).collect();
+            let proposal = proposal.clone();
+            context.send_at_height(
+                recipients,
+                HeightMessage::Proposal { proposal, signature, should_relay: false },
+            );
+        }
+        if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
+            context.report_step(HeightStep::ProposalReceived);
+            self.proposal_received_at = Some(context.now);
+            let prevoted_round =
+                proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
+            self.round_state.proposal =
+                Some((proposal.block.header.compute_hash(), prevoted_round));
+            self.candidates.insert(context, proposal.block.clone());
+        }
+    }
+
+    /// Checks the rules that depend on the round or the time, and so are not block validity rules.
+    fn is_justified(&self, context: &Context, proposal: &Proposal) -> bool {
+        let header = &proposal.block.header;
+        match &proposal.earlier_prevotes {
+            Some(claimed) => {
+                let verified = self.prevote_certificates.get(&claimed.vote.round);
+                verified.is_some_and(|verified| {
+                    verified.vote.kind == VoteKind::Prevote(header.compute_hash())
+                })
+            }
+            // The lowest valid timestamp is accepted at any time, so slow clocks cannot halt the chain.
+            None => {
+                header.proposer == self.round_state.proposer
+                    && header.timestamp_ms
+                        <= context
+                            .estimate_network_time_ms()
+                            .max(context.head.get_next_timestamp_ms())
+            }
+        }
+    }
+
+    /// Proposes a block if it is this validator's turn.
+    pub fn poll_proposal(
+        &mut self,
+        context: &mut Context,
+        write_ahead: &mut WriteAhead,
+        assembler: &mut Assembler,
+        acknowledgements: &AcknowledgementPool,
+    ) {
+        if self.round_state.proposer != context.identity().id
+            || self.prevote_certificates.contains_key(&self.round())
+        {
+            return;
+        }
+        if self.voter.can_propose()
+            && let Some((block, earlier_prevotes)) =
+                self.choose_block(context, assembler, acknowledgements)
+        {
+            context.report_step(HeightStep::BlockProposed);
+            let entry_certificate = self.round_state.entry_certificate.clone();
+            let proposal = Arc::new(Proposal {
+                round: self.round(),
+                block,
+                entry_certificate,
+                earlier_prevotes,
+            });
+            let signature = context
+                .identity()
+                .network_key
+                .sign(&proposal.compute_digest(context.spec.chain_id()));
+            let should_relay = context.spec.validator_count() > MAX_DIRECT_RECIPIENTS;
+            let message = HeightMessage::Proposal { proposal, signature, should_relay };
+            self.round_state.own_proposal = Some((message, Retry::default()));
+            self.voter.record_proposal();
+            self.store_record(context, write_ahead);
+        }
+        if let Some((message, retry)) = &mut self.round_state.own_proposal
+            && retry.attempt_count < MAX_SEND_COUNT
+            && retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some()
+        {
+            let recipients = choose_recipients(context, acknowledgements);
+            write_ahead.send_after_sync(context, recipients, message.clone());
+        }
+    }
+
+    /// Returns whether certificates that met the deadline may still be unverified or, if the
+    /// process was stalled at the deadline, unread.
+    fn is_draining(&mut self, context: &mut Context, assembler: &mut Assembler) -> bool {
+        let noticed_at = *self.round_state.overdue_since.get_or_insert(context.now);
+        let was_stalled =
+            noticed_at > self.get_proposal_deadline(context) + context.scale_ms(READ_GRACE_MS);
+        if was_stalled && !context.has_elapsed(noticed_at, READ_GRACE_MS) {
+            return true;
+        }
+        assembler.is_closed = self.round().0 == 0;
+        assembler.is_closed && assembler.is_verifying()
+    }
+
+    /// Returns the valid block with the latest prevote certificate, or else a new block. Returns
+    /// `None` while it is too early to decide.
+    fn choose_block(
+        &mut self,
+        context: &mut Context,
+        assembler: &mut Assembler,
+        acknowledgements: &AcknowledgementPool,
+    ) -> Option<(Arc<Block>, Option<VoteCertificate>)> {
+        assembler.start_verification(context);
+        for certificate in self.prevote_certificates.values() {
+            self.candidates.fetch_block(context, certificate);
+        }
+        let deadline = self.get_proposal_deadline(context);
+        let is_complete = self.round().0 == 0
+            && assembler.is_complete(context)
+            && context.is_due(context.height_start);
+        if !is_complete && (!context.is_due(deadline) || self.is_draining(context, assembler)) {
+            return None;
+        }
+        let may_wait = !context.has_elapsed(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS);
+        for certificate in self.prevote_certificates.values().rev() {
+            let block_hash = certificate.vote.kind.get_block_hash()?;
+            match self.candidates.get_validity(&block_hash) {
+                Some(true) => {
+                    return Some((self.find_block(&block_hash)?, Some(certificate.clone())));
+                }
+                None if may_wait => return None,
+                _ => {}
+            }
+        }
+        // Stopped validators keep their duties until blocks with acknowledgements record them.
+        let awaits_acknowledgements =
+            self.round().0 > 0 && acknowledgements.is_quorum_pending(context);
+        if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
+            return None;
+        }
+        Some((Arc::new(build_block(context, assembler, acknowledgements)), None))
+    }
+}
+
+/// Returns an upper bound on the encoded size of a valid proposal.
+fn compute_max_bytes(spec: &ChainSpec) -> usize {
+    /// Covers the fixed-size fields of a proposal, or those of one included chunk.
+    const FIXED_BYTES: usize = 1024;
+    /// A chunk header has two 16-bit varints and one 64-bit varint for each shard.
+    const SHARD_PAIR_BYTES: usize = 16;
+    /// Two for the certificates and two for the acknowledgements.
+    const BITMAP_COUNT: usize = 4;
+    let (shard_count, bitmap_bytes) =
+        (usize::from(spec.shard_count()), spec.validator_count().div_ceil(8));
+    let chunk_bytes = FIXED_BYTES + bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
+    FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * chunk_bytes
+}
+
+fn build_block(
+    context: &Context,
+    assembler: &Assembler,
+    acknowledgements: &AcknowledgementPool,
+) -> Block {
+    let identity = context.identity();
+    let mut body = BlockBody {
+        chunks: assembler.list_chunks(),
+        seed_reveal: None,
+        acknowledgements: acknowledgements.get_latest(),
+    };
+    if context.head.duties().get_base_proposer() == identity.id {
+        let share = identity.sign_payload(SigningPayload::SeedReveal { height: context.height() });
+        body.seed_reveal = context.spec.scheme().aggregate_shares(&[share]);
+    }
+    let max_lag_ms = context.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
+    let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);
+    let timestamp_ms = context.head.get_next_timestamp_ms().max(lagging_ms);
+    context
+        .head
+        .build_block(identity.id, timestamp_ms, body)
+        .expect("the assembler holds only valid chunks")
+}
+
+/// Prefers relays that have acknowledged the parent, because the chain records absences late.
+fn choose_recipients(
+    context: &mut Context,
+    acknowledgements: &AcknowledgementPool,
+) -> Vec<ValidatorId> {
+    if context.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
+        return context.spec.iter_validators().collect();
+    }
+    let own_id = context.identity().id;
+    let mut groups = context.head.topology().groups().to_vec();
+    for group in &mut groups {
+        group.shuffle(&mut context.rng);
+        group.sort_by_key(|&id| {
+            let is_present = context.head.duties().is_present(id);
+            (
+                id != own_id,
+                !acknowledgements.has_share(id),
+                !is_present,
+                context.get_latency_class(id),
+            )
+        });
+    }
+    // Every group gets its first copy before any gets its second.
+    let list_relays = |rank: usize| groups.iter().filter_map(move |group| group.get(rank).copied());
+    (0..RELAYS_PER_GROUP).flat_map(list_relays).collect()
+}

@@ -1,0 +1,185 @@
+//! The writes that must be on disk before a signature leaves the node.
+//!
+//! One job at a time syncs the pending blocks and then the vote record. A record for a new height
+//! replaces the lock of the previous one, so that height's block must be on disk first.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_chain::ChainHead;
+use basalt_store::{Store, StoreError};
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{Block, ChainSpec, FinalizedBlock, Height, ValidatorId, VoteCertificate};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{HeightMessage, Lane, Message, Voter, driver::context::Context};
+
+/// With this many unwritten blocks, the node stops advancing its head.
+const MAX_PENDING_BLOCKS: usize = 256;
+/// Replaces the record of an outdated vote log. It does not decode, so the log counts as corrupt.
+const OUTDATED_MARKER: &[u8] = b"outdated";
+
+/// What a validator has signed at its latest height.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteRecord {
+    pub height: Height,
+    pub voter: Voter,
+    pub entry_certificate: Option<VoteCertificate>,
+    /// The block of the latest precommit, with the prevotes that justified it.
+    pub lock: Option<(VoteCertificate, Arc<Block>)>,
+}
+
+impl VoteRecord {
+    /// Returns `None` if the log is missing or corrupt. An empty record means no vote so far.
+    pub fn load(store: &Store) -> Result<Option<Self>, StoreError> {
+        let bytes = store.votes().load()?;
+        Ok(bytes.and_then(|bytes| {
+            if bytes.is_empty() { Some(Self::default()) } else { decode(&bytes).ok() }
+        }))
+    }
+}
+
+/// Returns the height of the vote record, or `None` if the log is missing, corrupt or outdated.
+pub fn load_vote_height(store: &Store) -> Result<Option<Height>, StoreError> {
+    Ok(VoteRecord::load(store)?.map(|record| record.height))
+}
+
+/// Records that the validator has signed nothing at `height` or above. If that is false, it may
+/// sign twice and counts as faulty stake.
+pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError> {
+    store.blocks().sync()?;
+    store.votes().write_synced(&encode(&VoteRecord { height, ..VoteRecord::default() }))
+}
+
+/// Returns the head of the stored chain, and its block unless it is the genesis.
+pub(crate) fn load_head(
+    spec: &Arc<ChainSpec>,
+    store: &Store,
+) -> Result<(ChainHead, Option<FinalizedBlock>), StoreError> {
+    let mut latest = (ChainHead::from_genesis(spec.clone()), None);
+    for height in store.checkpoints().list_keys(..).into_iter().rev() {
+        if let (Some(state), Some(finalized)) =
+            (store.checkpoints().get(&height)?, store.blocks().get(&height)?)
+            && let Ok(head) =
+                ChainHead::from_checkpoint(spec.clone(), &finalized.block.header, &state)
+        {
+            latest = (head, Some(finalized));
+            break;
+        }
+    }
+    while let Some(finalized) = store.blocks().get(&latest.0.height().next())?
+        && let Ok(head) = latest.0.apply_block(&finalized.block)
+    {
+        latest = (head, Some(finalized));
+    }
+    Ok(latest)
+}
+
+#[derive(Default)]
+struct Batch {
+    blocks: Vec<FinalizedBlock>,
+    checkpoints: Vec<Arc<ChainHead>>,
+    invalidates_log: bool,
+    record: Option<VoteRecord>,
+    messages: Vec<(Vec<ValidatorId>, Message)>,
+}
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.messages.is_empty() && !self.invalidates_log
+    }
+
+    fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
+        if self.invalidates_log {
+            store.votes().write_synced(OUTDATED_MARKER)?;
+        }
+        for finalized in &self.blocks {
+            store.blocks().put(finalized.block.header.height, finalized)?;
+        }
+        if !self.blocks.is_empty() {
+            store.blocks().sync()?;
+        }
+        for head in &self.checkpoints {
+            store.checkpoints().put(head.height(), &encode(head.state()))?;
+            store.checkpoints().sync()?;
+        }
+        self.record.as_ref().map_or(Ok(()), |record| store.votes().write_synced(&encode(record)))
+    }
+}
+
+pub(crate) struct WriteAhead {
+    record: VoteRecord,
+    pending: Batch,
+    is_writing: bool,
+    /// Durations of the last two writes.
+    write_times: [Duration; 2],
+}
+
+impl WriteAhead {
+    pub fn new(record: VoteRecord) -> Self {
+        Self {
+            record,
+            pending: Batch::default(),
+            is_writing: false,
+            write_times: Default::default(),
+        }
+    }
+
+    /// The latest record, whether or not it is on disk yet.
+    pub fn record(&self) -> &VoteRecord {
+        &self.record
+    }
+
+    /// Returns how long a write currently takes. One slow write, as across a pause, does not count.
+    pub fn get_write_time(&self) -> Duration {
+        self.write_times[0].min(self.write_times[1])
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending.blocks.len() >= MAX_PENDING_BLOCKS
+    }
+
+    pub fn store_block(&mut self, finalized: FinalizedBlock, checkpoint: Option<Arc<ChainHead>>) {
+        self.pending.blocks.push(finalized);
+        self.pending.checkpoints.extend(checkpoint);
+    }
+
+    pub fn store_record(&mut self, record: VoteRecord) {
+        assert!(record.height >= self.record.height, "the vote record's height must not decrease");
+        self.pending.record = Some(record.clone());
+        self.record = record;
+    }
+
+    /// Keeps later processes from resuming from the log. The peers that revealed its rollback hold
+    /// their evidence only in memory.
+    pub fn invalidate_log(&mut self) {
+        self.pending.invalidates_log = true;
+    }
+
+    /// Sends `message` once everything stored so far is on disk.
+    pub fn send_after_sync(
+        &mut self,
+        context: &Context,
+        recipients: Vec<ValidatorId>,
+        message: HeightMessage,
+    ) {
+        self.pending.messages.push((recipients, Message::AtHeight(context.height(), message)));
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.is_writing || self.pending.is_empty() {
+            return;
+        }
+        self.is_writing = true;
+        let batch = std::mem::take(&mut self.pending);
+        let work = move |store: &Store| batch.write_synced(store).map(|()| batch.messages);
+        let started_at = context.now;
+        context.spawn_job(Lane::ConsensusDisk, "write_votes", work, move |node, messages| {
+            node.write_ahead.write_times =
+                [node.write_ahead.write_times[1], node.context.now - started_at];
+            node.write_ahead.is_writing = false;
+            for (recipients, message) in messages {
+                node.context.send(recipients, message);
+            }
+        });
+    }
+}

@@ -1,0 +1,250 @@
+//! Routes each input to the component that handles it.
+
+use std::sync::Arc;
+
+use basalt_mempool::AdmissionError;
+use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
+
+use crate::{
+    Action, HeightMessage, Input, Message, Node, VotingState, driver::context::Context,
+    replica::Replica,
+};
+
+impl Node {
+    pub(crate) fn dispatch_input(&mut self, input: Input) {
+        let context = &mut self.context;
+        match input {
+            Input::Message { from, message } => self.dispatch_message(from, message),
+            Input::Timeout => {}
+            Input::JobFinished(completion) => (completion.0)(self),
+            Input::Submit { request, shard, transactions } => {
+                let is_ready =
+                    context.validator_id().is_some() && self.recovery.is_caught_up(context);
+                match self.replicas.get_mut(&shard).filter(|_| is_ready) {
+                    Some(replica) => replica.ingress.handle_submission(
+                        context,
+                        &replica.follower,
+                        request,
+                        transactions,
+                    ),
+                    None => {
+                        let results = vec![Err(AdmissionError::Unavailable); transactions.len()];
+                        context.actions.push(Action::Submitted { request, results });
+                    }
+                }
+            }
+            Input::ReadBarrier { request } => {
+                let signed_height = context.head.height().max(self.recovery.logged_height);
+                let is_voting = self.recovery.voting_state == VotingState::Voting;
+                self.read_barrier.add_read(context, request, is_voting.then_some(signed_height));
+            }
+        }
+    }
+
+    pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
+        let context = &mut self.context;
+        if context.is_ignored(peer, &message) {
+            return;
+        }
+        match (message, context.spec.find_validator(peer)) {
+            (Message::Request(request), _) => self.server.handle_request(context, peer, request),
+            (Message::HeadQuery { nonce }, _) => {
+                self.recovery.handle_query(context, self.write_ahead.record(), peer, nonce)
+            }
+            // Observers may only ask.
+            (_, None) => {}
+            (Message::AtHeight(height, message), Some(from)) => {
+                self.dispatch_by_height(from, height, message)
+            }
+            (Message::HeadReply(reply), Some(from)) => {
+                context.peers.responders.insert(from);
+                if reply.voting_state == VotingState::Voting {
+                    self.current.consensus.monitor.record_voting_reply(from);
+                }
+                self.block_sync.record_claim(context, from, reply.height);
+                self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
+                self.read_barrier.handle_reply(context, from, &reply);
+            }
+            (Message::Ping { nonce }, Some(from)) => {
+                context.send([from], Message::Pong { nonce, unix_ms: context.unix_ms })
+            }
+            (Message::Pong { nonce, unix_ms }, Some(from)) => {
+                context.handle_pong(from, nonce, unix_ms)
+            }
+            (Message::Head(height), Some(from)) => {
+                self.block_sync.record_claim(context, from, height)
+            }
+            (Message::Blocks(blocks), Some(from)) => {
+                self.block_sync.handle_blocks(context, from, blocks)
+            }
+            (Message::Checkpoint { block, state }, Some(from)) => {
+                self.block_sync.handle_checkpoint(context, from, block, state)
+            }
+            (Message::Transactions { shard, transactions }, Some(from)) => {
+                self.visit_replica(shard, |context, replica| {
+                    replica.ingress.handle_forwarded(
+                        context,
+                        &replica.follower,
+                        from,
+                        transactions,
+                    );
+                })
+            }
+            (Message::Receipts(deliveries), Some(from)) => {
+                for delivery in deliveries {
+                    self.visit_replica(delivery.id.destination, |context, replica| {
+                        replica.handle_delivery(context, from, delivery)
+                    });
+                }
+            }
+            (Message::Chunks(chunks), Some(from)) => {
+                for chunk in chunks {
+                    self.visit_replica(chunk.header.shard, |context, replica| {
+                        replica.follower.handle_chunk(context, from, chunk)
+                    });
+                }
+            }
+            (Message::ChunkHeaders(headers), _) => {
+                for header in headers {
+                    self.visit_replica(header.shard, |context, replica| {
+                        replica.follower.headers.handle_header(context, &header)
+                    });
+                }
+            }
+            (Message::SnapshotOffer { shard, summary }, Some(from)) => {
+                self.visit_replica(shard, |context, replica| {
+                    if context.spec.get_replicas(shard).contains(&from) {
+                        replica.snapshots.handle_offer(from, summary);
+                    }
+                })
+            }
+            (Message::SnapshotPart { shard, height, index, bytes }, Some(from)) => {
+                self.visit_replica(shard, |context, replica| {
+                    replica.snapshots.handle_part(context, from, height, index, bytes)
+                });
+            }
+        }
+    }
+
+    fn visit_replica(&mut self, shard: ShardId, visit: impl FnOnce(&mut Context, &mut Replica)) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            visit(&mut self.context, replica);
+        }
+    }
+
+    fn dispatch_by_height(&mut self, from: ValidatorId, height: Height, message: HeightMessage) {
+        let context = &mut self.context;
+        if context.validator_id().is_none() {
+            return;
+        }
+        if let HeightMessage::Vote(signed) = message {
+            self.recovery.record_vote(from, signed);
+        }
+        self.block_sync.record_claim(context, from, height.saturating_sub(1));
+        if height == context.height() {
+            self.dispatch_current(from, message);
+        } else if height == context.height().next() {
+            self.early_messages.push(from.into(), height, message);
+        } else if height < context.height() {
+            answer_lagging_peer(context, from, height, &message);
+        }
+    }
+
+    fn dispatch_current(&mut self, from: ValidatorId, message: HeightMessage) {
+        let (context, current) = (&mut self.context, &mut self.current);
+        match message {
+            HeightMessage::WitnessPart { part, should_relay } => {
+                current.endorser.handle_part(context, from, part, should_relay)
+            }
+            HeightMessage::PartRelayed { shard, index } => {
+                if let Some(distribution) = current
+                    .producers
+                    .get_mut(&shard)
+                    .and_then(|producer| producer.distribution.as_mut())
+                {
+                    distribution.handle_confirmation(from, index);
+                }
+            }
+            HeightMessage::PartRequest { shard, held_parts } => {
+                if let Some(distribution) = current
+                    .producers
+                    .get_mut(&shard)
+                    .and_then(|producer| producer.distribution.as_mut())
+                {
+                    distribution.handle_pull(context, from, &held_parts);
+                }
+            }
+            HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
+                if let Some(replica) = self.replicas.get_mut(&header.shard)
+                    && from == context.head.duties().get_chunk_producer(header.shard)
+                {
+                    replica.planner.observe_announcement(context, witness_bytes);
+                }
+                if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {
+                    aggregator.handle_announcement(
+                        context,
+                        from,
+                        *header,
+                        seat_count,
+                        witness_bytes,
+                    );
+                }
+            }
+            HeightMessage::Endorsement { shard, chunk_hash, share } => {
+                if let Some(aggregator) = current.aggregators.get_mut(&shard) {
+                    aggregator.handle_endorsement(from, chunk_hash, share);
+                }
+            }
+            HeightMessage::CertifiedChunk(chunk) => {
+                current.assembler.handle_chunk(context, from, *chunk)
+            }
+            HeightMessage::Acknowledgement { share, is_stalling } => {
+                current.acknowledgements.handle_share(context, from, share, is_stalling)
+            }
+            HeightMessage::Proposal { proposal, signature, should_relay } => {
+                current.consensus.handle_proposal(
+                    context,
+                    from,
+                    (proposal, signature),
+                    should_relay,
+                );
+            }
+            HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),
+            HeightMessage::Certificate(certificate) => {
+                current.consensus.handle_certificate(context, from, certificate)
+            }
+            HeightMessage::CandidateRequest { block_hash } => {
+                if let Some(block) = current.consensus.find_block(&block_hash) {
+                    send_candidate(context, from, block);
+                }
+            }
+            HeightMessage::Candidate(block) => current.consensus.handle_candidate(context, block),
+        }
+    }
+}
+
+/// Helps a peer that is still deciding `height`, which is final here.
+fn answer_lagging_peer(
+    context: &mut Context,
+    from: ValidatorId,
+    height: Height,
+    message: &HeightMessage,
+) {
+    let recent = context.recent_blocks.iter().find(|recent| recent.duties.height() == height);
+    match (message, recent) {
+        (HeightMessage::CandidateRequest { .. }, Some(recent)) => {
+            send_candidate(context, from, recent.finalized.block.clone())
+        }
+        (HeightMessage::Vote(signed), _) if signed.vote.kind == basalt_types::VoteKind::Timeout => {
+            context.send([from], Message::Head(context.head.height()))
+        }
+        _ => {}
+    }
+}
+
+fn send_candidate(context: &mut Context, requester: ValidatorId, block: Arc<Block>) {
+    if context.admit_request(requester.into(), 1) {
+        let answer = Message::AtHeight(block.header.height, HeightMessage::Candidate(block));
+        context.send_answer(requester.into(), answer);
+    }
+}

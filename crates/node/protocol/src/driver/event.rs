@@ -1,0 +1,113 @@
+//! What a node reports to indexes, metrics and logs.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_chain::ChainHead;
+use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId};
+
+use crate::VotingState;
+
+/// A report from the node.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Event {
+    /// The head advanced, or the node opened its store. Heights are consecutive, except after a
+    /// checkpoint. The event may precede the write to the store.
+    BlockFinalized { block: FinalizedBlock, head: Arc<ChainHead> },
+    /// A stored shard applied a finalized chunk and wrote it to the store.
+    ChunkApplied { chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]> },
+    /// The store holds the transfers behind a chunk's incoming batches. Heights may be unordered.
+    CreditDetailsStored { shard: ShardId, height: Height, details: Arc<CreditDetails> },
+    /// The status changed.
+    Status(NodeStatus),
+    /// The current height reached `step`, `elapsed` after its start.
+    StepReached { step: HeightStep, elapsed: Duration },
+    /// This node built a chunk.
+    ChunkProduced { shard: ShardId, witness_bytes: usize, transaction_count: usize },
+    /// This node sent `part_count` witness parts beyond the initial ones.
+    PartsResent { part_count: usize, is_pulled: bool },
+    /// The block at `height` lacks a chunk. Both aggregators of the chunk report it.
+    ChunkOmitted { shard: ShardId, height: Height, cause: OmissionCause, is_producer: bool },
+    /// Consensus left round 0.
+    RoundEntered { height: Height, round: Round },
+    /// `peer` sent something that no honest node sends, and is ignored for a while.
+    PeerBanned { peer: PeerId, reason: String },
+    /// This validator signed something that its vote log lacks.
+    RollbackDetected,
+    /// A shard's state was replaced by a snapshot from peers.
+    SnapshotInstalled { shard: ShardId, height: Height },
+    /// A committee certified an invalid chunk. If it does not execute, the node stops following the
+    /// shard.
+    InvalidChunkFinalized { shard: ShardId, height: Height, reason: String },
+}
+
+/// The steps of a height, in their usual order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum HeightStep {
+    ChunkBuilt,
+    PartRelayed,
+    FirstPartReceived,
+    WitnessReceived,
+    WitnessValidated,
+    EndorsementSent,
+    ChunkCertified,
+    BlockProposed,
+    ProposalReceived,
+    BlockVerified,
+    PrevotesCertified,
+    Finalized,
+}
+
+/// Why a block lacks a shard's chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum OmissionCause {
+    /// The aggregator received no header from the producer.
+    ProducerSilent,
+    /// The producer had restarted and was not voting yet.
+    ProducerRecovering,
+    /// The producer had not applied the shard's previous chunk.
+    ProducerBehind,
+    /// The producer lacked a receipt batch that the chunk had to apply.
+    MissingReceipts,
+    /// Too few replicas have confirmed the shard's recent chunks.
+    UnderReplicated,
+    /// Too few seats endorsed the chunk.
+    NoQuorum,
+    /// The certificate did not reach the proposer in time, or the proposer left it out.
+    CertificateLate,
+}
+
+/// A summary of the node's state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeStatus {
+    /// Height of the head.
+    pub height: Height,
+    /// Whether the node votes.
+    pub voting_state: VotingState,
+    /// Whether the node has reached the head that a quorum reported after its start.
+    pub is_caught_up: bool,
+    /// Whether the node's timers have repeatedly fired late. A validator then declines its duties.
+    pub is_stalling: bool,
+    /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
+    pub clock_offset_ms: i64,
+    /// The stored shards.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// A summary of one stored shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShardStatus {
+    /// The shard.
+    pub shard: ShardId,
+    /// Height of its view, or `None` without state.
+    pub height: Option<Height>,
+    /// Number of transactions in its mempool.
+    pub pending_count: usize,
+    /// Witness size that this node would allow the shard's next chunk.
+    pub byte_budget: usize,
+    /// How long before the start of its height the next chunk is sent.
+    pub lead_time: Duration,
+}

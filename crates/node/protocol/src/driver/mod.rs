@@ -1,0 +1,10 @@
+//! The node as a driver sees it: inputs, actions, jobs and the state that all components share.
+
+pub(crate) mod config;
+pub(crate) mod context;
+pub(crate) mod dispatch;
+pub(crate) mod early_messages;
+pub(crate) mod event;
+pub(crate) mod interface;
+pub(crate) mod job;
+pub(crate) mod node;

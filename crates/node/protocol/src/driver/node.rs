@@ -1,0 +1,331 @@
+//! The node: its components, and what happens when its head advances.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use basalt_chain::ChainHead;
+use basalt_store::{Store, StoreError};
+use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
+
+use crate::chunk::{Aggregator, EndorsementWriter, Endorser, Producer, ping_relays};
+use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
+use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
+use crate::recovery::{ReadBarrier, Recovery};
+use crate::{
+    Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
+    VotingState, driver::context::Context, driver::early_messages::EarlyMessages,
+    peer::stall_detector::StallDetector, replica::Replica, sync::block_sync::BlockSync,
+    sync::retention::Retention, sync::server::Server,
+};
+
+/// The node is polled at least this often.
+const MAX_POLL_INTERVAL_MS: u32 = 500;
+
+/// The components that exist for one height.
+pub(crate) struct CurrentHeight {
+    pub producers: BTreeMap<ShardId, Producer>,
+    pub endorser: Endorser,
+    pub aggregators: BTreeMap<ShardId, Aggregator>,
+    pub assembler: Assembler,
+    pub acknowledgements: AcknowledgementPool,
+    pub consensus: Consensus,
+    /// This validator's acknowledgement of the parent block, once it is signed.
+    own_acknowledgement: Option<SignatureShare>,
+    /// The round and its number of timeout votes when that was last sent.
+    acknowledged_at: Option<(Round, u32)>,
+}
+
+impl CurrentHeight {
+    fn new(context: &mut Context, record: &VoteRecord) -> Self {
+        let (mut producers, mut aggregators) = (BTreeMap::new(), BTreeMap::new());
+        for (shard, own_id) in
+            context.spec.iter_shards().filter_map(|shard| Some((shard, context.validator_id()?)))
+        {
+            if context.head.duties().get_chunk_producer(shard) == own_id {
+                producers.insert(shard, Producer::new(context, shard));
+            }
+            if context.head.duties().get_aggregators(shard).contains(&own_id) {
+                aggregators.insert(shard, Aggregator::new(shard));
+            }
+        }
+        producers.keys().for_each(|&shard| ping_relays(context, shard));
+        Self {
+            producers,
+            endorser: Endorser::default(),
+            aggregators,
+            assembler: Assembler::default(),
+            acknowledgements: AcknowledgementPool::new(context),
+            consensus: Consensus::new(context, record),
+            own_acknowledgement: None,
+            acknowledged_at: None,
+        }
+    }
+
+    fn report_omissions(&self, context: &mut Context, block: &Block) {
+        for (&shard, aggregator) in
+            self.aggregators.iter().filter(|(shard, _)| block.body.find_chunk(**shard).is_none())
+        {
+            let producer = self.producers.get(&shard);
+            let cause = producer
+                .and_then(|producer| producer.omission_cause)
+                .unwrap_or(aggregator.get_omission_cause());
+            let height = block.header.height;
+            context.report_event(Event::ChunkOmitted {
+                shard,
+                height,
+                cause,
+                is_producer: producer.is_some(),
+            });
+        }
+    }
+}
+
+/// A validator or an observer.
+pub struct Node {
+    pub(crate) context: Context,
+    pub(crate) current: CurrentHeight,
+    pub(crate) early_messages: EarlyMessages,
+    stall_detector: StallDetector,
+    pub(crate) write_ahead: WriteAhead,
+    pub(crate) endorsement_writer: EndorsementWriter,
+    pub(crate) recovery: Recovery,
+    pub(crate) read_barrier: ReadBarrier,
+    pub(crate) block_sync: BlockSync,
+    pub(crate) server: Server,
+    pub(crate) retention: Retention,
+    pub(crate) replicas: BTreeMap<ShardId, Replica>,
+    /// The parts of the last reported status whose change triggers a new report.
+    reported_status: Option<(Height, VotingState, bool, u64)>,
+}
+
+impl Node {
+    /// Loads the node from `store`, which must be open for the role's shards. This blocks.
+    pub fn open(setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
+        let shards = setup.role.get_shards(&setup.spec).to_vec();
+        let (head, head_block) = load_head(&setup.spec, store)?;
+        // A killed process leaves unsynced blocks, on which the next vote record will rely.
+        store.blocks().sync()?;
+        let mut context = Context::new(setup, Arc::new(head), now);
+        if let Some(block) = head_block {
+            context.report_event(Event::BlockFinalized { block, head: context.head.clone() });
+        }
+        let mut replicas = BTreeMap::new();
+        for shard in shards {
+            let stored = store.get_shard(shard).expect("the store is open for the role's shards");
+            let state = stored.load_state(&context.spec, Height(u64::MAX))?;
+            replicas.insert(shard, Replica::new(&mut context, shard, state));
+        }
+        let record = VoteRecord::load(store)?;
+        let recovery = Recovery::new(&mut context, record.as_ref());
+        let write_ahead = WriteAhead::new(record.unwrap_or_default());
+        Ok(Self {
+            current: CurrentHeight::new(&mut context, write_ahead.record()),
+            early_messages: EarlyMessages::default(),
+            stall_detector: StallDetector::default(),
+            endorsement_writer: EndorsementWriter::default(),
+            read_barrier: ReadBarrier::new(),
+            block_sync: BlockSync::default(),
+            server: Server::default(),
+            retention: Retention::default(),
+            reported_status: None,
+            context,
+            write_ahead,
+            recovery,
+            replicas,
+        })
+    }
+
+    /// Handles `input`. Afterwards the driver must call [`Self::take_actions`] and
+    /// [`Self::get_next_deadline`], although it may first handle further inputs.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        (self.context.now, self.context.unix_ms) = (now.monotonic, now.unix_ms);
+        self.dispatch_input(input);
+        loop {
+            if let Some((finalized, head)) =
+                self.current.consensus.get_decision().filter(|_| !self.write_ahead.is_full())
+            {
+                self.context.report_step(HeightStep::Finalized);
+                self.current.report_omissions(&mut self.context, &finalized.block);
+                self.advance_head(finalized, head);
+            }
+            if self.context.local_messages.is_empty() {
+                self.poll();
+            }
+            let Some((from, message)) = self.context.local_messages.pop_front() else { return };
+            self.dispatch_message(from, message);
+        }
+    }
+
+    /// Returns the actions that have accumulated.
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.context.actions)
+    }
+
+    /// Returns the monotonic time at which the driver must pass [`Input::Timeout`].
+    pub fn get_next_deadline(&self) -> Duration {
+        self.context.next_deadline
+    }
+
+    /// Returns the monotonic time at which the height after the head starts.
+    pub fn get_height_start(&self) -> Duration {
+        self.context.height_start
+    }
+
+    /// Returns the views of the stored shards.
+    pub fn get_shard_views(&self) -> BTreeMap<ShardId, SharedShardView> {
+        self.replicas
+            .iter()
+            .map(|(&shard, replica)| (shard, replica.follower.view.clone()))
+            .collect()
+    }
+
+    /// The latest finalized block.
+    pub fn head(&self) -> &Arc<ChainHead> {
+        &self.context.head
+    }
+
+    pub(crate) fn split_replica(&mut self, shard: ShardId) -> (&mut Context, &mut Replica) {
+        (
+            &mut self.context,
+            self.replicas.get_mut(&shard).expect("jobs refer only to stored shards"),
+        )
+    }
+
+    /// Makes `finalized` the head, unless the head is already there, and starts the next height.
+    pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
+        let context = &mut self.context;
+        if head.height() < context.height() {
+            return;
+        }
+        let is_checkpoint = head.height() > context.height()
+            || head.height().0 % context.config.snapshot_interval_blocks == 0;
+        self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
+        self.server.publish_block(context, &finalized);
+        self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
+        context.advance_head(finalized.clone(), head.clone());
+        context.height_start = context
+            .compute_height_start(&finalized.block, self.current.consensus.proposal_received_at);
+        self.replicas
+            .values_mut()
+            .for_each(|replica| replica.observe_block(context, &finalized.block));
+        self.block_sync.observe_head(context);
+        self.current = CurrentHeight::new(context, self.write_ahead.record());
+        context.local_messages.extend(self.early_messages.drain());
+        context.report_event(Event::BlockFinalized { block: finalized, head });
+    }
+
+    fn poll(&mut self) {
+        let context = &mut self.context;
+        let timer_deadline = context.next_deadline;
+        context.next_deadline = context.now + context.scale_ms(MAX_POLL_INTERVAL_MS);
+        self.stall_detector.poll(context, timer_deadline);
+        self.recovery.poll(context, self.write_ahead.record());
+        if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
+            self.write_ahead.invalidate_log();
+        }
+        self.replicas.values_mut().for_each(|replica| replica.poll(context));
+        if context.validator_id().is_some() {
+            self.poll_duties();
+        }
+        let context = &mut self.context;
+        if !self.write_ahead.is_full() {
+            self.block_sync.poll(context);
+        }
+        self.read_barrier.poll(context);
+        self.retention.poll(context);
+        self.write_ahead.poll(context);
+        self.report_status();
+    }
+
+    fn poll_duties(&mut self) {
+        let (context, current) = (&mut self.context, &mut self.current);
+        let round = current.consensus.round();
+        context.poll_pings();
+        current.endorser.poll(context);
+        self.endorsement_writer.poll(context);
+        current.aggregators.values_mut().for_each(|aggregator| aggregator.poll(context, round));
+        current.acknowledgements.poll(context);
+        current.consensus.poll_fetches(context);
+        if self.recovery.voting_state == VotingState::Rejoining {
+            current.consensus.decline_round(context);
+        }
+        if self.recovery.voting_state != VotingState::Voting
+            || context.height() < self.write_ahead.record().height
+        {
+            return;
+        }
+        if context.height() >= self.recovery.first_chunk_height {
+            for (shard, producer) in &mut current.producers {
+                if current.aggregators[shard].is_certified() {
+                    producer.send_results(context);
+                }
+                producer.poll(
+                    context,
+                    self.replicas.get_mut(shard).expect("a producer stores its shard"),
+                );
+            }
+        }
+        current.consensus.poll_proposal(
+            context,
+            &mut self.write_ahead,
+            &mut current.assembler,
+            &current.acknowledgements,
+        );
+        current.consensus.poll_votes(context, &mut self.write_ahead);
+        self.acknowledge_head();
+    }
+
+    /// Sends the acknowledgement to the proposers of this round and the next, and again with each
+    /// new round and timeout vote, so that the block that ends a halt records who is absent.
+    fn acknowledge_head(&mut self) {
+        let round = self.current.consensus.round();
+        let position = Some((round, self.current.consensus.count_timeout_votes()));
+        let (context, height) = (&self.context, self.context.head.height());
+        let is_durable =
+            |replica: &Replica| replica.follower.durable_height >= Some(height.saturating_sub(1));
+        if self.current.acknowledged_at == position || !self.replicas.values().all(is_durable) {
+            return;
+        }
+        self.current.acknowledged_at = position;
+        // An acknowledgement on the chain above the vote record then proves a rollback.
+        if self.write_ahead.record().height < height {
+            self.write_ahead.store_record(VoteRecord { height, ..VoteRecord::default() });
+        }
+        let payload = SigningPayload::Acknowledgement { block_hash: context.head.hash() };
+        let sign = || context.identity().sign_payload(payload);
+        let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
+        let proposers =
+            [round, round.next()].map(|round| context.head.duties().get_proposer(round));
+        self.write_ahead.send_after_sync(
+            context,
+            proposers.to_vec(),
+            HeightMessage::Acknowledgement {
+                share,
+                is_stalling: self.stall_detector.is_stalling(context),
+            },
+        );
+    }
+
+    fn report_status(&mut self) {
+        let (height, voting_state) = (self.context.head.height(), self.recovery.voting_state);
+        let is_caught_up = self.recovery.is_caught_up(&self.context);
+        let view_heights =
+            self.replicas.values().filter_map(|replica| replica.follower.get_view_height());
+        let summary = Some((
+            height,
+            voting_state,
+            is_caught_up,
+            view_heights.map(|height| height.next().0).sum(),
+        ));
+        if std::mem::replace(&mut self.reported_status, summary) != summary {
+            let shards = self.replicas.values().map(Replica::get_status).collect();
+            self.context.report_event(Event::Status(NodeStatus {
+                height,
+                voting_state,
+                is_caught_up,
+                is_stalling: self.stall_detector.is_stalling(&self.context),
+                clock_offset_ms: self.context.estimate_clock_offset_ms(),
+                shards,
+            }));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! The protocol of a Basalt node as one state machine, [`Node`].
+//!
+//! It has no socket, clock or thread. A driver passes it [`Input`]s together with the time and
+//! carries out the [`Action`]s that it returns. The production node and the simulator are two
+//! such drivers.
+//!
+//! Components record what arrives in their `handle_*` methods and act on their state in `poll`,
+//! which runs after every input. Their behavior therefore does not depend on arrival order.
+
+mod chunk;
+mod consensus;
+mod driver;
+mod peer;
+mod recovery;
+mod replica;
+mod sync;
+
+pub use chunk::{
+    Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+};
+pub use consensus::Voter;
+pub use consensus::write_ahead::{load_vote_height, reset_vote_record};
+pub use driver::config::ProtocolConfig;
+pub use driver::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
+pub use driver::interface::{
+    Action, Input, NodeSetup, Now, RequestId, Role, ShardView, SharedShardView,
+};
+pub use driver::job::{Completion, Job, Lane};
+pub use driver::node::Node;
+pub use peer::message::{
+    HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
+};
+pub use recovery::{SILENT_BLOCK_COUNT, VotingState};

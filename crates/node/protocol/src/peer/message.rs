@@ -1,0 +1,194 @@
+//! The messages between nodes. The transport authenticates the sender of each.
+
+use std::sync::Arc;
+
+use basalt_types::{
+    BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, HashDomain,
+    Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
+    SignatureShare, SignedTransaction, Vote, VoteCertificate,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{VotingState, WitnessPart};
+
+/// Maximum size of an encoded message: the largest witness or chunk, plus framing.
+pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
+
+/// The order in which a connection sends queued messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[allow(missing_docs)]
+pub enum Priority {
+    Consensus,
+    Witness,
+    Transactions,
+    Sync,
+}
+
+/// A vote with its voter's signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct SignedVote {
+    pub vote: Vote,
+    pub share: SignatureShare,
+}
+
+/// A block offered for one round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The round.
+    pub round: Round,
+    /// The block.
+    pub block: Arc<Block>,
+    /// The certificate with which the proposer entered the round.
+    pub entry_certificate: Option<VoteCertificate>,
+    /// The prevotes of an earlier round for the same block, if it is proposed again.
+    pub earlier_prevotes: Option<VoteCertificate>,
+}
+
+impl Proposal {
+    /// Returns the digest that the proposer signs with its network key.
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        Hash::from_value(HashDomain::Proposal, &(chain_id, self))
+    }
+}
+
+/// A message that matters only while its height is being decided.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum HeightMessage {
+    /// Chunk producer to relay, and relay or producer to committee.
+    WitnessPart { part: Arc<WitnessPart>, should_relay: bool },
+    /// Relay to chunk producer.
+    PartRelayed { shard: ShardId, index: u16 },
+    /// Committee member to chunk producer.
+    PartRequest { shard: ShardId, held_parts: Bitmap },
+    /// Chunk producer to aggregators.
+    ChunkAnnouncement { header: Box<ChunkHeader>, seat_count: u16, witness_bytes: u32 },
+    /// Committee member to aggregators.
+    Endorsement { shard: ShardId, chunk_hash: Hash, share: SignatureShare },
+    /// Aggregator to block proposers.
+    CertifiedChunk(Box<IncludedChunk>),
+    /// Validator to block proposers: its acknowledgement of the parent block. With `is_stalling`
+    /// it asks to be recorded as late, and so to be passed over for duties.
+    Acknowledgement { share: SignatureShare, is_stalling: bool },
+    /// Block proposer to relays, and relay to its group.
+    Proposal { proposal: Arc<Proposal>, signature: Signature, should_relay: bool },
+    /// Voter to collectors.
+    Vote(SignedVote),
+    /// Collector to all validators.
+    Certificate(VoteCertificate),
+    /// Asks a voter for the block that it voted for.
+    CandidateRequest { block_hash: Hash },
+    /// Answers a `CandidateRequest`.
+    Candidate(Arc<Block>),
+}
+
+/// A request for stored data. A node that lacks the data does not answer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Request {
+    /// Blocks from `first_height`, or a checkpoint that skips at least `min_skipped_blocks`.
+    Blocks { first_height: Height, min_skipped_blocks: u64 },
+    /// The header of `newest` and of its predecessors above `floor`.
+    ChunkHeaders { shard: ShardId, newest: ChunkPointer, floor: Height },
+    /// Whole chunks.
+    Chunks { shard: ShardId, pointers: Vec<ChunkPointer> },
+    /// Batches with proofs, from a holder of their source chunks.
+    Receipts(Vec<BatchId>),
+    /// The batches that a shard applied at `heights`, without proofs, from one of its replicas.
+    AppliedReceipts { shard: ShardId, heights: Vec<Height> },
+    /// The summary of a shard's newest snapshot.
+    SnapshotOffer { shard: ShardId },
+    /// One part of the snapshot at `height`.
+    SnapshotPart { shard: ShardId, height: Height, index: u32 },
+}
+
+/// A validator's answer to [`Message::HeadQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadReply {
+    /// The query's nonce.
+    pub nonce: u64,
+    /// The highest height that the validator knows to be finalized.
+    pub height: Height,
+    /// Whether it votes.
+    pub voting_state: VotingState,
+    /// The latest vote that it has received from the querying validator.
+    pub latest_vote: Option<SignedVote>,
+}
+
+/// Any message between nodes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Message {
+    /// A step toward the block at the given height.
+    AtHeight(Height, HeightMessage),
+    /// Transactions that another replica accepted.
+    Transactions {
+        shard: ShardId,
+        transactions: Vec<SignedTransaction>,
+    },
+    /// Receipt batches for a shard that the recipient stores.
+    Receipts(Vec<ReceiptDelivery>),
+    /// Chunks of a shard that the recipient stores.
+    Chunks(Vec<Arc<Chunk>>),
+    /// Asks a validator for its head.
+    HeadQuery {
+        nonce: u64,
+    },
+    HeadReply(HeadReply),
+    /// Tells a node that it is behind, or that its requested blocks are pruned.
+    Head(Height),
+    Request(Request),
+    /// Consecutive finalized blocks.
+    Blocks(Vec<FinalizedBlock>),
+    /// A finalized block with the encoded chain state after it.
+    Checkpoint {
+        block: FinalizedBlock,
+        state: Vec<u8>,
+    },
+    /// Consecutive chunk headers of one shard, newest first.
+    ChunkHeaders(Vec<ChunkHeader>),
+    SnapshotOffer {
+        shard: ShardId,
+        summary: ShardSummary,
+    },
+    SnapshotPart {
+        shard: ShardId,
+        height: Height,
+        index: u32,
+        bytes: Vec<u8>,
+    },
+    /// Asks a validator for an immediate reply, to measure its round trip and its clock.
+    Ping {
+        nonce: u64,
+    },
+    /// Answers a `Ping` with the sender's wall clock.
+    Pong {
+        nonce: u64,
+        unix_ms: u64,
+    },
+}
+
+impl Message {
+    /// Returns the queue in which the message waits for its connection.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::AtHeight(_, HeightMessage::WitnessPart { .. }) => Priority::Witness,
+            Self::AtHeight(..)
+            | Self::HeadQuery { .. }
+            | Self::HeadReply(_)
+            | Self::Head(_)
+            | Self::Ping { .. }
+            | Self::Pong { .. }
+            | Self::Request(_) => Priority::Consensus,
+            Self::Transactions { .. } | Self::Receipts(_) | Self::Chunks(_) => {
+                Priority::Transactions
+            }
+            Self::Blocks(_)
+            | Self::Checkpoint { .. }
+            | Self::ChunkHeaders(_)
+            | Self::SnapshotOffer { .. }
+            | Self::SnapshotPart { .. } => Priority::Sync,
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! What a node knows about other nodes, and the messages that it exchanges with them.
+
+pub(crate) mod clock;
+pub(crate) mod message;
+pub(crate) mod peers;
+pub(crate) mod pings;
+pub(crate) mod quota;
+pub(crate) mod retry;
+pub(crate) mod stall_detector;

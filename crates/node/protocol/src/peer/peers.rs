@@ -1,0 +1,140 @@
+//! Bans, and the choice of peers to ask for data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, time::Duration};
+
+use basalt_types::{Height, PeerId, ShardId, ValidatorId};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{Event, HeightMessage, Message, driver::context::Context};
+
+const BAN_MS: u32 = 600_000;
+/// Number of random validators asked at once for a chunk whose endorsers are unknown.
+const SEARCH_WIDTH: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct PeerRecords {
+    banned_until: BTreeMap<PeerId, Duration>,
+    /// Validators that have sent an invalid signature share.
+    pub invalid_signers: BTreeSet<PeerId>,
+    /// Validators that have answered a head query. An observer may be refused by all others.
+    pub responders: BTreeSet<ValidatorId>,
+}
+
+fn prefer_candidates(
+    candidates: &mut Vec<ValidatorId>,
+    is_preferred: impl Fn(ValidatorId) -> bool,
+) {
+    if candidates.iter().any(|&candidate| is_preferred(candidate)) {
+        candidates.retain(|&candidate| is_preferred(candidate));
+    }
+}
+
+impl Context {
+    /// Ignores `peer` for a while. `reason` must be impossible for an honest node.
+    pub fn ban_peer(&mut self, peer: impl Into<PeerId>, reason: impl ToString) {
+        let peer = peer.into();
+        if !self.is_banned(peer) && self.validator_id().map(PeerId::from) != Some(peer) {
+            self.peers.banned_until.insert(peer, self.now + self.scale_ms(BAN_MS));
+            self.report_event(Event::PeerBanned { peer, reason: reason.to_string() });
+        }
+    }
+
+    pub fn is_banned(&self, peer: PeerId) -> bool {
+        self.peers.banned_until.get(&peer).is_some_and(|&until| until > self.now)
+    }
+
+    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
+    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
+    pub fn is_ignored(&self, peer: PeerId, message: &Message) -> bool {
+        let is_endorsement =
+            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
+        self.is_banned(peer) && (!is_endorsement || self.peers.invalid_signers.contains(&peer))
+    }
+
+    /// Returns whether `validator` produces the chunk of `shard` at one of the next two heights.
+    pub fn is_upcoming_producer(
+        &self,
+        validator: ValidatorId,
+        shard: ShardId,
+        height: Height,
+    ) -> bool {
+        shard.0 < self.spec.shard_count()
+            && (self.height()..=self.height().next()).contains(&height)
+            && self.head.predict_chunk_producer(shard, height) == validator
+    }
+
+    /// Returns the other validators among `recipients`, the distant ones first, because the
+    /// last arrival of a multicast determines its latency.
+    pub fn sort_distant_first(
+        &self,
+        recipients: impl Iterator<Item = ValidatorId>,
+    ) -> Vec<ValidatorId> {
+        let (own_id, topology) = (self.identity().id, self.head.topology());
+        let mut recipients: Vec<_> = recipients.filter(|&id| id != own_id).collect();
+        recipients.sort_by_cached_key(|&id| {
+            let is_local = topology.get_region_index(id) == topology.get_region_index(own_id);
+            (self.get_round_trip(id).map(Reverse), is_local)
+        });
+        recipients
+    }
+
+    /// Chooses another validator at random. Early attempts prefer present and nearby ones, and
+    /// every eighth attempt has no preference, so that repeated attempts reach every candidate.
+    pub fn choose_peer(
+        &mut self,
+        candidates: impl IntoIterator<Item = ValidatorId>,
+        attempt_index: u32,
+    ) -> Option<ValidatorId> {
+        let own_id = self.validator_id();
+        let is_usable = |&id: &ValidatorId| Some(id) != own_id && !self.is_banned(id.into());
+        let mut candidates: Vec<_> = candidates.into_iter().filter(is_usable).collect();
+        if attempt_index % 8 != 7 {
+            prefer_candidates(&mut candidates, |id| {
+                own_id.is_some() || self.peers.responders.contains(&id)
+            });
+            prefer_candidates(&mut candidates, |id| self.head.duties().is_present(id));
+        }
+        if let Some(own_id) = own_id.filter(|_| attempt_index == 0) {
+            let get_region = |id| self.head.topology().get_region_index(id);
+            prefer_candidates(&mut candidates, |id| get_region(id) == get_region(own_id));
+        }
+        candidates.choose(&mut self.rng).copied()
+    }
+
+    pub fn choose_replica(&mut self, shard: ShardId, attempt_index: u32) -> Option<ValidatorId> {
+        self.choose_peer(self.spec.get_replicas(shard).to_vec(), attempt_index)
+    }
+
+    /// Chooses whom to ask for the finalized chunk of `shard` at `height`, alternating between
+    /// its endorsers and the shard's replicas.
+    pub fn choose_chunk_holders(
+        &mut self,
+        shard: ShardId,
+        height: Height,
+        attempt_index: u32,
+    ) -> Vec<ValidatorId> {
+        let endorsers = self.find_endorsers(shard, height);
+        let is_even_attempt = attempt_index.is_multiple_of(2);
+        let search_width = if endorsers.is_none() && !is_even_attempt { SEARCH_WIDTH } else { 0 };
+        let known_holder = match endorsers {
+            Some(endorsers) if is_even_attempt => self.choose_peer(endorsers, attempt_index),
+            _ => self.choose_replica(shard, attempt_index),
+        };
+        let guesses =
+            (0..search_width).map(|_| self.head.duties().select_present(self.rng.random()));
+        known_holder.into_iter().chain(guesses).collect()
+    }
+
+    fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {
+        let recent = self.recent_blocks.iter().find(|recent| recent.duties.height() == height)?;
+        let chunk = recent.finalized.block.body.find_chunk(shard)?;
+        let committee = recent.duties.find_committee(shard, chunk.seat_count)?;
+        Some(
+            committee
+                .iter_signers(&chunk.endorsements.signers)
+                .map(|member| member.validator)
+                .collect(),
+        )
+    }
+}

@@ -1,0 +1,168 @@
+//! Measures the round trip to every other validator, and its wall clock.
+//!
+//! Validators are pinged in rotation rather than sampled, because two nodes compute the same median
+//! clock only from the same set of clocks. A reply holds the peer's uncorrected wall clock, so no
+//! estimate feeds into another.
+
+use std::time::Duration;
+
+use basalt_types::{ChainSpec, ValidatorId};
+use rand::RngExt;
+
+use crate::{Message, driver::context::Context};
+
+const INTERVAL_MS: u32 = 1000;
+/// Time from the start of a height to its pings, which then do not queue behind witness parts.
+const PHASE_MS: u32 = 700;
+const PINGS_PER_INTERVAL: usize = 8;
+/// The rate until one rotation after a quorum's clocks have become known.
+const INITIAL_PINGS_PER_INTERVAL: usize = 64;
+/// The clock of a peer that has not replied for this long no longer counts.
+const REPLY_TIMEOUT_MS: u32 = 3000;
+/// Peers whose latencies fall into one class of this width count as equally fast, so that small
+/// differences do not concentrate the load on a few.
+const LATENCY_CLASS_MS: u32 = 50;
+/// Two clocks are assumed to drift apart by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 5000;
+
+/// The result of one exchange.
+#[derive(Clone, Copy)]
+struct Sample {
+    sent_at: Duration,
+    round_trip: Duration,
+    /// The peer's wall clock at monotonic time 0, if both directions took equally long.
+    origin_ms: u64,
+}
+
+impl Sample {
+    /// Returns whether queueing explains why `newer` differs, and outweighs the drift since.
+    fn is_more_accurate(&self, newer: &Self) -> bool {
+        let change = Duration::from_millis(self.origin_ms.abs_diff(newer.origin_ms));
+        let drift = (newer.sent_at - self.sent_at) / DRIFT_DIVISOR;
+        newer.round_trip > self.round_trip + change + drift
+    }
+}
+
+#[derive(Clone, Default)]
+struct PeerTiming {
+    sample: Option<Sample>,
+    latest_round_trip: Duration,
+    /// The nonce and send time of the latest ping, until its reply arrives.
+    pending_ping: Option<(u64, Duration)>,
+    /// The send time of the first ping after the latest reply.
+    unanswered_since: Option<Duration>,
+}
+
+pub(crate) struct Pings {
+    /// Indexed by validator id.
+    peers: Vec<PeerTiming>,
+    next_send_time: Duration,
+    /// Number of pings that the rotation has sent, and the count at which its initial rate ends.
+    sent_count: usize,
+    initial_rate_end: usize,
+}
+
+impl Pings {
+    pub fn new(spec: &ChainSpec) -> Self {
+        Self {
+            peers: vec![PeerTiming::default(); spec.validator_count()],
+            next_send_time: Duration::ZERO,
+            sent_count: 0,
+            initial_rate_end: 0,
+        }
+    }
+}
+
+impl Context {
+    /// Sends the pings of this interval, if they are due. They continue while the chain is halted.
+    pub fn poll_pings(&mut self) {
+        if !self.is_due(self.pings.next_send_time) {
+            return;
+        }
+        let (interval, phase) = (self.scale_ms(INTERVAL_MS), self.scale_ms(PHASE_MS));
+        let elapsed = (self.now + interval / 2).saturating_sub(self.height_start + phase);
+        self.pings.next_send_time =
+            self.height_start + phase + interval.mul_f64(elapsed.div_duration_f64(interval).ceil());
+        self.is_due(self.pings.next_send_time);
+
+        let (own_id, peer_count) = (self.identity().id, self.spec.validator_count() - 1);
+        let known = self.iter_peer_clocks().map(|(peer, _)| peer).chain([own_id]);
+        if self.spec.sum_stake(known) < self.spec.quorum_stake() {
+            self.pings.initial_rate_end = self.pings.sent_count + peer_count;
+        }
+        let is_initial = self.pings.sent_count < self.pings.initial_rate_end;
+        let ping_count = if is_initial { INITIAL_PINGS_PER_INTERVAL } else { PINGS_PER_INTERVAL };
+        for _ in 0..ping_count.min(peer_count) {
+            let index = own_id.as_index() + 1 + self.pings.sent_count % peer_count;
+            self.send_ping(ValidatorId((index % self.spec.validator_count()) as u16));
+            self.pings.sent_count += 1;
+        }
+    }
+
+    pub fn send_ping(&mut self, peer: ValidatorId) {
+        // A peer that could predict the nonce could reply early and appear nearer than it is.
+        let (nonce, timing) = (self.rng.random(), &mut self.pings.peers[peer.as_index()]);
+        timing.pending_ping = Some((nonce, self.now));
+        timing.unanswered_since.get_or_insert(self.now);
+        self.send([peer], Message::Ping { nonce });
+    }
+
+    pub fn handle_pong(&mut self, from: ValidatorId, nonce: u64, unix_ms: u64) {
+        let timing = &mut self.pings.peers[from.as_index()];
+        let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
+            return;
+        };
+        let round_trip = self.now - sent_at;
+        let origin_ms = unix_ms.saturating_sub((sent_at + round_trip / 2).as_millis() as u64);
+        let sample = Sample { sent_at, round_trip, origin_ms };
+        timing.sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).or(Some(sample));
+        (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
+    }
+
+    /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
+    pub fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
+        let sample = self.pings.peers[peer.as_index()].sample?;
+        self.config.route_by_round_trip.then_some(sample.round_trip)
+    }
+
+    /// Returns a sort key that is lower for peers that reply sooner. It follows the latest round
+    /// trip, or the age of an unanswered ping if that is longer.
+    pub fn get_latency_class(&self, peer: ValidatorId) -> u32 {
+        if !self.config.route_by_round_trip {
+            return 0;
+        }
+        let timing = &self.pings.peers[peer.as_index()];
+        let latency =
+            timing.latest_round_trip.max(self.now - timing.unanswered_since.unwrap_or(self.now));
+        latency.div_duration_f64(self.scale_ms(LATENCY_CLASS_MS)) as u32
+    }
+
+    /// Iterates over the peers that reply, each with the current value of its wall clock.
+    pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
+        let is_recent = |since| self.now < since + self.scale_ms(REPLY_TIMEOUT_MS);
+        self.spec.iter_validators().zip(&self.pings.peers).filter_map(move |(peer, timing)| {
+            let sample = timing.sample.filter(|_| timing.unanswered_since.is_none_or(is_recent))?;
+            Some((peer, sample.origin_ms.saturating_add(self.now.as_millis() as u64)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_sample(sent_at_seconds: u64, round_trip_ms: u64, origin_ms: u64) -> Sample {
+        let sent_at = Duration::from_secs(sent_at_seconds);
+        Sample { sent_at, round_trip: Duration::from_millis(round_trip_ms), origin_ms }
+    }
+
+    #[test]
+    fn keeps_a_sample_only_while_queueing_explains_newer_ones() {
+        let sample = build_sample(0, 70, 5000);
+        assert!(sample.is_more_accurate(&build_sample(1, 110, 5020)));
+        assert!(!sample.is_more_accurate(&build_sample(1, 69, 5000)), "shorter round trip");
+        assert!(!sample.is_more_accurate(&build_sample(1, 110, 5041)), "the clock has jumped");
+        assert!(!sample.is_more_accurate(&build_sample(100, 110, 5020)), "it may have drifted");
+        assert!(!sample.is_more_accurate(&build_sample(1, 110, u64::MAX)));
+    }
+}

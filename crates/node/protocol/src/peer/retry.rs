@@ -1,0 +1,37 @@
+//! Timing of repeated requests.
+
+use std::time::Duration;
+
+use crate::driver::context::Context;
+
+/// The timeout grows by half of its first value per attempt, for this many attempts.
+const MAX_BACKOFF_STEPS: u32 = 4;
+
+/// Decides when to send a request again. Replace it with a default value after progress.
+#[derive(Default)]
+pub(crate) struct Retry {
+    pub attempt_count: u32,
+    due_at: Option<Duration>,
+}
+
+impl Retry {
+    /// Returns the index of the attempt to make now, if one is due. The first attempt is due
+    /// `first_delay_ms` after the first call.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        first_delay_ms: u32,
+        timeout_ms: u32,
+    ) -> Option<u32> {
+        let due_at = *self.due_at.get_or_insert(context.now + context.scale_ms(first_delay_ms));
+        if !context.is_due(due_at) {
+            return None;
+        }
+        let attempt_index = self.attempt_count;
+        let backoff_ms = timeout_ms / 2 * attempt_index.min(MAX_BACKOFF_STEPS);
+        let due_at = context.now + context.scale_ms(timeout_ms + backoff_ms);
+        *self = Self { attempt_count: attempt_index.wrapping_add(1), due_at: Some(due_at) };
+        context.is_due(due_at);
+        Some(attempt_index)
+    }
+}

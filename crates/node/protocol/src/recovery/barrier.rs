@@ -1,0 +1,124 @@
+//! Finds, without trusting a clock, a height at or above every height finalized before a read.
+//!
+//! A validator signs its acknowledgement of block `h` after the read arrived. Once block `h + 1`
+//! is final and contains that signature, it cannot have existed at the arrival, so `h` suffices.
+//! Observers, and validators whose acknowledgements are left out, query a quorum instead, once
+//! for all waiting reads.
+
+use std::{collections::VecDeque, time::Duration};
+
+use basalt_types::{Height, ValidatorId};
+
+use super::probe::Probe;
+use crate::{Action, HeadReply, RequestId, driver::context::Context};
+
+/// Further reads are answered with `None` at once.
+const MAX_WAITING_READS: usize = 65_536;
+const READ_TIMEOUT_MS: u32 = 6000;
+/// Number of blocks without this validator's acknowledgement after which it queries a quorum.
+const MAX_UNACKNOWLEDGED_BLOCKS: u64 = 3;
+const OBSERVER_PROBE_INTERVAL_MS: u32 = 200;
+const VALIDATOR_PROBE_INTERVAL_MS: u32 = 1000;
+
+struct WaitingRead {
+    request: RequestId,
+    arrived_at: Duration,
+    head_at_arrival: Height,
+    /// Acknowledgements of this height and above are first signed after the arrival.
+    min_fresh_height: Height,
+    /// Number of probes started before the arrival.
+    earlier_probe_count: u64,
+}
+
+pub(crate) struct ReadBarrier {
+    /// In arrival order, so every field is non-decreasing.
+    reads: VecDeque<WaitingRead>,
+    probe: Option<Probe>,
+    probe_count: u64,
+    next_probe_at: Duration,
+}
+
+impl ReadBarrier {
+    pub fn new() -> Self {
+        Self { reads: VecDeque::new(), probe: None, probe_count: 0, next_probe_at: Duration::ZERO }
+    }
+
+    /// `signed_height` bounds the heights that this validator has ever acknowledged. It is `None`
+    /// if the node does not vote and so knows no such bound.
+    pub fn add_read(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        signed_height: Option<Height>,
+    ) {
+        if self.reads.len() == MAX_WAITING_READS {
+            return context.actions.push(Action::ReadBarrier { request, height: None });
+        }
+        self.reads.push_back(WaitingRead {
+            request,
+            arrived_at: context.now,
+            head_at_arrival: context.head.height(),
+            min_fresh_height: signed_height.map_or(Height(u64::MAX), Height::next),
+            earlier_probe_count: self.probe_count,
+        });
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, from: ValidatorId, reply: &HeadReply) {
+        if let Some(probe) = &mut self.probe {
+            probe.handle_reply(context, from, reply);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if let Some(own_id) = context.validator_id() {
+            let height = context.head.state().get_acknowledged_height(own_id);
+            self.answer_reads(context, Some(height), |_, read| read.min_fresh_height <= height);
+        }
+        // Waiting for the head to reach the bound gives honest replies time to displace false ones.
+        if let Some(height) =
+            self.probe.as_ref().and_then(|probe| probe.find_voting_height(context))
+            && height <= context.head.height()
+        {
+            let probe_count = self.probe_count;
+            self.answer_reads(context, Some(height.next()), |_, read| {
+                read.earlier_probe_count < probe_count
+            });
+        }
+        self.answer_reads(context, None, |context, read| {
+            context.has_elapsed(read.arrived_at, READ_TIMEOUT_MS)
+        });
+        if self.reads.front().is_none_or(|read| read.earlier_probe_count == self.probe_count) {
+            self.probe = None;
+        }
+        self.poll_probe(context);
+    }
+
+    fn poll_probe(&mut self, context: &mut Context) {
+        let Some(oldest) = self.reads.front() else { return };
+        let needs_probe = oldest.min_fresh_height == Height(u64::MAX)
+            || context.head.height().count_blocks_since(oldest.head_at_arrival)
+                >= MAX_UNACKNOWLEDGED_BLOCKS;
+        if self.probe.is_none() && needs_probe && context.is_due(self.next_probe_at) {
+            let interval_ms = context
+                .validator_id()
+                .map_or(OBSERVER_PROBE_INTERVAL_MS, |_| VALIDATOR_PROBE_INTERVAL_MS);
+            self.next_probe_at = context.now + context.scale_ms(interval_ms);
+            self.probe = Some(Probe::new(context));
+            self.probe_count += 1;
+        }
+        if let Some(probe) = &mut self.probe {
+            probe.poll(context);
+        }
+    }
+
+    fn answer_reads(
+        &mut self,
+        context: &mut Context,
+        height: Option<Height>,
+        is_answered: impl Fn(&mut Context, &WaitingRead) -> bool,
+    ) {
+        while let Some(read) = self.reads.pop_front_if(|read| is_answered(context, read)) {
+            context.actions.push(Action::ReadBarrier { request: read.request, height });
+        }
+    }
+}

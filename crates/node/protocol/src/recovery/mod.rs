@@ -1,0 +1,223 @@
+//! When a started node may vote.
+//!
+//! A node cannot tell an old disk from a current one. It therefore asks a quorum of voting
+//! validators for their heads and stays silent through every height at which it could have voted
+//! before. If that quorum cannot form without it, a node with an intact vote log resumes from
+//! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
+//! that neither reveals counts as faulty stake.
+
+mod barrier;
+mod probe;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_types::bls::AggregateClaim;
+use basalt_types::{Height, PeerId, SigningPayload, ValidatorId, VoteKind};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub(crate) use self::barrier::ReadBarrier;
+use self::probe::Probe;
+use crate::{
+    Event, HeadReply, Message, SignedVote, consensus::write_ahead::VoteRecord,
+    driver::context::Context,
+};
+
+/// Number of heights above the head reported by a quorum at which a started node does not vote.
+pub const SILENT_BLOCK_COUNT: u64 = 2;
+/// Time without a new block before resuming, if replies show that no quorum can be voting. It
+/// lets further replies and blocks reveal a rollback.
+const PROVEN_HALT_MS: u32 = 1000;
+/// The same if silent validators leave that open.
+const SUSPECTED_HALT_MS: u32 = 3000;
+/// Number of blocks above the reported heads after which a node resumes although the chain
+/// advances. Faulty validators could otherwise exclude it for ever by reporting a false head.
+const MAX_SILENT_BLOCKS: u64 = 8;
+
+/// A node's ability to vote, in ascending order.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum VotingState {
+    /// The node has no stake.
+    Observing,
+    /// The vote log is missing, corrupt or outdated. The node votes only after others have
+    /// finalized every height at which it could have voted.
+    Rejoining,
+    /// The node does not vote yet, but could resume from its vote log.
+    Resumable,
+    /// The node votes.
+    Voting,
+}
+
+pub(crate) struct Recovery {
+    pub voting_state: VotingState,
+    /// `None` once the node votes or, as an observer, has caught up.
+    probe: Option<Probe>,
+    /// Since when the head has stayed at this height although a quorum could resume.
+    halt: Option<(Height, Duration)>,
+    latest_votes: BTreeMap<ValidatorId, SignedVote>,
+    /// Height of the vote record at start-up, which bounds what earlier processes acknowledged.
+    pub logged_height: Height,
+    /// The node may have produced a chunk for an earlier height before it restarted.
+    pub first_chunk_height: Height,
+    /// Whether the vote log is known to be outdated but is not yet marked as such on disk.
+    pub has_unrecorded_rollback: bool,
+}
+
+impl Recovery {
+    pub fn new(context: &mut Context, record: Option<&VoteRecord>) -> Self {
+        let voting_state = match context.validator_id() {
+            None => VotingState::Observing,
+            Some(_) if record.is_some() => VotingState::Resumable,
+            Some(_) => VotingState::Rejoining,
+        };
+        let probe = Some(Probe::new(context));
+        Self {
+            voting_state,
+            probe,
+            halt: None,
+            latest_votes: BTreeMap::new(),
+            logged_height: record.map_or(Height(0), |record| record.height),
+            first_chunk_height: Height(0),
+            has_unrecorded_rollback: false,
+        }
+    }
+
+    pub fn is_caught_up(&self, context: &Context) -> bool {
+        let has_reached = |probe: &Probe| {
+            probe.find_voting_height(context).is_some_and(|height| height <= context.head.height())
+        };
+        self.probe.as_ref().is_none_or(has_reached)
+    }
+
+    /// Keeps a vote so that its voter can recognize a rollback of its own disk.
+    pub fn record_vote(&mut self, from: ValidatorId, signed: SignedVote) {
+        if signed.vote.kind != VoteKind::Timeout {
+            let latest = self.latest_votes.entry(from).or_insert(signed);
+            *latest = std::cmp::max_by_key(*latest, signed, |signed| signed.vote);
+        }
+    }
+
+    pub fn handle_query(
+        &self,
+        context: &mut Context,
+        record: &VoteRecord,
+        from: PeerId,
+        nonce: u64,
+    ) {
+        let latest_vote =
+            context.spec.find_validator(from).and_then(|id| self.latest_votes.get(&id)).copied();
+        let height = context.head.height().max(record.height.saturating_sub(1));
+        context.send(
+            [from],
+            Message::HeadReply(HeadReply {
+                nonce,
+                height,
+                voting_state: self.voting_state,
+                latest_vote,
+            }),
+        );
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        record: &VoteRecord,
+        from: ValidatorId,
+        reply: &HeadReply,
+    ) {
+        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(context, from, reply))
+            && self.voting_state == VotingState::Resumable
+            && let Some(signed @ SignedVote { vote, .. }) = reply.latest_vote
+            && vote.height >= record.height
+            && (vote.height > record.height || !record.voter.covers_vote(vote.round, vote.kind))
+            // Timeout votes are not logged, so a faulty peer could present one as evidence.
+            && vote.kind != VoteKind::Timeout
+            && is_own_vote(context, signed)
+        {
+            self.report_rollback(context);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, record: &VoteRecord) {
+        let Some(probe) = &mut self.probe else { return };
+        probe.poll(context);
+        let head_height = context.head.height();
+        let silent_block_count =
+            if self.voting_state == VotingState::Observing { 0 } else { SILENT_BLOCK_COUNT };
+        if probe
+            .find_voting_height(context)
+            .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)
+        {
+            return self.finish_recovery();
+        }
+        if self.voting_state != VotingState::Resumable {
+            return;
+        }
+        if context.head.state().get_acknowledged_height(context.identity().id) > record.height {
+            return self.report_rollback(context);
+        }
+        let is_new_network = head_height == Height(0) && record.height == Height(0);
+        if is_new_network {
+            // The first height starts when validators begin to vote, and some begin before this
+            // one. Their witnesses must not count as expired.
+            context.height_start = context.now;
+        }
+        let Some(reported_height) = probe.find_resumable_height(context) else { return };
+        if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
+            return self.finish_recovery();
+        }
+        self.halt = self.halt.filter(|&(height, _)| height == head_height);
+        let (_, halted_since) = *self.halt.get_or_insert((head_height, context.now));
+        if reported_height > head_height {
+            // A validator reports its head before that block is on disk. After a power loss the
+            // block may exist nowhere, and finalizing it again may need this node's vote.
+            if context.has_elapsed(halted_since.max(probe.started_at), SUSPECTED_HALT_MS) {
+                self.probe = Some(Probe::new(context));
+                self.poll(context, record);
+            }
+            return;
+        }
+        let is_proven =
+            context.spec.total_stake() - probe.recovering_stake < context.spec.quorum_stake();
+        if context
+            .has_elapsed(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
+        {
+            if !is_new_network {
+                self.first_chunk_height = context.height().next();
+            }
+            self.finish_recovery();
+        }
+    }
+
+    fn finish_recovery(&mut self) {
+        self.probe = None;
+        if self.voting_state != VotingState::Observing {
+            self.voting_state = VotingState::Voting;
+        }
+    }
+
+    fn report_rollback(&mut self, context: &mut Context) {
+        (self.voting_state, self.has_unrecorded_rollback) = (VotingState::Rejoining, true);
+        context.report_event(Event::RollbackDetected);
+    }
+}
+
+fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
+    let scheme = context.spec.scheme();
+    let digest = SigningPayload::Vote(vote).compute_digest(context.spec.chain_id());
+    let signers = vec![context.identity().id];
+    scheme.aggregate_shares(&[share]).is_some_and(|signature| {
+        scheme.verify_claims(&[AggregateClaim { digest, signers, signature }])
+    })
+}

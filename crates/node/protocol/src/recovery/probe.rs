@@ -1,0 +1,102 @@
+//! A query of all validators for their heads.
+//!
+//! Suppose that voting validators with more than two-thirds of stake each report a height of at
+//! most `h`. Any commit shares an honest validator with them, which had finalized the parent of
+//! that commit's block. So no block above `h + 1` was final when the query started, and no honest
+//! validator had voted above `h + 2`. Faulty replies can raise `h`, but never lower it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_types::{Height, ValidatorId};
+use rand::RngExt;
+
+use crate::{HeadReply, Message, VotingState, driver::context::Context, peer::retry::Retry};
+
+const RESEND_TIMEOUT_MS: u32 = 500;
+
+/// Total stake by reported height.
+#[derive(Default)]
+struct HeightStakes(BTreeMap<Height, u64>);
+
+impl HeightStakes {
+    /// Returns the lowest height that bounds the reports of a quorum.
+    fn find_quorum_height(&self, context: &Context) -> Option<Height> {
+        let mut stake = 0;
+        self.0.iter().find_map(|(&height, &height_stake)| {
+            stake += height_stake;
+            (stake >= context.spec.quorum_stake()).then_some(height)
+        })
+    }
+}
+
+pub(super) struct Probe {
+    nonce: u64,
+    pub started_at: Duration,
+    retry: Retry,
+    /// The best voting state that each validator has reported.
+    voting_states: BTreeMap<ValidatorId, VotingState>,
+    voting: HeightStakes,
+    voting_or_resumable: HeightStakes,
+    /// Stake that was not voting when it first replied.
+    pub recovering_stake: u64,
+}
+
+impl Probe {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            nonce: context.rng.random(),
+            started_at: context.now,
+            retry: Retry::default(),
+            voting_states: BTreeMap::new(),
+            voting: HeightStakes::default(),
+            voting_or_resumable: HeightStakes::default(),
+            recovering_stake: 0,
+        }
+    }
+
+    /// Returns whether the reply is fresh and the first with its voting state from `from`.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        reply: &HeadReply,
+    ) -> bool {
+        let previous = self.voting_states.get(&from).copied();
+        if reply.nonce != self.nonce || previous >= Some(reply.voting_state) {
+            return false;
+        }
+        self.voting_states.insert(from, reply.voting_state);
+        let stake = context.spec.get_validator(from).stake;
+        for (minimum, stakes) in [
+            (VotingState::Voting, &mut self.voting),
+            (VotingState::Resumable, &mut self.voting_or_resumable),
+        ] {
+            if previous < Some(minimum) && reply.voting_state >= minimum {
+                *stakes.0.entry(reply.height).or_default() += stake;
+            }
+        }
+        if previous.is_none() && reply.voting_state != VotingState::Voting {
+            self.recovering_stake += stake;
+        }
+        true
+    }
+
+    /// Returns the bound `h` of the module documentation. It can only fall with further replies.
+    pub fn find_voting_height(&self, context: &Context) -> Option<Height> {
+        self.voting.find_quorum_height(context)
+    }
+
+    /// Like [`Self::find_voting_height`], but also trusts the logs of recovering validators.
+    pub fn find_resumable_height(&self, context: &Context) -> Option<Height> {
+        self.voting_or_resumable.find_quorum_height(context)
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some() {
+            let validators = context.spec.iter_validators();
+            let recipients =
+                validators.filter(|id| self.voting_states.get(id) != Some(&VotingState::Voting));
+            context.send(recipients, Message::HeadQuery { nonce: self.nonce });
+        }
+    }
+}

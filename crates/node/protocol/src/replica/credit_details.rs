@@ -1,0 +1,190 @@
+//! Collects the individual transfers behind applied credits, for statements.
+//!
+//! Balances do not depend on them, so a replica never waits for them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::compute_details_hash;
+use basalt_store::Store;
+use basalt_types::{
+    BatchId, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, Transaction,
+};
+
+use super::{follower::get_shard_store, receipts::request_batches};
+use crate::sync::server::MAX_REQUEST_ITEMS;
+use crate::{Event, Lane, Message, Request, driver::context::Context, peer::retry::Retry};
+
+/// Beyond this many incomplete chunks, the oldest is given up.
+const MAX_INCOMPLETE_CHUNKS: usize = 2048;
+/// Number of requests without progress after which chunks beyond retention are given up.
+const MAX_ATTEMPT_COUNT: u32 = 60;
+/// The other replicas store their details at about the same time as this one.
+const FIRST_DELAY_MS: u32 = 100;
+const REQUEST_TIMEOUT_MS: u32 = 400;
+const SCAN_INTERVAL_BLOCKS: u64 = 16;
+
+struct IncompleteChunk {
+    details: CreditDetails,
+    missing_count: usize,
+}
+
+struct MissingBatch {
+    applied_height: Height,
+    batch_index: usize,
+    details_hash: Hash,
+}
+
+pub(crate) struct DetailsCollector {
+    shard: ShardId,
+    incomplete: BTreeMap<Height, IncompleteChunk>,
+    missing: BTreeMap<BatchId, MissingBatch>,
+    retry: Retry,
+    next_scan_height: Height,
+    /// Scans skip the chunks through this height, whose details no peer supplied.
+    abandoned_height: Height,
+}
+
+impl DetailsCollector {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            incomplete: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            retry: Retry::default(),
+            next_scan_height: Height(0),
+            abandoned_height: Height(0),
+        }
+    }
+
+    /// Periodically looks for stored chunks through `applied_height` that lack their details,
+    /// because an earlier process did not complete them or a read has found them corrupt.
+    pub(super) fn scan_store(&mut self, context: &mut Context, applied_height: Height) {
+        if applied_height < self.next_scan_height || !self.incomplete.is_empty() {
+            return;
+        }
+        self.next_scan_height = applied_height.saturating_add(SCAN_INTERVAL_BLOCKS);
+        let floor =
+            applied_height.saturating_sub(MAX_INCOMPLETE_CHUNKS as u64).max(self.abandoned_height);
+        let (shard, heights) = (self.shard, floor.next()..applied_height.max(floor).next());
+        let work = move |store: &Store| {
+            let stored = get_shard_store(store, shard);
+            let mut chunks = Vec::new();
+            for height in stored.chunks().list_keys(heights) {
+                if !stored.credit_details().contains(&height)
+                    && let Some(mut chunk) = stored.chunks().get(&height)?
+                {
+                    chunk.body.transactions = Vec::new();
+                    chunks.push(chunk);
+                }
+            }
+            Ok(chunks)
+        };
+        context.spawn_job(Lane::ShardDisk, "find_missing_details", work, move |node, chunks| {
+            let (context, replica) = node.split_replica(shard);
+            chunks.iter().for_each(|chunk| replica.details.add_chunk(context, chunk, |_| None));
+        });
+    }
+
+    pub(super) fn is_missing(&self, id: BatchId) -> bool {
+        self.missing.contains_key(&id)
+    }
+
+    pub(super) fn add_chunk(
+        &mut self,
+        context: &mut Context,
+        chunk: &Chunk,
+        mut take_transfers: impl FnMut(BatchId) -> Option<Vec<Transaction>>,
+    ) {
+        if chunk.body.incoming.is_empty() {
+            return;
+        }
+        let applied_height = chunk.header.height;
+        let mut entry = IncompleteChunk { details: CreditDetails::default(), missing_count: 0 };
+        for (batch_index, batch) in chunk.body.incoming.iter().enumerate() {
+            entry.details.batches.push(take_transfers(batch.id).unwrap_or_else(|| {
+                entry.missing_count += 1;
+                self.missing.insert(
+                    batch.id,
+                    MissingBatch { applied_height, batch_index, details_hash: batch.details_hash },
+                );
+                Vec::new()
+            }));
+        }
+        self.store_if_complete(context, applied_height, entry);
+        if self.incomplete.len() > MAX_INCOMPLETE_CHUNKS {
+            self.abandon_oldest();
+        }
+    }
+
+    pub(super) fn handle_delivery(&mut self, context: &mut Context, delivery: ReceiptDelivery) {
+        let details_hash = compute_details_hash(&context.spec, &delivery.transfers);
+        if self.missing.get(&delivery.id).is_some_and(|batch| batch.details_hash == details_hash)
+            && let Some(batch) = self.missing.remove(&delivery.id)
+            && let Some(mut entry) = self.incomplete.remove(&batch.applied_height)
+        {
+            entry.details.batches[batch.batch_index] = delivery.transfers;
+            entry.missing_count -= 1;
+            self.retry = Retry::default();
+            self.store_if_complete(context, batch.applied_height, entry);
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        if self.incomplete.is_empty() {
+            return;
+        }
+        let first_delay_ms = if self.incomplete.len() == 1 { FIRST_DELAY_MS } else { 0 };
+        let Some(attempt_index) = self.retry.poll(context, first_delay_ms, REQUEST_TIMEOUT_MS)
+        else {
+            return;
+        };
+        // The newest chunks go first, so that unavailable old details do not hold them up.
+        let heights: Vec<_> =
+            self.incomplete.keys().rev().take(MAX_REQUEST_ITEMS).copied().collect();
+        // Unanswered requests may only mean a partition, so details within retention are kept.
+        let is_expired = |height: &Height| {
+            context.head.height().count_blocks_since(*height) > context.config.retention_blocks
+        };
+        if attempt_index >= MAX_ATTEMPT_COUNT
+            && !context.config.archive
+            && heights.iter().all(is_expired)
+        {
+            self.retry = Retry::default();
+            self.abandon_oldest();
+        } else if attempt_index % 3 == 2 {
+            let ids = self
+                .missing
+                .iter()
+                .rev()
+                .filter(|(_, batch)| heights.contains(&batch.applied_height));
+            request_batches(context, ids.map(|(&id, _)| id), attempt_index / 3);
+        } else {
+            let peer = context.choose_replica(self.shard, attempt_index);
+            context.send(
+                peer,
+                Message::Request(Request::AppliedReceipts { shard: self.shard, heights }),
+            );
+        }
+    }
+
+    fn abandon_oldest(&mut self) {
+        let oldest = std::iter::from_fn(|| self.incomplete.pop_first()).take(MAX_REQUEST_ITEMS);
+        self.abandoned_height =
+            oldest.map(|(height, _)| height).fold(self.abandoned_height, Height::max);
+        self.missing.retain(|_, batch| self.incomplete.contains_key(&batch.applied_height));
+    }
+
+    fn store_if_complete(&mut self, context: &mut Context, height: Height, entry: IncompleteChunk) {
+        if entry.missing_count > 0 {
+            self.incomplete.insert(height, entry);
+            return;
+        }
+        let (shard, details) = (self.shard, Arc::new(entry.details));
+        let work = move |store: &Store| {
+            get_shard_store(store, shard).credit_details().put(height, &details).map(|()| details)
+        };
+        context.spawn_job(Lane::ShardDisk, "write_credit_details", work, move |node, details| {
+            node.context.report_event(Event::CreditDetailsStored { shard, height, details });
+        });
+    }
+}

@@ -1,0 +1,285 @@
+//! Applies a shard's finalized chunks to its state and its chunk log.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::{FrozenState, ShardState};
+use basalt_store::{ShardStore, Store, StoreError};
+use basalt_types::{
+    ChainSpec, Chunk, ChunkHeader, ChunkPointer, Hash, Height, ShardId, ValidatorId,
+};
+use parking_lot::{RwLock, RwLockWriteGuard};
+
+use super::header_chain::HeaderChain;
+use crate::sync::server::MAX_REQUEST_ITEMS;
+use crate::{
+    Event, Lane, Message, Node, Request, ShardView, SharedShardView, driver::context::Context,
+    peer::retry::Retry,
+};
+
+const REQUEST_TIMEOUT_MS: u32 = 250;
+/// Number of unanswered requests after which the replica also looks for a snapshot.
+const MAX_REPLAY_ATTEMPTS: u32 = 6;
+
+/// The latest applied chunk, and the block height of the view.
+#[derive(Clone, Copy)]
+struct Position {
+    chunk: ChunkPointer,
+    view_height: Height,
+}
+
+pub(crate) struct Follower {
+    shard: ShardId,
+    /// Only jobs on [`Lane::ShardDisk`] write to it.
+    pub view: SharedShardView,
+    /// `None` without state.
+    position: Option<Position>,
+    /// Every chunk through this height is on disk.
+    pub durable_height: Option<Height>,
+    pub headers: HeaderChain,
+    /// Chunks whose bodies match their headers, with their hashes. They may not be finalized yet.
+    chunks: BTreeMap<Height, (Hash, Arc<Chunk>)>,
+    retry: Retry,
+    is_applying: bool,
+}
+
+#[derive(Default)]
+struct AppliedChunks {
+    chunks: Vec<(Arc<Chunk>, Arc<[Hash]>)>,
+    snapshot: Option<FrozenState>,
+    failure: Option<(Height, String)>,
+}
+
+pub(super) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
+    store.get_shard(shard).expect("the store is opened with the node's shards")
+}
+
+impl Follower {
+    pub(super) fn new(shard: ShardId, state: Option<ShardState>) -> Self {
+        let position = state.as_ref().map(get_position);
+        Self {
+            shard,
+            view: Arc::new(RwLock::new(state.map(build_view))),
+            position,
+            durable_height: None,
+            headers: HeaderChain::new(shard),
+            chunks: BTreeMap::new(),
+            retry: Retry::default(),
+            is_applying: false,
+        }
+    }
+
+    pub fn get_view_height(&self) -> Option<Height> {
+        self.position.map(|position| position.view_height)
+    }
+
+    pub(super) fn get_applied_height(&self) -> Option<Height> {
+        self.position.map(|position| position.chunk.height)
+    }
+
+    /// Returns whether the state is the shard's state at the head.
+    pub fn is_current(&self, context: &Context) -> bool {
+        self.position.is_some_and(|position| {
+            position.chunk == self.headers.get_head_summary(context).last_chunk
+        })
+    }
+
+    /// Returns whether replaying chunks is impossible, failing or too slow.
+    pub(super) fn needs_snapshot(&self, context: &Context) -> bool {
+        let target_height = self.headers.get_head_summary(context).last_chunk.height;
+        self.get_applied_height().is_none_or(|height| {
+            let is_failing = self.retry.attempt_count.max(self.headers.retry.attempt_count)
+                > MAX_REPLAY_ATTEMPTS;
+            let block_count = target_height.count_blocks_since(height);
+            block_count > context.config.get_max_replay_blocks() || (block_count > 0 && is_failing)
+        })
+    }
+
+    pub(super) fn observe_chunk(&mut self, context: &Context, header: Option<&ChunkHeader>) {
+        self.headers.extend(context, header);
+        let links = &self.headers.links;
+        self.chunks.retain(|height, (hash, _)| {
+            *height > context.head.height()
+                || links.get(height).is_some_and(|link| link.summary.last_chunk.hash == *hash)
+        });
+    }
+
+    /// Keeps a finalized chunk, or one that its producer offers for the next two heights.
+    pub fn handle_chunk(&mut self, context: &mut Context, from: ValidatorId, chunk: Arc<Chunk>) {
+        let pointer @ ChunkPointer { height, hash } = chunk.header.compute_pointer();
+        let is_finalized =
+            self.headers.links.get(&height).is_some_and(|link| link.summary.last_chunk == pointer);
+        if self.chunks.contains_key(&height)
+            || !(is_finalized || context.is_upcoming_producer(from, self.shard, height))
+        {
+            return;
+        }
+        if chunk.body.compute_hash() != chunk.header.body_hash {
+            return context.ban_peer(from, "chunk body does not match body_hash");
+        }
+        self.chunks.insert(height, (hash, chunk));
+        if self.chunks.len() > MAX_REQUEST_ITEMS {
+            self.chunks.pop_last();
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        let Some(position) = self.position.filter(|_| !self.is_applying) else { return };
+        self.headers.trim(position.chunk.height);
+        if position.view_height >= context.head.height()
+            || !self.headers.fetch_above(context, position.chunk.height)
+        {
+            return;
+        }
+        let links = &self.headers.links;
+        let ready: Vec<_> = links
+            .keys()
+            .map_while(|height| self.chunks.remove(height))
+            .map(|(_, chunk)| chunk)
+            .collect();
+        let first_missing = links.keys().nth(ready.len()).copied();
+        let view_height =
+            first_missing.map_or(context.head.height(), |height| height.saturating_sub(1));
+        if view_height > position.view_height {
+            return self.start_applying(context, ready, view_height);
+        }
+        if let Some(first_missing) = first_missing
+            && let Some(attempt_index) = self.retry.poll(context, 0, REQUEST_TIMEOUT_MS)
+        {
+            let pointers =
+                links.values().take(MAX_REQUEST_ITEMS).map(|link| link.summary.last_chunk);
+            let pointers =
+                pointers.filter(|pointer| !self.chunks.contains_key(&pointer.height)).collect();
+            let peers = context.choose_chunk_holders(self.shard, first_missing, attempt_index);
+            context.send(peers, Message::Request(Request::Chunks { shard: self.shard, pointers }));
+        }
+    }
+
+    /// Replaces the state by `state` if that is newer.
+    pub(super) fn install_state(&mut self, context: &mut Context, state: ShardState) {
+        let (shard, view, position) = (self.shard, self.view.clone(), get_position(&state));
+        let work = move |_: &Store| {
+            let is_newer =
+                view.read().as_ref().is_none_or(|view| view.height < position.view_height);
+            // The old state is freed after the lock is released.
+            let _old_view = is_newer.then(|| view.write().replace(build_view(state)));
+            Ok(is_newer)
+        };
+        context.spawn_job(Lane::ShardDisk, "install_snapshot", work, move |node, is_installed| {
+            let (context, replica) = node.split_replica(shard);
+            replica.snapshots.is_busy = false;
+            if is_installed {
+                replica.follower.position = Some(position);
+                (replica.follower.retry, replica.follower.headers.retry) = Default::default();
+                context
+                    .report_event(Event::SnapshotInstalled { shard, height: position.view_height });
+            }
+        });
+    }
+
+    fn start_applying(
+        &mut self,
+        context: &mut Context,
+        chunks: Vec<Arc<Chunk>>,
+        view_height: Height,
+    ) {
+        (self.is_applying, self.retry) = (true, Retry::default());
+        let (shard, view, spec) = (self.shard, self.view.clone(), context.spec.clone());
+        let snapshot_interval = context.config.snapshot_interval_blocks.get();
+        let work = move |store: &Store| {
+            apply_chunks(
+                &spec,
+                get_shard_store(store, shard),
+                &view,
+                chunks,
+                view_height,
+                snapshot_interval,
+            )
+        };
+        let finish =
+            move |node: &mut Node, applied| finish_applying(node, shard, view_height, applied);
+        context.spawn_job(Lane::ShardDisk, "apply_chunks", work, finish);
+    }
+}
+
+fn get_position(state: &ShardState) -> Position {
+    let chunk = state.summary().last_chunk;
+    Position { chunk, view_height: chunk.height }
+}
+
+fn build_view(state: ShardState) -> ShardView {
+    ShardView { height: state.summary().last_chunk.height, state }
+}
+
+/// Returns whether `header` is the first chunk of a snapshot interval. All replicas agree on that,
+/// so a download can use several of them. Intervals of different shards are staggered.
+fn starts_snapshot_interval(spec: &ChainSpec, header: &ChunkHeader, interval_blocks: u64) -> bool {
+    let offset = interval_blocks / u64::from(spec.shard_count()) * u64::from(header.shard.0);
+    let get_interval_index = |height: Height| height.saturating_sub(offset).0 / interval_blocks;
+    get_interval_index(header.height) != get_interval_index(header.previous.height)
+}
+
+fn apply_chunks(
+    spec: &ChainSpec,
+    stored: &ShardStore,
+    view: &SharedShardView,
+    chunks: Vec<Arc<Chunk>>,
+    view_height: Height,
+    snapshot_interval: u64,
+) -> Result<AppliedChunks, StoreError> {
+    const HAS_STATE: &str = "chunks are applied only to an existing state";
+    let mut applied = AppliedChunks::default();
+    // A snapshot may have been installed since the job was queued.
+    let start_height = view.read().as_ref().expect(HAS_STATE).height;
+    for chunk in chunks.into_iter().filter(|chunk| chunk.header.height > start_height) {
+        let height = chunk.header.height;
+        let update =
+            match view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk) {
+                Ok(update) => update,
+                Err(error) => {
+                    return Ok(AppliedChunks {
+                        failure: Some((height, error.to_string())),
+                        ..applied
+                    });
+                }
+            };
+        stored.chunks().put(height, &chunk)?;
+        let transaction_hashes = update.transaction_hashes().into();
+        let mut guard = view.write();
+        let view = guard.as_mut().expect(HAS_STATE);
+        view.state.commit(update);
+        view.height = height;
+        if starts_snapshot_interval(spec, &chunk.header, snapshot_interval) {
+            applied.snapshot = Some(view.state.freeze());
+        }
+        let guard = RwLockWriteGuard::downgrade(guard);
+        stored.put_subtree_roots(&chunk, &guard.as_ref().expect(HAS_STATE).state)?;
+        applied.chunks.push((chunk, transaction_hashes));
+    }
+    view.write().as_mut().expect(HAS_STATE).height = view_height.max(start_height);
+    Ok(applied)
+}
+
+fn finish_applying(node: &mut Node, shard: ShardId, view_height: Height, applied: AppliedChunks) {
+    let (context, replica) = node.split_replica(shard);
+    for (chunk, transaction_hashes) in applied.chunks {
+        let pointer = chunk.header.compute_pointer();
+        replica.follower.position = Some(Position { chunk: pointer, view_height: pointer.height });
+        replica.ingress.remove_executed(&chunk, transaction_hashes.clone());
+        context.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
+        replica.collect_credits(context, &chunk);
+    }
+    if let Some((height, reason)) = applied.failure {
+        // `is_applying` stays set, so the state never advances past the invalid chunk.
+        return context.report_event(Event::InvalidChunkFinalized { shard, height, reason });
+    }
+    let position = replica.follower.position.as_mut().expect("a state is never removed");
+    position.view_height = position.view_height.max(view_height);
+    replica.follower.is_applying = false;
+    if let Some(frozen) = applied.snapshot {
+        replica.snapshots.write_snapshot(context, frozen);
+    }
+    let work = move |store: &Store| get_shard_store(store, shard).chunks().sync();
+    context.spawn_job(Lane::ShardDisk, "sync_chunks", work, move |node, ()| {
+        node.split_replica(shard).1.follower.durable_height = Some(view_height);
+    });
+}

@@ -1,0 +1,102 @@
+//! The authenticated chunk headers between a replica's state and the head of the chain.
+
+use std::collections::BTreeMap;
+
+use basalt_types::{ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
+
+use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
+
+/// A replica that is further behind than this needs a snapshot.
+const MAX_LINK_COUNT: usize = 1 << 20;
+const REQUEST_TIMEOUT_MS: u32 = 400;
+
+/// What a replica needs from a finalized chunk's header.
+pub(super) struct Link {
+    pub summary: ShardSummary,
+    previous: ChunkPointer,
+}
+
+/// Consecutive chunks of one shard. Unless it is empty, it ends with the head's latest chunk.
+pub(crate) struct HeaderChain {
+    shard: ShardId,
+    pub(super) links: BTreeMap<Height, Link>,
+    pub(super) retry: Retry,
+}
+
+impl HeaderChain {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self { shard, links: BTreeMap::new(), retry: Retry::default() }
+    }
+
+    pub(super) fn get_head_summary(&self, context: &Context) -> ShardSummary {
+        context.head.ledger().shards()[self.shard.as_index()]
+    }
+
+    /// Returns the newest finalized chunk that is not in the chain.
+    pub(super) fn get_base(&self, context: &Context) -> ChunkPointer {
+        self.links
+            .values()
+            .next()
+            .map_or(self.get_head_summary(context).last_chunk, |link| link.previous)
+    }
+
+    /// Follows the head, whose block includes the chunk with `header`, if any.
+    pub(super) fn extend(&mut self, context: &Context, header: Option<&ChunkHeader>) {
+        let expected_last =
+            header.map_or(self.get_head_summary(context).last_chunk, |header| header.previous);
+        // The head skipped chunks if it came from a checkpoint.
+        if self
+            .links
+            .values()
+            .next_back()
+            .is_some_and(|link| link.summary.last_chunk != expected_last)
+        {
+            self.links.clear();
+        }
+        if let Some(header) = header {
+            self.insert(header);
+        }
+    }
+
+    /// Prepends `header` if it is the base of the chain.
+    pub fn handle_header(&mut self, context: &Context, header: &ChunkHeader) {
+        if self.links.len() < MAX_LINK_COUNT && header.compute_pointer() == self.get_base(context) {
+            self.insert(header);
+            self.retry = Retry::default();
+        }
+    }
+
+    /// Drops the chunks at or below `height`.
+    pub(super) fn trim(&mut self, height: Height) {
+        while self
+            .links
+            .first_entry()
+            .filter(|entry| *entry.key() <= height)
+            .map(|entry| entry.remove())
+            .is_some()
+        {}
+    }
+
+    /// Fetches the missing headers above `floor`, and returns whether the chain has them all.
+    pub(super) fn fetch_above(&mut self, context: &mut Context, floor: Height) -> bool {
+        let (shard, newest) = (self.shard, self.get_base(context));
+        if newest.height <= floor {
+            return true;
+        }
+        if let Some(attempt_index) = self.retry.poll(context, 0, REQUEST_TIMEOUT_MS) {
+            let peers = context.choose_chunk_holders(shard, newest.height, attempt_index);
+            context.send(peers, Message::Request(Request::ChunkHeaders { shard, newest, floor }));
+        }
+        false
+    }
+
+    fn insert(&mut self, header: &ChunkHeader) {
+        if self.links.len() == MAX_LINK_COUNT {
+            self.links.pop_first();
+        }
+        self.links.insert(
+            header.height,
+            Link { summary: header.compute_summary(), previous: header.previous },
+        );
+    }
+}

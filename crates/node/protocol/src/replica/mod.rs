@@ -1,0 +1,116 @@
+//! Everything that a node does for one shard that it stores.
+
+mod credit_check;
+mod credit_details;
+mod follower;
+mod header_chain;
+mod ingress;
+mod receipts;
+mod snapshots;
+
+use basalt_runtime::ShardState;
+use basalt_types::{Block, Chunk, ReceiptDelivery, ShardId, ValidatorId};
+
+use self::{
+    credit_check::{CreditChecker, FalseCredit},
+    credit_details::DetailsCollector,
+    follower::Follower,
+    ingress::Ingress,
+    receipts::ReceiptPool,
+    snapshots::Snapshots,
+};
+use crate::{Event, ShardStatus, chunk::Planner, driver::context::Context};
+
+pub(crate) struct Replica {
+    shard: ShardId,
+    pub follower: Follower,
+    pub snapshots: Snapshots,
+    pub receipts: ReceiptPool,
+    pub details: DetailsCollector,
+    pub ingress: Ingress,
+    pub planner: Planner,
+    credit_checker: CreditChecker,
+}
+
+impl Replica {
+    pub fn new(context: &mut Context, shard: ShardId, state: Option<ShardState>) -> Self {
+        let mut replica = Self {
+            shard,
+            follower: Follower::new(shard, state),
+            snapshots: Snapshots::new(shard),
+            receipts: ReceiptPool::new(shard),
+            details: DetailsCollector::new(shard),
+            ingress: Ingress::new(context, shard),
+            planner: Planner::new(context, shard),
+            credit_checker: CreditChecker::default(),
+        };
+        replica.observe_head(context);
+        replica
+    }
+
+    /// Takes note of `block`, which has just become the head.
+    pub fn observe_block(&mut self, context: &Context, block: &Block) {
+        self.follower
+            .observe_chunk(context, block.body.find_chunk(self.shard).map(|chunk| &chunk.header));
+        self.planner.observe_block(context, block);
+        self.observe_head(context);
+    }
+
+    fn observe_head(&mut self, context: &Context) {
+        self.receipts.observe_head(context);
+        self.credit_checker.observe_ledger(context.head.ledger(), self.shard);
+        self.ingress.mempool.advance(context.head.ledger(), self.planner.byte_budget());
+    }
+
+    pub fn handle_delivery(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        delivery: ReceiptDelivery,
+    ) {
+        if self.details.is_missing(delivery.id) {
+            let result = self.credit_checker.check_delivery(&context.spec, &delivery);
+            self.report_false_credit(context, result);
+            self.details.handle_delivery(context, delivery);
+        } else {
+            self.receipts.handle_delivery(context, from, delivery);
+        }
+    }
+
+    fn collect_credits(&mut self, context: &mut Context, chunk: &Chunk) {
+        let result = self.credit_checker.check_chunk(chunk, |id| self.receipts.find_verified(id));
+        self.report_false_credit(context, result);
+        self.details.add_chunk(context, chunk, |id| self.receipts.take_transfers(id));
+    }
+
+    fn report_false_credit(&self, context: &mut Context, result: Result<(), FalseCredit>) {
+        if let Err(FalseCredit { height, reason }) = result {
+            context.report_event(Event::InvalidChunkFinalized {
+                shard: self.shard,
+                height,
+                reason,
+            });
+        }
+    }
+
+    pub fn get_status(&self) -> ShardStatus {
+        ShardStatus {
+            shard: self.shard,
+            height: self.follower.get_view_height(),
+            pending_count: self.ingress.mempool.len(),
+            byte_budget: self.planner.byte_budget(),
+            lead_time: self.planner.lead_time(),
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        self.follower.poll(context);
+        self.snapshots.poll(context, &mut self.follower);
+        self.receipts.poll(context);
+        if let Some(applied_height) = self.follower.get_applied_height() {
+            self.details.scan_store(context, applied_height);
+        }
+        self.details.poll(context);
+        self.ingress.poll(context, &self.follower, self.planner.lead_time());
+    }
+}

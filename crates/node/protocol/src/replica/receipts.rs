@@ -1,0 +1,140 @@
+//! The receipt batches of a shard's inbox.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::VerifiedBatch;
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{
+    BatchId, Hash, ReceiptBatch, ReceiptDelivery, ShardId, Transaction, ValidatorId,
+};
+
+use crate::sync::server::MAX_REQUEST_ITEMS;
+use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
+
+/// A larger batch is accepted only once its chunk is finalized and it can be verified.
+const MAX_UNVERIFIED_BYTES: usize = 256 << 10;
+/// A batch that has left the inbox stays this long, for the chunk that applies it.
+const APPLIED_RETENTION_BLOCKS: u64 = 32;
+const REQUEST_TIMEOUT_MS: u32 = 200;
+
+pub(crate) struct ReceiptPool {
+    shard: ShardId,
+    /// The inbox at the head, with the `receipts_root` of each batch's chunk.
+    inbox: BTreeMap<BatchId, Hash>,
+    verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
+    /// Batches of chunks that are not finalized yet.
+    unverified: BTreeMap<BatchId, ReceiptDelivery>,
+    /// `None` unless this node produces one of the next two chunks and may lack a batch.
+    retry: Option<Retry>,
+}
+
+/// Asks the holders of the source chunks for the batches with `ids`.
+pub(super) fn request_batches(
+    context: &mut Context,
+    ids: impl Iterator<Item = BatchId>,
+    attempt_index: u32,
+) {
+    let mut ids_by_source: BTreeMap<ShardId, Vec<BatchId>> = BTreeMap::new();
+    ids.for_each(|id| ids_by_source.entry(id.source).or_default().push(id));
+    for (source, mut ids) in ids_by_source {
+        ids.truncate(MAX_REQUEST_ITEMS);
+        let peers = context.choose_chunk_holders(source, ids[0].height, attempt_index);
+        context.send(peers, Message::Request(Request::Receipts(ids)));
+    }
+}
+
+impl ReceiptPool {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            inbox: BTreeMap::new(),
+            verified: BTreeMap::new(),
+            unverified: BTreeMap::new(),
+            retry: None,
+        }
+    }
+
+    /// Returns the available batches of the inbox, oldest first.
+    pub fn list_inbox_batches(&self) -> Vec<Arc<VerifiedBatch>> {
+        self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
+    }
+
+    pub fn list_deliveries(&self, batches: &[ReceiptBatch]) -> Vec<ReceiptDelivery> {
+        batches
+            .iter()
+            .filter_map(|batch| Some(self.verified.get(&batch.id)?.delivery().clone()))
+            .collect()
+    }
+
+    pub(super) fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
+        self.verified.get(&id).map(Arc::as_ref)
+    }
+
+    /// Removes an applied batch and returns its transfers.
+    pub(super) fn take_transfers(&mut self, id: BatchId) -> Option<Vec<Transaction>> {
+        self.verified.remove(&id).map(|batch| batch.delivery().transfers.clone())
+    }
+
+    pub(super) fn handle_delivery(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        delivery: ReceiptDelivery,
+    ) {
+        let id = delivery.id;
+        if !context.is_upcoming_producer(from, id.source, id.height) {
+            self.verify_delivery(context, delivery);
+        } else if count_encoded_bytes(&delivery) <= MAX_UNVERIFIED_BYTES {
+            self.unverified.insert(id, delivery);
+        }
+    }
+
+    pub(super) fn observe_head(&mut self, context: &Context) {
+        let head_height = context.head.height();
+        self.inbox = context
+            .head
+            .ledger()
+            .get_inbox(self.shard)
+            .iter()
+            .map(|entry| (entry.id, entry.receipts_root))
+            .collect();
+        self.verified.retain(|id, _| {
+            self.inbox.contains_key(id)
+                || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
+        });
+        let finalized: Vec<_> =
+            self.unverified.extract_if(.., |id, _| id.height <= head_height).collect();
+        finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(context, delivery));
+        let is_producer = |offset| {
+            Some(
+                context.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)),
+            ) == context.validator_id()
+        };
+        self.retry = (is_producer(1) || is_producer(2)).then(Retry::default);
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        let Some(attempt_index) =
+            self.retry.as_mut().and_then(|retry| retry.poll(context, 0, REQUEST_TIMEOUT_MS))
+        else {
+            return;
+        };
+        let mut missing =
+            self.inbox.keys().copied().filter(|id| !self.verified.contains_key(id)).peekable();
+        if missing.peek().is_none() {
+            self.retry = None;
+        }
+        request_batches(context, missing, attempt_index);
+    }
+
+    /// A batch that fails is not proof of a fault: its sender may hold a rival of the finalized chunk.
+    fn verify_delivery(&mut self, context: &Context, delivery: ReceiptDelivery) {
+        let id = delivery.id;
+        if !self.verified.contains_key(&id)
+            && let Some(receipts_root) = self.inbox.get(&id)
+            && let Ok(batch) = VerifiedBatch::new(&context.spec, delivery, receipts_root)
+        {
+            self.verified.insert(id, Arc::new(batch));
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! Writing a shard's snapshots, and downloading one from other replicas.
+//!
+//! An offered snapshot is authenticated by the chunk headers that link it to the head, and each
+//! part by its proof. Parts go to disk as they arrive, so a restart resumes the download.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use basalt_runtime::{FrozenState, verify_snapshot_part};
+use basalt_store::Store;
+use basalt_types::{ChunkPointer, Height, ShardId, ShardSummary, ValidatorId};
+
+use super::follower::{Follower, get_shard_store};
+use crate::{Lane, Message, Node, Request, driver::context::Context, peer::retry::Retry};
+
+const OFFER_TIMEOUT_MS: u32 = 400;
+const MAX_PARTS_IN_FLIGHT: usize = 8;
+const PART_TIMEOUT_MS: u32 = 1500;
+/// A download without a new part for this long is replaced by the newest offer.
+const DOWNLOAD_TIMEOUT_MS: u32 = 6000;
+/// The same applies once every source has let this many requests time out.
+const MAX_PART_TIMEOUTS: u32 = 32;
+/// An offer is dropped after this many unanswered requests for the headers that authenticate it.
+const MAX_HEADER_ATTEMPTS: u32 = 6;
+/// Number of blocks without a chunk after which a replica takes a snapshot of the last one.
+const STOPPED_SHARD_BLOCKS: u64 = 16;
+
+struct Download {
+    /// Distinguishes the jobs of this download from those of abandoned ones.
+    id: u64,
+    summary: ShardSummary,
+    /// `None` until the store has listed them.
+    missing_indexes: Option<Vec<u32>>,
+    /// The source and time of each request, or `None` while the part is being written.
+    in_flight: BTreeMap<u32, Option<(ValidatorId, Duration)>>,
+    /// Number of timeouts of each replica that offered the snapshot.
+    timeout_counts: BTreeMap<ValidatorId, u32>,
+    progressed_at: Duration,
+}
+
+pub(crate) struct Snapshots {
+    shard: ShardId,
+    offers: BTreeMap<ValidatorId, ShardSummary>,
+    /// Number of abandoned downloads from each replica.
+    failure_counts: BTreeMap<ValidatorId, u32>,
+    offer_retry: Retry,
+    download: Option<Download>,
+    download_count: u64,
+    /// Height of the last snapshot that this process wrote.
+    written_height: Height,
+    /// Whether a job is writing, loading or installing a whole snapshot.
+    pub(super) is_busy: bool,
+}
+
+fn find_download(node: &mut Node, shard: ShardId, id: u64) -> Option<&mut Download> {
+    node.split_replica(shard).1.snapshots.download.as_mut().filter(|download| download.id == id)
+}
+
+impl Snapshots {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            offers: BTreeMap::new(),
+            failure_counts: BTreeMap::new(),
+            offer_retry: Retry::default(),
+            download: None,
+            download_count: 0,
+            written_height: Height(0),
+            is_busy: false,
+        }
+    }
+
+    pub(super) fn write_snapshot(&mut self, context: &mut Context, frozen: FrozenState) {
+        if self.download.is_some() || std::mem::replace(&mut self.is_busy, true) {
+            return;
+        }
+        self.written_height = frozen.summary().last_chunk.height;
+        let shard = self.shard;
+        let work = move |store: &Store| get_shard_store(store, shard).snapshots().write(&frozen);
+        context.spawn_job(Lane::Maintenance, "write_snapshot", work, move |node, ()| {
+            node.split_replica(shard).1.snapshots.is_busy = false;
+        });
+    }
+
+    /// A stopped shard reaches no further snapshot interval, and the chunks that link its latest
+    /// snapshot to the head may be pruned or corrupt. The head alone authenticates this snapshot.
+    fn snapshot_stopped_shard(&mut self, context: &mut Context, follower: &Follower) {
+        let height = follower.headers.get_head_summary(context).last_chunk.height;
+        if height > self.written_height
+            && !self.is_busy
+            && context.head.height().count_blocks_since(height) >= STOPPED_SHARD_BLOCKS
+            && follower.is_current(context)
+            && let Some(view) = follower.view.read().as_ref()
+        {
+            self.write_snapshot(context, view.state.freeze());
+        }
+    }
+
+    pub fn handle_offer(&mut self, from: ValidatorId, summary: ShardSummary) {
+        self.offers.insert(from, summary);
+    }
+
+    pub fn handle_part(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        height: Height,
+        index: u32,
+        bytes: Vec<u8>,
+    ) {
+        let Some(download) =
+            self.download.as_mut().filter(|download| download.summary.last_chunk.height == height)
+        else {
+            return;
+        };
+        if download.in_flight.get_mut(&index).and_then(Option::take).is_none() {
+            return;
+        }
+        let (shard, id, summary) = (self.shard, download.id, download.summary);
+        let work = move |store: &Store| match verify_snapshot_part(&summary, index, &bytes) {
+            Ok(_) => {
+                get_shard_store(store, shard).snapshots().put_part(height, index, &bytes).map(Ok)
+            }
+            Err(error) => Ok(Err(error.to_string())),
+        };
+        context.spawn_job(Lane::Maintenance, "store_snapshot_part", work, move |node, result| {
+            let now = node.context.now;
+            let Some(download) = find_download(node, shard, id) else { return };
+            download.in_flight.remove(&index);
+            match result {
+                Ok(()) => download.progressed_at = now,
+                Err(reason) => {
+                    download.missing_indexes.get_or_insert_default().push(index);
+                    node.context.ban_peer(from, reason);
+                }
+            }
+        });
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context, follower: &mut Follower) {
+        if let Some(download) = &mut self.download {
+            let is_obsolete =
+                follower.get_applied_height() >= Some(download.summary.last_chunk.height);
+            if is_obsolete {
+                self.download = None;
+            } else if download.has_failed(context) {
+                for &source in download.timeout_counts.keys() {
+                    *self.failure_counts.entry(source).or_default() += 1;
+                }
+                // The other offers may name snapshots that have been pruned since.
+                (self.download, self.offers, self.offer_retry) = Default::default();
+            } else if download.request_parts(context, self.shard) {
+                return self.finish_download(context);
+            } else {
+                return;
+            }
+        }
+        self.snapshot_stopped_shard(context, follower);
+        if self.is_busy || !follower.needs_snapshot(context) {
+            self.offer_retry = Retry::default();
+            return;
+        }
+        // The second request marks the end of the time allowed for answers to the first.
+        if self.offer_retry.attempt_count > 1
+            && let Some(summary) = self.choose_offer(context, follower)
+        {
+            return self.start_download(context, summary);
+        }
+        if self.offer_retry.poll(context, 0, OFFER_TIMEOUT_MS).is_some() {
+            let replicas = context.spec.get_replicas(self.shard).to_vec();
+            context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
+        }
+    }
+
+    /// Returns the best useful offer once it is authenticated, and drops false ones. Failures rank
+    /// before heights, because a faulty replica can always offer the newest chunk and not serve it.
+    fn choose_offer(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+    ) -> Option<ShardSummary> {
+        loop {
+            let head_summary = follower.headers.get_head_summary(context);
+            let get_height = |summary: &ShardSummary| summary.last_chunk.height;
+            let is_useful = |height| {
+                Some(height) > follower.get_applied_height() && height <= get_height(&head_summary)
+            };
+            let offers = self.offers.iter().filter(|(_, offer)| is_useful(get_height(offer)));
+            let (_, &offer) = offers.max_by_key(|(source, offer)| {
+                (Reverse(self.failure_counts.get(source)), get_height(offer))
+            })?;
+            let height = get_height(&offer);
+            let expected = if height == get_height(&head_summary) {
+                Some(head_summary)
+            } else if !follower.headers.fetch_above(context, height.saturating_sub(1)) {
+                if follower.headers.retry.attempt_count <= MAX_HEADER_ATTEMPTS {
+                    return None;
+                }
+                None
+            } else if height == Height(0) {
+                let shard = context.spec.genesis().shards[self.shard.as_index()];
+                Some(ShardSummary {
+                    state_root: shard.state_root,
+                    account_count: shard.account_count,
+                    last_chunk: ChunkPointer::default(),
+                })
+            } else {
+                follower.headers.links.get(&height).map(|link| link.summary)
+            };
+            if expected == Some(offer) {
+                return expected;
+            }
+            self.offers.retain(|_, summary| *summary != offer);
+        }
+    }
+
+    fn start_download(&mut self, context: &mut Context, summary: ShardSummary) {
+        self.download_count += 1;
+        let (shard, id) = (self.shard, self.download_count);
+        let sources = self.offers.iter().filter(|(_, offer)| **offer == summary);
+        let timeout_counts = sources.map(|(&source, _)| (source, 0)).collect();
+        let (in_flight, progressed_at) = (BTreeMap::new(), context.now);
+        self.download = Some(Download {
+            id,
+            summary,
+            missing_indexes: None,
+            in_flight,
+            timeout_counts,
+            progressed_at,
+        });
+        let work = move |store: &Store| get_shard_store(store, shard).snapshots().begin(&summary);
+        context.spawn_job(
+            Lane::Maintenance,
+            "begin_snapshot",
+            work,
+            move |node, missing_indexes| {
+                if let Some(download) = find_download(node, shard, id) {
+                    download.missing_indexes = Some(missing_indexes);
+                }
+            },
+        );
+    }
+
+    fn finish_download(&mut self, context: &mut Context) {
+        let Some(download) = self.download.take() else { return };
+        self.is_busy = true;
+        let (shard, spec, height) =
+            (self.shard, context.spec.clone(), download.summary.last_chunk.height);
+        let work = move |store: &Store| {
+            let stored = get_shard_store(store, shard);
+            stored.snapshots().finish(height)?;
+            stored.load_state(&spec, height)
+        };
+        context.spawn_job(Lane::Maintenance, "load_snapshot", work, move |node, state| {
+            let (context, replica) = node.split_replica(shard);
+            replica.snapshots.is_busy = state.is_some();
+            if let Some(state) = state {
+                replica.follower.install_state(context, state);
+            }
+        });
+    }
+}
+
+impl Download {
+    fn has_failed(&self, context: &mut Context) -> bool {
+        self.timeout_counts.values().all(|&count| count >= MAX_PART_TIMEOUTS)
+            || context.has_elapsed(self.progressed_at, DOWNLOAD_TIMEOUT_MS)
+    }
+
+    /// Keeps requests in flight to the most responsive sources. Returns whether all parts are stored.
+    fn request_parts(&mut self, context: &mut Context, shard: ShardId) -> bool {
+        let Some(missing_indexes) = &mut self.missing_indexes else { return false };
+        self.in_flight.retain(|&index, request| match *request {
+            Some((source, sent_at)) if context.has_elapsed(sent_at, PART_TIMEOUT_MS) => {
+                *self.timeout_counts.entry(source).or_default() += 1;
+                missing_indexes.push(index);
+                false
+            }
+            _ => true,
+        });
+        self.timeout_counts.retain(|&source, _| {
+            !context.is_banned(source.into()) && Some(source) != context.validator_id()
+        });
+        let min_timeout_count = self.timeout_counts.values().min();
+        let sources =
+            self.timeout_counts.iter().filter(|(_, count)| Some(*count) == min_timeout_count);
+        while self.in_flight.len() < MAX_PARTS_IN_FLIGHT
+            && let Some(source) = context.choose_peer(sources.clone().map(|(&source, _)| source), 0)
+            && let Some(index) = missing_indexes.pop()
+        {
+            self.in_flight.insert(index, Some((source, context.now)));
+            context.has_elapsed(context.now, PART_TIMEOUT_MS);
+            let height = self.summary.last_chunk.height;
+            context
+                .send([source], Message::Request(Request::SnapshotPart { shard, height, index }));
+        }
+        missing_indexes.is_empty() && self.in_flight.is_empty()
+    }
+}

@@ -1,0 +1,157 @@
+//! Fetching finalized blocks and checkpoints from peers.
+//!
+//! A validator fetches when a peer appears to be ahead or the head stops advancing. An observer
+//! always has a request pending, which its peers answer when they finalize the next block.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_chain::{BlockError, ChainHead};
+use basalt_types::{FinalizedBlock, Height, ValidatorId};
+
+use crate::{Lane, Message, Node, Request, driver::context::Context, peer::retry::Retry};
+
+/// A peer's message for the next height often arrives just before the commit certificate.
+const BEHIND_DELAY_MS: u32 = 120;
+const STALLED_DELAY_MS: u32 = 2000;
+const REQUEST_TIMEOUT_MS: u32 = 400;
+const OBSERVER_TIMEOUT_MS: u32 = 1200;
+/// Number of unanswered requests after which any checkpoint ahead of the head is accepted.
+const MAX_REPLAY_ATTEMPTS: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct BlockSync {
+    /// Unverified claims of heads above this node's.
+    claimed_heights: BTreeMap<ValidatorId, Height>,
+    behind_retry: Retry,
+    stalled_retry: Retry,
+    /// Peers whose next answer is expected. Answers from others are ignored.
+    asked_peers: Vec<ValidatorId>,
+    min_skipped_blocks: u64,
+    is_verifying: bool,
+}
+
+impl BlockSync {
+    pub fn record_claim(&mut self, context: &Context, from: ValidatorId, height: Height) {
+        if height > context.head.height() {
+            self.claimed_heights.insert(from, height);
+        }
+    }
+
+    pub fn observe_head(&mut self, context: &Context) {
+        self.claimed_heights.retain(|_, height| *height > context.head.height());
+        (self.behind_retry, self.stalled_retry) = Default::default();
+        self.asked_peers.clear();
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.is_verifying {
+            return;
+        }
+        if !self.claimed_heights.is_empty()
+            && let Some(attempt_index) =
+                self.behind_retry.poll(context, BEHIND_DELAY_MS, REQUEST_TIMEOUT_MS)
+        {
+            let peer = context.choose_peer(self.claimed_heights.keys().copied(), attempt_index);
+            self.send_request(context, peer);
+        }
+        let (first_delay_ms, timeout_ms, peer_count) = match context.validator_id() {
+            Some(_) => (STALLED_DELAY_MS, REQUEST_TIMEOUT_MS, 1),
+            None => (0, OBSERVER_TIMEOUT_MS, 3),
+        };
+        if let Some(attempt_index) = self.stalled_retry.poll(context, first_delay_ms, timeout_ms) {
+            for _ in 0..peer_count {
+                let peer = context.choose_peer(context.spec.iter_validators(), attempt_index);
+                self.send_request(context, peer);
+            }
+        }
+    }
+
+    pub fn handle_blocks(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        mut blocks: Vec<FinalizedBlock>,
+    ) {
+        blocks.retain(|finalized| finalized.block.header.height > context.head.height());
+        // An answer to an earlier process, whose disk held more blocks, may start at a later height.
+        if blocks.first().is_none_or(|first| first.block.header.height != context.height()) {
+            return;
+        }
+        let mut head = context.head.clone();
+        self.start_verification(context, from, move || {
+            let verify_block = |finalized: FinalizedBlock| {
+                head.spec().verify_commit(&finalized.block.header, &finalized.commit)?;
+                head = Arc::new(head.apply_block(&finalized.block)?);
+                Ok((finalized, head.clone()))
+            };
+            blocks.into_iter().map(verify_block).collect()
+        });
+    }
+
+    pub fn handle_checkpoint(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        finalized: FinalizedBlock,
+        state: Vec<u8>,
+    ) {
+        if finalized.block.header.height < context.height().saturating_add(self.min_skipped_blocks)
+        {
+            return;
+        }
+        let spec = context.spec.clone();
+        self.start_verification(context, from, move || {
+            let header = &finalized.block.header;
+            spec.verify_commit(header, &finalized.commit)?;
+            let (actual, expected) = (finalized.block.body.compute_hash(), header.body_hash);
+            if actual != expected {
+                return Err(BlockError::HashMismatch { field: "body_hash", actual, expected });
+            }
+            let head = Arc::new(ChainHead::from_checkpoint(spec, header, &state)?);
+            Ok(vec![(finalized, head)])
+        });
+    }
+
+    fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
+        let Some(peer) = peer else { return };
+        let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
+        self.min_skipped_blocks = context.config.get_max_replay_blocks();
+        if !self.asked_peers.contains(&peer) {
+            self.asked_peers.push(peer);
+        }
+        let request = Request::Blocks {
+            first_height: context.height(),
+            min_skipped_blocks: self.min_skipped_blocks,
+        };
+        context.send([peer], Message::Request(request));
+        // A peer that has pruned the requested blocks offers a nearer checkpoint. Taking it leaves
+        // a gap in the history, so other peers are tried first.
+        if is_replay_failing {
+            self.min_skipped_blocks = 0;
+        }
+    }
+
+    fn start_verification(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        verify: impl FnOnce() -> Result<Vec<(FinalizedBlock, Arc<ChainHead>)>, BlockError>
+        + Send
+        + 'static,
+    ) {
+        if self.is_verifying || !self.asked_peers.contains(&from) {
+            return;
+        }
+        self.is_verifying = true;
+        let finish = move |node: &mut Node, result: Result<Vec<_>, _>| {
+            node.block_sync.is_verifying = false;
+            match result {
+                Ok(blocks) => blocks
+                    .into_iter()
+                    .for_each(|(finalized, head)| node.advance_head(finalized, head)),
+                Err(error) => node.context.ban_peer(from, error),
+            }
+        };
+        context.spawn_job(Lane::Background, "verify_synced_blocks", |_| Ok(verify()), finish);
+    }
+}

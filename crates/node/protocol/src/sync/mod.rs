@@ -1,0 +1,5 @@
+//! Fetching, serving and pruning of finalized data.
+
+pub(crate) mod block_sync;
+pub(crate) mod retention;
+pub(crate) mod server;

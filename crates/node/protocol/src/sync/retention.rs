@@ -1,0 +1,106 @@
+//! Deletes what neither the retention window nor any other node still needs.
+
+use std::collections::BTreeSet;
+
+use basalt_chain::ChainHead;
+use basalt_store::{ShardStore, Store, StoreError};
+use basalt_types::Height;
+
+use crate::{Lane, ProtocolConfig, driver::context::Context};
+
+const PRUNE_INTERVAL_BLOCKS: u64 = 16;
+/// An endorser keeps every chunk at least this long, for replicas restored from a backup.
+const MIN_ENDORSED_RETENTION_BLOCKS: u64 = 64;
+/// The newest snapshots serve restarts and peers' downloads.
+const RECENT_SNAPSHOT_COUNT: usize = 2;
+/// Of older snapshots, one in this many stays, as a starting point for historical reads.
+const SPARSE_SNAPSHOT_RATIO: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct Retention {
+    pruned_at: Height,
+    is_pruning: bool,
+}
+
+impl Retention {
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.is_pruning
+            || context.head.height().count_blocks_since(self.pruned_at) < PRUNE_INTERVAL_BLOCKS
+        {
+            return;
+        }
+        *self = Self { pruned_at: context.head.height(), is_pruning: true };
+        let (head, config) = (context.head.clone(), context.config.clone());
+        let work = move |store: &Store| prune_store(store, &head, &config);
+        context.spawn_job(Lane::Maintenance, "prune_store", work, |node, ()| {
+            node.retention.is_pruning = false
+        });
+    }
+}
+
+fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Result<(), StoreError> {
+    let spec = head.spec();
+    let pending_chunks: BTreeSet<_> = head.ledger().iter_pending_chunks().collect();
+    let durable_heights: Vec<_> =
+        spec.iter_shards().map(|shard| head.state().get_durable_height(spec, shard)).collect();
+    store.endorsed_chunks().prune(|&(shard, pointer)| {
+        let last_chunk_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
+        // The last chunks of a stopped shard stay for as long as it is stopped.
+        let safe_height = durable_heights[shard.as_index()]
+            .min(last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS));
+        pointer.height > head.height()
+            || (pointer.height > safe_height && pointer.height <= last_chunk_height)
+            || pending_chunks.contains(&(pointer.height, shard))
+    })?;
+
+    let retention_start = head.height().saturating_sub(if config.archive {
+        u64::MAX
+    } else {
+        config.retention_blocks
+    });
+    let mut first_needed = retention_start;
+    for shard in spec.iter_shards() {
+        let Some(stored) = store.get_shard(shard) else { continue };
+        let Some(base_height) = prune_snapshots(stored, retention_start, config)? else { continue };
+        let first_height = base_height.min(retention_start);
+        stored
+            .chunks()
+            .prune(|&height| height >= first_height || pending_chunks.contains(&(height, shard)))?;
+        stored.credit_details().prune(|&height| height >= first_height)?;
+        stored.subtree_roots().prune(|&height| height >= first_height)?;
+    }
+    // A restart replays the blocks after the newest checkpoint, and peers get the second-newest.
+    let checkpoint_heights = store.checkpoints().list_keys(..);
+    first_needed =
+        first_needed.min(checkpoint_heights.iter().rev().nth(1).copied().unwrap_or_default());
+    store.checkpoints().prune(|&height| height >= first_needed)?;
+    store.blocks().prune(|&height| height >= first_needed)
+}
+
+/// Thins out the snapshots and returns the height of the oldest one that remains.
+fn prune_snapshots(
+    stored: &ShardStore,
+    retention_start: Height,
+    config: &ProtocolConfig,
+) -> Result<Option<Height>, StoreError> {
+    let heights: Vec<_> = stored
+        .snapshots()
+        .list_complete()
+        .iter()
+        .map(|summary| summary.last_chunk.height)
+        .collect();
+    let (older, recent) = heights.split_at(heights.len().saturating_sub(RECENT_SNAPSHOT_COUNT));
+    let sparse_blocks = config.snapshot_interval_blocks.get().saturating_mul(SPARSE_SNAPSHOT_RATIO);
+    let window_blocks = sparse_blocks.min(config.retention_blocks / 2).max(1);
+    let mut kept = older.to_vec();
+    kept.dedup_by_key(|height| height.0 / window_blocks);
+    let sparse_count = kept.len();
+    kept.extend(recent);
+    // State at `retention_start` is rebuilt from the last snapshot at or below it.
+    let base_index = kept.partition_point(|&height| height <= retention_start).saturating_sub(1);
+    let kept = &kept[base_index.min(sparse_count)..];
+    for &height in heights.iter().filter(|height| !kept.contains(height)) {
+        stored.snapshots().remove(height)?;
+    }
+    Ok(kept.first().copied())
+}

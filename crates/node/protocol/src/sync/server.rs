@@ -1,0 +1,227 @@
+//! Answers peers' requests for stored data, on a lane that cannot delay the current height.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::derive_deliveries;
+use basalt_store::{Store, StoreError};
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{
+    BatchId, ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Hash, Height, PeerId, ReceiptDelivery,
+    ShardId,
+};
+use borsh::BorshSerialize;
+
+use crate::{Lane, Message, Request, driver::context::Context};
+
+/// Further requests of a peer are dropped while this many are queued.
+const MAX_REQUESTS_PER_PEER: usize = 8;
+/// Further items of a request are ignored.
+pub(crate) const MAX_REQUEST_ITEMS: usize = 64;
+/// An answer ends with the item that reaches this size.
+const MAX_ANSWER_BYTES: usize = 1 << 20;
+
+type Answer = Result<Option<Message>, StoreError>;
+
+#[derive(Default)]
+pub(crate) struct Server {
+    queued_counts: BTreeMap<PeerId, usize>,
+    /// Observers that wait for the next block.
+    subscribers: Vec<PeerId>,
+}
+
+impl Server {
+    pub fn publish_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
+        let height = finalized.block.header.height;
+        let is_next = height == context.height();
+        let message =
+            if is_next { Message::Blocks(vec![finalized.clone()]) } else { Message::Head(height) };
+        context.send(std::mem::take(&mut self.subscribers), message);
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, from: PeerId, request: Request) {
+        let item_count = match &request {
+            Request::Chunks { pointers, .. } => pointers.len(),
+            Request::Receipts(ids) => ids.len(),
+            Request::AppliedReceipts { heights, .. } => heights.len(),
+            Request::ChunkHeaders { newest, floor, .. } => {
+                newest.height.count_blocks_since(*floor).min(MAX_REQUEST_ITEMS as u64) as usize
+            }
+            _ => 1,
+        };
+        if item_count > MAX_REQUEST_ITEMS || !context.admit_request(from, item_count) {
+            return;
+        }
+        if let Request::Blocks { first_height, .. } = request
+            && self.serve_blocks_from_memory(context, from, first_height)
+        {
+            return;
+        }
+        let queued_count = self.queued_counts.entry(from).or_default();
+        if *queued_count == MAX_REQUESTS_PER_PEER {
+            return;
+        }
+        *queued_count += 1;
+        let spec = context.spec.clone();
+        let work = move |store: &Store| read_answer(&spec, store, request);
+        context.spawn_job(Lane::Serving, "serve_request", work, move |node, answer| {
+            node.server.queued_counts.entry(from).and_modify(|count| *count -= 1);
+            if let Some(message) = answer {
+                node.context.send_answer(from, message);
+            }
+        });
+    }
+
+    /// Returns whether the request needs no disk access.
+    fn serve_blocks_from_memory(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        first_height: Height,
+    ) -> bool {
+        let is_observer = context.spec.find_validator(from).is_none();
+        if first_height == context.height() && is_observer && !self.subscribers.contains(&from) {
+            self.subscribers.push(from);
+        }
+        let block_count = context.height().count_blocks_since(first_height) as usize;
+        let Some(start_index) = context.recent_blocks.len().checked_sub(block_count) else {
+            context.send([from], Message::Head(context.head.height()));
+            return false;
+        };
+        if block_count > 0 {
+            let blocks = context
+                .recent_blocks
+                .range(start_index..)
+                .map(|recent| recent.finalized.clone())
+                .collect();
+            context.send_answer(from, Message::Blocks(blocks));
+        }
+        true
+    }
+}
+
+fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
+    match request {
+        Request::Blocks { first_height, min_skipped_blocks } => {
+            read_blocks(store, first_height, min_skipped_blocks)
+        }
+        Request::ChunkHeaders { shard, newest: mut pointer, floor } => {
+            let headers = std::iter::from_fn(|| {
+                let chunk = (pointer.height > floor)
+                    .then(|| read_chunk(store, shard, pointer))?
+                    .transpose()?;
+                Some(chunk.map(|chunk| chunk.header).inspect(|header| pointer = header.previous))
+            });
+            collect_answer(headers.take(MAX_REQUEST_ITEMS), Message::ChunkHeaders)
+        }
+        Request::Chunks { shard, pointers } => {
+            let chunks = pointers
+                .into_iter()
+                .filter_map(|pointer| read_chunk(store, shard, pointer).transpose());
+            collect_answer(chunks.map(|chunk| chunk.map(Arc::new)), Message::Chunks)
+        }
+        Request::Receipts(ids) => {
+            let lists = ids.into_iter().map(|id| read_outgoing_receipts(spec, store, id));
+            collect_answer(lists, |lists| Message::Receipts(lists.concat()))
+        }
+        Request::AppliedReceipts { shard, heights } => {
+            let lists =
+                heights.into_iter().map(|height| read_applied_receipts(store, shard, height));
+            collect_answer(lists, |lists| Message::Receipts(lists.concat()))
+        }
+        Request::SnapshotOffer { shard } => {
+            let summary =
+                store.get_shard(shard).and_then(|stored| stored.snapshots().list_complete().pop());
+            Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
+        }
+        Request::SnapshotPart { shard, height, index } => {
+            let Some(stored) = store.get_shard(shard) else { return Ok(None) };
+            let bytes = stored.snapshots().read_part(height, index)?;
+            Ok(bytes.map(|bytes| Message::SnapshotPart { shard, height, index, bytes }))
+        }
+    }
+}
+
+fn collect_answer<T: BorshSerialize>(
+    mut results: impl Iterator<Item = Result<T, StoreError>>,
+    build_message: impl FnOnce(Vec<T>) -> Message,
+) -> Answer {
+    let (mut items, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_ANSWER_BYTES
+        && let Some(item) = results.next().transpose()?
+    {
+        byte_count += count_encoded_bytes(&item);
+        items.push(item);
+    }
+    Ok((!items.is_empty()).then(|| build_message(items)))
+}
+
+fn read_blocks(store: &Store, first_height: Height, min_skipped_blocks: u64) -> Answer {
+    // The second-newest checkpoint precedes the newest snapshot of every running shard, so the
+    // requester gets the blocks of all chunks that it will replay.
+    let checkpoint_height =
+        store.checkpoints().list_keys(first_height..).into_iter().rev().take(2).next_back();
+    if let Some(height) = checkpoint_height
+        && (height.count_blocks_since(first_height) >= min_skipped_blocks
+            || !store.blocks().contains(&first_height))
+        && let (Some(block), Some(state)) =
+            (store.blocks().get(&height)?, store.checkpoints().get(&height)?)
+    {
+        return Ok(Some(Message::Checkpoint { block, state }));
+    }
+    let heights = (0..MAX_REQUEST_ITEMS as u64).map(|offset| first_height.saturating_add(offset));
+    collect_answer(
+        heights.map_while(|height| store.blocks().get(&height).transpose()),
+        Message::Blocks,
+    )
+}
+
+/// Returns the finalized chunk if this node is a replica, or else the chunks that it endorsed.
+fn read_chunks_at(store: &Store, shard: ShardId, height: Height) -> Result<Vec<Chunk>, StoreError> {
+    if let Some(stored) = store.get_shard(shard)
+        && let Some(chunk) = stored.chunks().get(&height)?
+    {
+        return Ok(vec![chunk]);
+    }
+    let [first, last] =
+        [0, u8::MAX].map(|byte| (shard, ChunkPointer { height, hash: Hash([byte; 32]) }));
+    let endorsed = store.endorsed_chunks();
+    endorsed
+        .list_keys(first..=last)
+        .iter()
+        .filter_map(|key| endorsed.get(key).transpose())
+        .collect()
+}
+
+fn read_chunk(
+    store: &Store,
+    shard: ShardId,
+    pointer: ChunkPointer,
+) -> Result<Option<Chunk>, StoreError> {
+    let chunks = read_chunks_at(store, shard, pointer.height)?;
+    Ok(chunks.into_iter().find(|chunk| chunk.header.compute_hash() == pointer.hash))
+}
+
+fn read_outgoing_receipts(
+    spec: &ChainSpec,
+    store: &Store,
+    id: BatchId,
+) -> Result<Vec<ReceiptDelivery>, StoreError> {
+    let chunks = read_chunks_at(store, id.source, id.height)?;
+    let deliveries = chunks.iter().flat_map(|chunk| derive_deliveries(spec, chunk));
+    Ok(deliveries.filter(|delivery| delivery.id == id).collect())
+}
+
+fn read_applied_receipts(
+    store: &Store,
+    shard: ShardId,
+    height: Height,
+) -> Result<Vec<ReceiptDelivery>, StoreError> {
+    let Some(stored) = store.get_shard(shard) else { return Ok(Vec::new()) };
+    let details = stored.credit_details().get(&height)?.unwrap_or_default();
+    let batches =
+        stored.chunks().get(&height)?.map(|chunk| chunk.body.incoming).unwrap_or_default();
+    let pairs = batches.iter().zip(details.batches);
+    Ok(pairs
+        .map(|(batch, transfers)| ReceiptDelivery { id: batch.id, transfers, proof: Vec::new() })
+        .collect())
+}

@@ -1,0 +1,74 @@
+//! The test vectors that other SDKs check. `UPDATE_VECTORS=1` rewrites the file.
+
+use std::{env, fs};
+
+use basalt_api::{Encoded, TransactionJson};
+use basalt_types::*;
+use serde_json::{Value, json};
+
+use crate::mock_chain::MockChain;
+
+const VECTORS_FILE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/test-vectors.json");
+
+fn build_vectors() -> Value {
+    let mut chain = MockChain::new();
+    let (spec, registrar, key_seed) = (chain.ledger.spec().clone(), AccountId(0), [7; 32]);
+    let secret_key = SecretKey::from_seed(&key_seed);
+    let public_key = secret_key.get_public_key();
+    chain.mempool.push(chain.ledger.sign_operation(
+        registrar,
+        0,
+        Operation::RotateKey { public_key },
+    ));
+    chain.finalize_blocks(1);
+
+    let build_transfer = |to, amount, reference: &str| Operation::Transfer {
+        to: AccountId(to),
+        currency: CurrencyId(1),
+        amount: Amount(amount),
+        reference: reference.parse().unwrap(),
+    };
+    let operations = [
+        (1, build_transfer(5, 1250, "año 7")),
+        (2, build_transfer(20, 1, "")),
+        (300, build_transfer(5, i64::MAX as u64, "declined")),
+        (301, Operation::OpenAccount { public_key }),
+        (1 << 40, Operation::RotateKey { public_key }),
+    ];
+    let transactions = operations.map(|(nonce, operation)| {
+        let transaction = chain.ledger.build_transaction(registrar, nonce, operation);
+        chain.ledger.sign_with_key(transaction, &secret_key)
+    });
+    chain.mempool.extend(transactions.clone());
+    chain.finalize_blocks(2);
+
+    let transactions = transactions.map(|entry| {
+        json!({
+            "signed": TransactionJson::from_signed(&spec, &entry.signed),
+            "response": chain.get_transaction(entry.signed.transaction.compute_id(spec.chain_id())),
+        })
+    });
+    let accounts = [0, 5, 22].map(|number| chain.get_account(AccountId(number)).unwrap());
+    let chunks: Vec<_> = chain.heights.iter().map(|at| Encoded(&at.chunks[0])).collect();
+    json!({
+        "genesis": spec.genesis(),
+        "key_seed": hex::encode(key_seed),
+        "head": chain.get_head(),
+        "accounts": accounts,
+        "transactions": transactions,
+        "shard_0_chunks": chunks,
+    })
+}
+
+#[test]
+fn vectors_file_matches_the_implementation() {
+    let expected = serde_json::to_string_pretty(&build_vectors()).unwrap() + "\n";
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(VECTORS_FILE, &expected).unwrap();
+    }
+    let parse_json = |text: &str| serde_json::from_str::<Value>(text).unwrap();
+    let is_current =
+        parse_json(&fs::read_to_string(VECTORS_FILE).unwrap()) == parse_json(&expected);
+    assert!(is_current, "a wire format changed; update the other SDKs and set UPDATE_VECTORS=1");
+}

@@ -1,0 +1,169 @@
+//! The adversary as a chunk producer and as an endorser.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basalt_chain::{ChainHead, Committee};
+use basalt_protocol::{
+    HeightMessage, Manifest, Message, PartLayout, SharedShardView, decode_witness, encode_witness,
+};
+use basalt_runtime::{BuiltChunk, validate_witness};
+use basalt_types::{Chunk, ShardId, SigningPayload};
+use rand::RngExt;
+
+use super::forgery::Forger;
+use super::{Adversary, Behavior, Envelope};
+use crate::checker::Checker;
+
+const PRODUCER_BEHAVIORS: [Behavior; 6] = [
+    Behavior::Mint,
+    Behavior::Overdraw,
+    Behavior::ForgeSignature,
+    Behavior::ReplayReceipt,
+    Behavior::SkipReceipt,
+    Behavior::RivalChunks,
+];
+
+impl Adversary {
+    /// Returns whether `envelope` belongs to a chunk that the adversary replaces by a forged one.
+    pub(super) fn replace_chunk(
+        &mut self,
+        chain: &Checker,
+        views: &BTreeMap<ShardId, SharedShardView>,
+        envelope: &Envelope,
+    ) -> bool {
+        let (height, shard) = match &envelope.message {
+            Message::AtHeight(height, HeightMessage::WitnessPart { part, .. }) => {
+                (*height, part.manifest.shard)
+            }
+            Message::AtHeight(height, HeightMessage::ChunkAnnouncement { header, .. }) => {
+                (*height, header.shard)
+            }
+            Message::Chunks(chunks) => (chunks[0].header.height, chunks[0].header.shard),
+            _ => return false,
+        };
+        let head = chain.head();
+        if height != head.height().next()
+            || head.duties().get_chunk_producer(shard) != envelope.sender()
+        {
+            return false;
+        }
+        if !self.chunk_behaviors.contains_key(&(height, shard)) {
+            let may_forge =
+                !self.plan.waits_for_capture || self.find_captured(head, shard).is_some();
+            let behavior = self.choose_behavior(&PRODUCER_BEHAVIORS).filter(|_| may_forge);
+            self.chunk_behaviors.insert((height, shard), behavior);
+            self.original_parts.remove(&shard);
+        }
+        let Some(behavior) = self.chunk_behaviors[&(height, shard)] else { return false };
+        if let Some(chunk) = self.decode_original(head, shard, &envelope.message)
+            && let Some(built) = forge_chunk(chain, &views[&shard], &chunk, behavior)
+        {
+            self.performed.push(behavior);
+            self.send_chunk(head, built);
+        }
+        if behavior == Behavior::RivalChunks {
+            let mut original = envelope.clone();
+            let probability = self.rng.random();
+            original.recipients.retain(|_| self.rng.random_bool(probability));
+            self.outbox.push(original);
+        }
+        true
+    }
+
+    /// Returns the producer's own chunk if `message` completes its witness. The body is
+    /// sent too late in the window for a forgery to be based on it.
+    fn decode_original(
+        &mut self,
+        head: &ChainHead,
+        shard: ShardId,
+        message: &Message,
+    ) -> Option<Chunk> {
+        let parts = self.original_parts.entry(shard).or_default();
+        if let Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) = message {
+            parts.push(part.clone());
+            let layout = part.manifest.layout;
+            let matching = parts.iter().filter(|other| other.parts_root == part.parts_root);
+            let is_new = matching.clone().filter(|other| other.index == part.index).count() == 1;
+            let bytes: BTreeMap<_, _> =
+                matching.map(|part| (part.index, part.bytes.clone())).collect();
+            if is_new && bytes.len() == usize::from(layout.data_part_count) {
+                return validate_witness(
+                    &head.get_chunk_context(),
+                    &decode_witness(layout, &bytes)?,
+                )
+                .ok();
+            }
+        }
+        None
+    }
+
+    /// Returns a committee of any permitted size in which the adversary holds a quorum.
+    fn find_captured<'a>(&self, head: &'a ChainHead, shard: ShardId) -> Option<&'a Committee> {
+        iter_committees(head, shard).find(|committee| {
+            let seat_counts = self.plan.validators.iter().map(|&id| committee.count_seats(id));
+            seat_counts.sum::<u16>() >= committee.size.quorum
+        })
+    }
+
+    fn send_chunk(&mut self, head: &ChainHead, built: BuiltChunk) {
+        let header = built.chunk.header.clone();
+        let (height, shard, chunk_hash) = (header.height, header.shard, header.compute_hash());
+        let count_members = |committee: &&Committee| committee.members.len();
+        let target = if self.plan.targets_smallest_committee {
+            iter_committees(head, shard).min_by_key(count_members)
+        } else {
+            iter_committees(head, shard).max_by_key(count_members)
+        };
+        let committee = self.find_captured(head, shard).or(target);
+        let committee = committee.expect("the genesis has a committee size");
+        let (producer, seat_count) =
+            (head.duties().get_chunk_producer(shard), committee.size.seat_count);
+
+        let layout = PartLayout::new(built.witness.len(), built.witness.len());
+        let manifest = Manifest { height, shard, seat_count, layout };
+        let key = crate::derive_network_key(producer);
+        let part_count =
+            if self.plan.waits_for_capture { 0 } else { layout.data_part_count.into() };
+        for part in encode_witness(&self.spec, &key, manifest, built.witness).drain(..part_count) {
+            let message = HeightMessage::WitnessPart { part, should_relay: false };
+            self.send(producer, committee.iter_validators(), Message::AtHeight(height, message));
+        }
+
+        let aggregators = head.duties().get_aggregators(shard);
+        let (header, witness_bytes) = (Box::new(header), layout.witness_bytes);
+        let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
+        self.send(producer, aggregators, Message::AtHeight(height, announcement));
+        for member in self.plan.validators.clone() {
+            let share = self.sign_payload(member, SigningPayload::Endorsement { chunk_hash });
+            let endorsement = HeightMessage::Endorsement { shard, chunk_hash, share };
+            self.send(member, aggregators, Message::AtHeight(height, endorsement));
+        }
+
+        let list_replicas = |shard| head.spec().get_replicas(shard).to_vec();
+        self.send(producer, list_replicas(shard), Message::Chunks(vec![Arc::new(built.chunk)]));
+        for delivery in built.deliveries {
+            self.send(
+                producer,
+                list_replicas(delivery.id.destination),
+                Message::Receipts(vec![delivery]),
+            );
+        }
+    }
+}
+
+fn iter_committees(head: &ChainHead, shard: ShardId) -> impl Iterator<Item = &Committee> {
+    let sizes = head.spec().genesis().committee_sizes.iter();
+    sizes.filter_map(move |size| head.duties().find_committee(shard, size.seat_count))
+}
+
+fn forge_chunk(
+    chain: &Checker,
+    view: &SharedShardView,
+    original: &Chunk,
+    behavior: Behavior,
+) -> Option<BuiltChunk> {
+    let (state, context) = (view.read().as_ref()?.state.clone(), chain.head().get_chunk_context());
+    let transactions = original.body.transactions.clone();
+    Forger { chain, context, state, transactions }.forge_chunk(behavior)
+}

@@ -1,0 +1,222 @@
+//! The safety checks, which run at every finalized block and every change of a replica's state.
+
+mod model;
+mod signatures;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use basalt_chain::ChainHead;
+use basalt_protocol::{Message, SharedShardView};
+use basalt_types::bls::AggregateClaim;
+use basalt_types::{
+    AccountId, Chunk, CreditDetails, FinalizedBlock, Hash, Height, IncludedChunk,
+    MAX_INDEPENDENT_SEATS, PeerId, ShardId, SigningPayload,
+};
+
+pub(crate) use self::model::Model;
+use self::signatures::SignatureLog;
+use crate::Violation;
+use crate::genesis::TestChain;
+
+/// A block as the first node finalized it.
+#[derive(Clone, Debug)]
+pub struct BlockRecord {
+    /// The virtual time of that event.
+    pub finalized_at: Duration,
+    /// The block and its commit.
+    pub finalized: FinalizedBlock,
+    /// The included chunks.
+    pub chunks: Vec<Arc<Chunk>>,
+    /// The head after the block.
+    pub head: Arc<ChainHead>,
+}
+
+pub(crate) struct Checker {
+    genesis_head: Arc<ChainHead>,
+    blocks: Vec<BlockRecord>,
+    /// Chunks that are not finalized, from honest endorsers' disks and the adversary's messages.
+    pending_chunks: BTreeMap<Hash, Arc<Chunk>>,
+    /// The last checked height of each view of each running process.
+    view_heights: BTreeMap<(PeerId, ShardId), Height>,
+    pub model: Model,
+    pub signatures: SignatureLog,
+}
+
+impl Checker {
+    pub fn new(chain: &TestChain) -> Self {
+        Self {
+            genesis_head: Arc::new(ChainHead::from_genesis(chain.spec.clone())),
+            blocks: Vec::new(),
+            pending_chunks: BTreeMap::new(),
+            view_heights: BTreeMap::new(),
+            model: Model::new(chain),
+            signatures: SignatureLog::new(&chain.spec),
+        }
+    }
+
+    pub fn head(&self) -> &Arc<ChainHead> {
+        self.blocks.last().map_or(&self.genesis_head, |record| &record.head)
+    }
+
+    pub fn blocks(&self) -> &[BlockRecord] {
+        &self.blocks
+    }
+
+    pub fn find_head(&self, height: Height) -> Option<&Arc<ChainHead>> {
+        let Some(index) = height.0.checked_sub(1) else { return Some(&self.genesis_head) };
+        self.blocks.get(index as usize).map(|record| &record.head)
+    }
+
+    pub fn find_chunk(&self, shard: ShardId, height: Height) -> Option<&Arc<Chunk>> {
+        let record = self.blocks.get(height.0.checked_sub(1)? as usize)?;
+        record.chunks.iter().find(|chunk| chunk.header.shard == shard)
+    }
+
+    pub fn record_chunks(&mut self, message: &Message) {
+        let Message::Chunks(chunks) = message else { return };
+        chunks.iter().for_each(|chunk| self.record_chunk(chunk.clone()));
+    }
+
+    pub fn has_chunk(&self, chunk_hash: &Hash) -> bool {
+        self.pending_chunks.contains_key(chunk_hash)
+    }
+
+    pub fn record_chunk(&mut self, chunk: Arc<Chunk>) {
+        if chunk.header.height > self.head().height()
+            && chunk.body.compute_hash() == chunk.header.body_hash
+        {
+            self.pending_chunks.insert(chunk.header.compute_hash(), chunk);
+        }
+    }
+
+    pub fn record_restart(&mut self, node: PeerId) {
+        self.view_heights.retain(|&(owner, _), _| owner != node);
+    }
+
+    pub fn check_block(
+        &mut self,
+        node: PeerId,
+        now: Duration,
+        finalized: FinalizedBlock,
+        head: Arc<ChainHead>,
+    ) -> Result<(), Violation> {
+        let (header, included) = (&finalized.block.header, &finalized.block.body.chunks);
+        let (height, hash) = (header.height, header.compute_hash());
+        if self.find_head(height).is_some_and(|known| known.hash() == hash) {
+            return Ok(());
+        }
+        if header.parent_hash != self.head().hash() {
+            return Err(Violation::ConflictingBlock { node, height, hash });
+        }
+        let spec = self.head().spec();
+        let signers = finalized.commit.precommits.signers.iter();
+        let signed_stake = signers.map(|index| spec.genesis().validators[index].stake).sum();
+        if 3 * signed_stake <= 2 * spec.total_stake() {
+            return Err(Violation::MissingPrecommits {
+                height,
+                signed_stake,
+                total_stake: spec.total_stake(),
+            });
+        }
+        let shards: Vec<_> = included.iter().map(|chunk| chunk.header.shard.0).collect();
+        let (proposer, round) = (header.proposer, finalized.commit.round);
+        tracing::info!(
+            "{now:.3?} block {height} of {proposer} in round {round}, shards {shards:?}"
+        );
+
+        let mut chunks = Vec::new();
+        for chunk in included {
+            self.check_endorsements(chunk)?;
+            let body = self.pending_chunks.remove(&chunk.header.compute_hash());
+            chunks.push(
+                body.ok_or(Violation::UnavailableChunk { shard: chunk.header.shard, height })?,
+            );
+        }
+        let result = self.model.apply_block(&chunks);
+        self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
+        result
+    }
+
+    fn check_endorsements(&self, chunk: &IncludedChunk) -> Result<(), Violation> {
+        let (spec, shard, seat_count) = (self.head().spec(), chunk.header.shard, chunk.seat_count);
+        let committee = self.head().duties().find_committee(shard, seat_count);
+        let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
+        let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
+        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        let is_signed = spec.scheme().verify_claims(&[AggregateClaim {
+            digest: payload.compute_digest(spec.chain_id()),
+            signers: signers.clone().map(|(_, member)| member.validator).collect(),
+            signature: chunk.endorsements.signature,
+        }]);
+        let endorsed_stake = spec.sum_stake(signers.clone().map(|(_, member)| member.validator));
+        let (height, total_stake) = (chunk.header.height, spec.total_stake());
+        let endorsed_seats =
+            signers.filter(|_| is_signed).map(|(_, member)| member.seat_count).sum();
+        if 3 * endorsed_seats <= 2 * seat_count {
+            return Err(Violation::MissingEndorsements {
+                shard,
+                height,
+                endorsed_seats,
+                seat_count,
+            });
+        }
+        // This does not trust the seats that the draw assigned.
+        if seat_count > MAX_INDEPENDENT_SEATS && 3 * endorsed_stake <= total_stake {
+            return Err(Violation::InsufficientEndorserStake {
+                shard,
+                height,
+                endorsed_stake,
+                total_stake,
+            });
+        }
+        Ok(())
+    }
+
+    /// Compares the state that `node` serves with the block and the model of the same height.
+    pub fn check_view(
+        &mut self,
+        node: PeerId,
+        shard: ShardId,
+        view: &SharedShardView,
+    ) -> Result<(), Violation> {
+        let guard = view.read();
+        let Some(view) = guard.as_ref() else { return Ok(()) };
+        let height = view.height;
+        match self.view_heights.insert((node, shard), height) {
+            Some(min_height) if min_height > height => {
+                return Err(Violation::StaleRead { node, height, min_height });
+            }
+            Some(checked_height) if checked_height == height => return Ok(()),
+            _ => {}
+        }
+        let summary = view.state.summary();
+        let head = self.find_head(height);
+        if head.is_none_or(|head| head.ledger().shards()[shard.as_index()] != summary)
+            || self.model.get_accounts(shard, height).len() != summary.account_count as usize
+        {
+            return Err(Violation::WrongStateRoot { node, shard, height });
+        }
+        let mut pairs = view.state.iter_accounts().zip(self.model.get_accounts(shard, height));
+        if let Some(index) = pairs.position(|(actual, expected)| *expected != actual.into()) {
+            let shard_count = self.head().spec().shard_count();
+            let account = AccountId::from_leaf_index(shard, index as u32, shard_count);
+            return Err(Violation::WrongAccount { node, account, height });
+        }
+        Ok(())
+    }
+
+    pub fn check_credit_details(
+        &self,
+        node: PeerId,
+        shard: ShardId,
+        height: Height,
+        details: &CreditDetails,
+    ) -> Result<(), Violation> {
+        if self.model.find_credit_details(shard, height) != Some(details) {
+            return Err(Violation::WrongCreditDetails { node, shard, height });
+        }
+        Ok(())
+    }
+}

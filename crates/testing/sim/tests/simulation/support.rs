@@ -1,0 +1,91 @@
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Manifest, Message, VotingState};
+use basalt_sim::{BlockRecord, FaultKind, Interceptor, Scenario, Simulation, Violation};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, IncludedChunk, Nonce, Operation, PeerId, Reference, ShardId,
+    Transaction,
+};
+
+pub type TestResult = Result<(), Violation>;
+
+pub const USD: CurrencyId = CurrencyId(0);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const ISOLATION: FaultKind =
+    FaultKind::Partition { blocks_inbound: true, blocks_outbound: true };
+
+/// Returns a simulation that has just finalized its third block.
+pub fn start_simulation(scenario: Scenario) -> Result<Simulation, Violation> {
+    println!("seed {}", scenario.seed);
+    let mut simulation = Simulation::new(scenario);
+    finalize_blocks(&mut simulation, 3)?;
+    Ok(simulation)
+}
+
+/// Runs until `block_count` further blocks are finalized, and returns them.
+pub fn finalize_blocks(
+    simulation: &mut Simulation,
+    block_count: u32,
+) -> Result<&[BlockRecord], Violation> {
+    let first_index = simulation.blocks().len();
+    let end_index = first_index + block_count as usize;
+    simulation
+        .run_until((30 + 5 * block_count) * SECOND, |state| state.blocks().len() >= end_index)?;
+    Ok(&simulation.blocks()[first_index..end_index])
+}
+
+pub fn list_chunks(blocks: &[BlockRecord], shard: ShardId) -> Vec<&IncludedChunk> {
+    blocks.iter().filter_map(|record| record.finalized.block.body.find_chunk(shard)).collect()
+}
+
+pub fn count_chunks(blocks: &[BlockRecord]) -> usize {
+    blocks.iter().map(|record| record.chunks.len()).sum()
+}
+
+pub fn list_replicas(simulation: &Simulation, shard: ShardId) -> Vec<PeerId> {
+    simulation.head().spec().get_replicas(shard).iter().map(|&id| id.into()).collect()
+}
+
+/// Returns whether `node` votes and has the state of all its shards at the head.
+pub fn is_current(simulation: &Simulation, node: PeerId) -> bool {
+    simulation.get_status(node).is_some_and(|status| {
+        let height = Some(simulation.head().height());
+        status.voting_state == VotingState::Voting
+            && status.shards.iter().all(|shard| shard.height == height)
+    })
+}
+
+pub fn build_transfer(
+    simulation: &Simulation,
+    [from, to]: [AccountId; 2],
+    nonce: u64,
+    amount: u64,
+) -> Transaction {
+    let (amount, reference) = (Amount(amount), Reference::default());
+    let operation = Operation::Transfer { to, currency: USD, amount, reference };
+    let expiry_height = simulation.head().height().saturating_add(100);
+    Transaction { from, nonce: Nonce(nonce), expiry_height, operation }
+}
+
+pub fn find_manifest(message: &Message) -> Option<Manifest> {
+    match message {
+        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => Some(part.manifest),
+        _ => None,
+    }
+}
+
+/// Delays each message by `find_delay(from, to, message)`, and drops it if that is `None`.
+pub fn build_filter(
+    mut find_delay: impl FnMut(PeerId, PeerId, &Message) -> Option<Duration> + 'static,
+) -> Option<Interceptor> {
+    Some(Box::new(move |from, to, message| {
+        Vec::from_iter(find_delay(from, to, message).map(|delay| (delay, message.clone())))
+    }))
+}
+
+/// Drops the witnesses that `is_dropped` selects, so that their chunks are omitted.
+pub fn drop_witnesses(is_dropped: impl Fn(Manifest) -> bool + 'static) -> Option<Interceptor> {
+    build_filter(move |_, _, message| {
+        (!find_manifest(message).is_some_and(&is_dropped)).then_some(Duration::ZERO)
+    })
+}
