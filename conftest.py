@@ -2,9 +2,10 @@
 
 import json
 import os
+import socket
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -48,14 +49,59 @@ def localnet(basalt_binary: Path, tmp_path_factory: pytest.TempPathFactory) -> I
             [basalt_binary, "localnet", "--dir", directory, *options], stdout=log, stderr=log
         )
     try:
-        deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-        while not network_file.exists():
-            if process.poll() is not None or time.monotonic() > deadline:
-                pytest.fail(f"basalt localnet did not start:\n{log_file.read_text()}")
-            time.sleep(0.1)
+        wait_for_file(network_file, process, log_file)
         network = json.loads(network_file.read_text())
         api_urls = [node["api_url"] for node in network["nodes"]]
         yield Localnet(directory, network_file, network, api_urls)
     finally:
         process.terminate()
         process.wait(SHUTDOWN_TIMEOUT_SECONDS)
+
+
+@dataclass(frozen=True)
+class Nginx:
+    """A reverse proxy that runs deploy/nginx.conf, with TLS and basic authentication."""
+
+    url: str
+    ca_certificate_path: Path
+    username: str = "wallet"
+    password: str = "proxy-password"
+
+    @property
+    def authenticated_url(self) -> str:
+        """`url` with the valid username and password."""
+        return self.url.replace("://", f"://{self.username}:{self.password}@")
+
+
+@pytest.fixture
+def start_nginx(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[[str], Nginx]]:
+    """Return a function that runs nginx in front of `upstream_url` until the test ends."""
+    processes: list[subprocess.Popen[bytes]] = []
+
+    def start_proxy(upstream_url: str) -> Nginx:
+        directory = tmp_path_factory.mktemp("nginx")
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        nginx = Nginx(f"https://127.0.0.1:{port}", directory / "ca.crt")
+        upstream_address = upstream_url.removeprefix("http://").rstrip("/")
+        script = REPOSITORY_ROOT / "scripts" / "run-test-nginx"
+        command = [script, directory, str(port), upstream_address, nginx.username, nginx.password]
+        log_file = directory / "nginx.log"
+        with log_file.open("wb") as log:
+            processes.append(subprocess.Popen(command, stdout=log, stderr=log))
+        wait_for_file(directory / "nginx.pid", processes[-1], log_file)
+        return nginx
+
+    yield start_proxy
+    for process in processes:
+        process.terminate()
+        process.wait(SHUTDOWN_TIMEOUT_SECONDS)
+
+
+def wait_for_file(path: Path, process: subprocess.Popen[bytes], log_file: Path) -> None:
+    """Wait until `process` creates `path`. Fail with `log_file` if it exits or times out."""
+    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    while not path.exists():
+        if process.poll() is not None or time.monotonic() > deadline:
+            pytest.fail(f"{process.args} did not start:\n{log_file.read_text()}")
+        time.sleep(0.05)

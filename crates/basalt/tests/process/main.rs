@@ -9,6 +9,7 @@ mod load;
 mod localnet;
 mod production;
 mod promises;
+mod proxy;
 mod shutdown;
 mod testnet;
 mod transfers;

@@ -3,6 +3,7 @@
 mod chain;
 mod ledger;
 mod network;
+mod nginx;
 mod process;
 mod store;
 
@@ -16,6 +17,7 @@ use std::{
 pub use chain::ChainFollower;
 pub use ledger::{Ledger, create_transfer};
 pub use network::{Network, NetworkOptions};
+pub use nginx::Nginx;
 pub use process::{Process, Workspace};
 pub use store::open_store;
 use tokio::sync::{Semaphore, SemaphorePermit};

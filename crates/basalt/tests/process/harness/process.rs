@@ -80,7 +80,7 @@ impl Workspace {
         self.spawn_with_log(log_name, command)
     }
 
-    fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {
+    pub(super) fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {
         let log_path = self.resolve_path(&format!("{log_name}.log"));
         let log = File::options().create(true).append(true).open(&log_path).unwrap();
         command.stdout(log.try_clone().unwrap()).stderr(log);
