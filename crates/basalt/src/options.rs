@@ -21,6 +21,9 @@ pub struct ChainOptions {
     /// Time between blocks; the endorsement timeout scales with it [default: 1000]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(10..=60_000))]
     block_interval_ms: Option<u32>,
+    /// Time after its creation during which a payment id can execute [default: 3600000]
+    #[arg(long, value_name = "MS")]
+    payment_id_window_ms: Option<u64>,
     /// Seats per committee [default: the smallest safe number]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     seats: Option<u16>,
@@ -40,6 +43,13 @@ impl ChainOptions {
             plan.parameters.block_interval_ms = interval_ms;
             plan.parameters.endorsement_timeout_ms =
                 interval_ms * defaults.endorsement_timeout_ms / defaults.block_interval_ms;
+        }
+        // Repeating the implied window of a version-1 genesis must not change its version.
+        if self
+            .payment_id_window_ms
+            .is_some_and(|window_ms| window_ms != plan.parameters.get_payment_id_window_ms())
+        {
+            plan.parameters.payment_id_window_ms = self.payment_id_window_ms;
         }
         if self.seats.is_some() || self.fault_threshold.is_some() {
             plan.committee = CommitteePolicy {

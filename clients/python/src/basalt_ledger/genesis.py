@@ -9,19 +9,25 @@ from typing import Any, Self
 from .encoding import Domain, compute_hash, encode_list, encode_string, encode_varint
 from .transactions import parse_account_id
 
-GENESIS_VERSION = 1
+GENESIS_VERSIONS = (1, 2)
+VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
 
 
 class Genesis:
     """The definition of a chain."""
 
     def __init__(self, document: dict[str, Any]) -> None:
-        if document["version"] != GENESIS_VERSION:
-            raise ValueError(f"version is {document['version']}, expected {GENESIS_VERSION}")
+        if document["version"] not in GENESIS_VERSIONS:
+            raise ValueError(f"version is {document['version']}, expected 1 or 2")
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])
         self.block_interval_ms: int = document["parameters"]["block_interval_ms"]
         self.max_expiry_blocks: int = document["parameters"]["max_expiry_blocks"]
+        self.payment_id_window_ms: int = (
+            document["parameters"]["payment_id_window_ms"]
+            if document["version"] >= 2
+            else VERSION_1_PAYMENT_ID_WINDOW_MS
+        )
         self.currency_codes: list[str] = [entry["code"] for entry in document["currencies"]]
         self.stakes: list[int] = [entry["stake"] for entry in document["validators"]]
         self.consensus_keys = [
@@ -45,7 +51,7 @@ class Genesis:
 
 
 def _encode_genesis(document: dict[str, Any]) -> bytes:
-    parameters = document["parameters"]
+    version, parameters = document["version"], document["parameters"]
     sizes = [
         struct.pack("<HH", size["seat_count"], size["quorum"])
         for size in document["committee_sizes"]
@@ -69,11 +75,12 @@ def _encode_genesis(document: dict[str, Any]) -> bytes:
         for entry in document["validators"]
     ]
     return (
-        struct.pack("<H", document["version"])
+        struct.pack("<H", version)
         + encode_string(document["name"])
         + struct.pack("<II", parameters["block_interval_ms"], parameters["endorsement_timeout_ms"])
         + struct.pack("<II", parameters["max_expiry_blocks"], parameters["max_witness_bytes"])
         + struct.pack("<IH", parameters["min_applied_credits"], parameters["max_batch_credits"])
+        + (struct.pack("<Q", parameters["payment_id_window_ms"]) if version >= 2 else b"")
         + encode_list(sizes)
         + encode_list(currencies)
         + encode_varint(parse_account_id(document["first_registrar_account"]))

@@ -16,6 +16,7 @@ from .transactions import format_account_id, parse_account_id
 Json = dict[str, Any]
 
 SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER}
 NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
@@ -193,6 +194,9 @@ class ProofVerifier:
         return ChunkHeader.from_reader(Reader(bytes.fromhex(proof["chunk_header"])), pointer)
 
     def _verify_commit(self, header: bytes, commit: bytes) -> int:
+        version = Reader(header).read_integer(2)
+        if version not in HEADER_DOMAINS:
+            raise ProofError(f"the header has version {version}, which this SDK does not support")
         height = Reader(header[6:]).read_varint()
         reader = Reader(commit)
         round_number = reader.read_varint()
@@ -204,7 +208,7 @@ class ProofVerifier:
         total_stake = sum(self._genesis.stakes)
         if 3 * signed_stake <= 2 * total_stake:
             raise ProofError(f"signed_stake {signed_stake} must exceed 2/3 of {total_stake}")
-        precommit = b"\x01" + compute_hash(Domain.BLOCK_HEADER, header)
+        precommit = b"\x01" + compute_hash(HEADER_DOMAINS[version], header)
         vote = b"\x00" + encode_varint(height) + encode_varint(round_number) + precommit
         digest = compute_hash(Domain.STATEMENT, self._genesis.chain_id + vote)
         aggregate_key = sum((self._keys[index] for index in signers), G2Point.identity())

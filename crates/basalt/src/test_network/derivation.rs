@@ -87,6 +87,10 @@ fn check_equal(derived: &Genesis, reference: &Genesis) -> Result<()> {
         ("--shards", derived.shards.len() == reference.shards.len()),
         ("--accounts", derived.shards == reference.shards),
         ("--hosts", derived.validators == reference.validators),
+        (
+            "--payment-id-window-ms",
+            derived.parameters.payment_id_window_ms == reference.parameters.payment_id_window_ms,
+        ),
         ("--block-interval-ms", derived.parameters == reference.parameters),
         ("committee size", derived.committee_sizes == reference.committee_sizes),
         ("version of basalt", derived == reference),

@@ -6,9 +6,9 @@ use basalt_runtime::build_shards_trie;
 use basalt_runtime::testing::{TestLedger, derive_consensus_key};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, BLOCK_VERSION, Bitmap, Block, BlockBody, BlockHeader, BlsSignature,
-    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, IncludedChunk, Round, SigningPayload,
-    ValidatorId, Vote, VoteKind,
+    AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSignature, ChainSpec, Chunk,
+    Commit, FinalizedBlock, Hash, IncludedChunk, Round, SigningPayload, ValidatorId, Vote,
+    VoteKind,
 };
 
 /// Builds the block of `chunks`, which `ledger` has just included, and makes it the parent of the
@@ -32,7 +32,7 @@ pub fn finalize_chunks<'a>(
     let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
     let height = ledger.ledger().height();
     let header = BlockHeader {
-        version: BLOCK_VERSION,
+        version: body.version,
         epoch: 0,
         height,
         parent_hash,

@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use basalt_types::{Bitmap, Hash, Height, Round, ShardId, ValidatorId};
+use basalt_types::{Bitmap, Hash, Height, ProtocolRules, Round, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::draw::{
@@ -37,6 +37,7 @@ pub(crate) struct DrawInput {
 pub struct Duties {
     topology: Arc<Topology>,
     height: Height,
+    rules: ProtocolRules,
     input: DrawInput,
     present: StakeTable,
     present_by_region: Vec<StakeTable>,
@@ -47,7 +48,12 @@ pub struct Duties {
 }
 
 impl Duties {
-    pub(crate) fn new(topology: Arc<Topology>, height: Height, input: DrawInput) -> Self {
+    pub(crate) fn new(
+        topology: Arc<Topology>,
+        height: Height,
+        rules: ProtocolRules,
+        input: DrawInput,
+    ) -> Self {
         let spec = topology.spec.clone();
         let filter_present = |table: &StakeTable| {
             let validators = table.validators().iter().copied();
@@ -62,6 +68,7 @@ impl Duties {
             committees: vec![vec![OnceLock::new(); size_count]; spec.shard_count().into()],
             topology,
             height,
+            rules,
             input,
         };
         duties.chunk_producers =
@@ -79,6 +86,11 @@ impl Duties {
     /// The height that the duties belong to.
     pub fn height(&self) -> Height {
         self.height
+    }
+
+    /// The rules of this height's chunks and committees.
+    pub fn rules(&self) -> ProtocolRules {
+        self.rules
     }
 
     /// Returns whether `validator` has recently acknowledged blocks on time.

@@ -1,14 +1,20 @@
 //! The reasons for which a block is invalid.
 
 use basalt_runtime::HeaderError;
-use basalt_types::{CertificateError, Hash, Height, ShardId, ValidatorId, encoding::DecodeError};
+use basalt_types::{
+    CertificateError, Hash, Height, ProtocolVersion, ShardId, ValidatorId, encoding::DecodeError,
+};
 
 /// A violated block validity rule.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum BlockError {
     #[error("block has version {version} and epoch {epoch}, which this release does not support")]
-    Unsupported { version: u16, epoch: u32 },
+    Unsupported { version: ProtocolVersion, epoch: u32 },
+    #[error("block has version {version}, below its parent_version {parent_version}")]
+    Downgrade { version: ProtocolVersion, parent_version: ProtocolVersion },
+    #[error("the first block of version {version} has chunk_count {chunk_count}, expected 0")]
+    ChunksInSwitchBlock { version: ProtocolVersion, chunk_count: usize },
     #[error("block has height {actual}, expected {expected}")]
     Height { actual: Height, expected: Height },
     #[error("{field} is {actual}, expected {expected}")]

@@ -6,8 +6,8 @@ use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
-    BLOCK_VERSION, Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height,
-    IncludedChunk, ShardId, SigningPayload, ValidatorId,
+    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height, IncludedChunk,
+    ProtocolRules, ShardId, SigningPayload, ValidatorId, ValidatorSet,
 };
 
 use crate::error::check_hash;
@@ -25,7 +25,8 @@ pub struct ChainHead {
 
 fn draw_duties(topology: &Arc<Topology>, state: &ChainState, input_index: usize) -> Arc<Duties> {
     let height = state.height().saturating_add(input_index as u64 + 1);
-    Arc::new(Duties::new(topology.clone(), height, state.draw_inputs[input_index].clone()))
+    let rules = state.ledger().get_protocol_rules(height);
+    Arc::new(Duties::new(topology.clone(), height, rules, state.draw_inputs[input_index].clone()))
 }
 
 impl ChainHead {
@@ -55,6 +56,21 @@ impl ChainHead {
     /// The chain's description.
     pub fn spec(&self) -> &Arc<ChainSpec> {
         &self.topology.spec
+    }
+
+    /// The validators of the next height.
+    pub fn validators(&self) -> &Arc<ValidatorSet> {
+        self.spec().get_validator_set(self.height().next())
+    }
+
+    /// The rules of this block and of the chunks of the next height.
+    pub fn rules(&self) -> ProtocolRules {
+        self.ledger().rules()
+    }
+
+    /// Returns the rules of `height`. Above this block, it assumes no further switch.
+    pub fn get_protocol_rules(&self, height: Height) -> ProtocolRules {
+        self.ledger().get_protocol_rules(height)
     }
 
     /// The validators' regions.
@@ -140,11 +156,17 @@ impl ChainHead {
         check_hash("body_hash", header.body_hash, expected.body_hash)?;
         check_hash("shards_root", header.shards_root, expected.shards_root)?;
         check_hash("chain_state_hash", header.chain_state_hash, expected.chain_state_hash)?;
+        // The duties that were drawn in advance assumed no switch.
+        let next_duties = if state.version() == self.state.version() {
+            self.duties[1].clone()
+        } else {
+            draw_duties(&self.topology, &state, 0)
+        };
         Ok(Self {
             topology: self.topology.clone(),
             hash: header.compute_hash(),
             timestamp_ms: header.timestamp_ms,
-            duties: [self.duties[1].clone(), draw_duties(&self.topology, &state, 1)],
+            duties: [next_duties, draw_duties(&self.topology, &state, 1)],
             state,
         })
     }
@@ -166,11 +188,13 @@ impl ChainHead {
             claims.push(AggregateClaim { digest, signers: vec![block.header.proposer], signature });
         }
         if let Some(acknowledgements) = &body.acknowledgements {
-            acknowledgements.late.check_bit_count(spec.validator_count())?;
+            let signers = spec.get_validator_set(self.height());
+            acknowledgements.late.check_bit_count(signers.validator_count())?;
             let payload = SigningPayload::Acknowledgement { block_hash: self.hash };
-            claims.push(spec.build_claim(payload, &acknowledgements.aggregate)?);
+            let digest = payload.compute_digest(spec.chain_id());
+            claims.push(signers.build_digest_claim(digest, &acknowledgements.aggregate)?);
         }
-        if !spec.scheme().verify_summed_claims(&chunk_claims, &claims) {
+        if !self.validators().scheme().verify_summed_claims(&chunk_claims, &claims) {
             return Err(CertificateError::InvalidSignature.into());
         }
         Ok(())
@@ -217,7 +241,7 @@ impl ChainHead {
         if timestamp_ms < min_timestamp_ms {
             return Err(BlockError::Timestamp { timestamp_ms, min_timestamp_ms });
         }
-        self.spec()
+        self.validators()
             .find_validator(proposer.into())
             .ok_or(BlockError::UnknownProposer { proposer })?;
         let base_proposer = self.duties().get_base_proposer();
@@ -227,8 +251,8 @@ impl ChainHead {
         let state = self.state.apply_body(self.spec(), proposer, body)?;
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
         let header = BlockHeader {
-            version: BLOCK_VERSION,
-            epoch: 0,
+            version: body.version,
+            epoch: self.validators().epoch(),
             height: state.height(),
             parent_hash: self.hash,
             timestamp_ms,

@@ -1,9 +1,12 @@
 //! The state that every node derives from the finalized blocks.
 
+use std::io::{self, Read, Write};
 use std::{cmp::Reverse, sync::Arc};
 
 use basalt_runtime::LedgerState;
-use basalt_types::{BlockBody, ChainSpec, Hash, HashDomain, Height, ShardId, ValidatorId};
+use basalt_types::{
+    BlockBody, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, ShardId, ValidatorId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{BlockError, duties::DrawInput, participation::Participation};
@@ -12,12 +15,28 @@ use crate::{BlockError, duties::DrawInput, participation::Participation};
 pub const MAX_UNREPLICATED_BLOCKS: u64 = 64;
 
 /// Everything needed to validate the next block. Its encoding is a checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainState {
     ledger: Arc<LedgerState>,
     /// Inputs for the duties of the next two heights.
     pub(crate) draw_inputs: [DrawInput; 2],
     participation: Participation,
+}
+
+impl BorshSerialize for ChainState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { ledger, draw_inputs, participation } = self;
+        (ledger, draw_inputs, participation).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChainState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        // The ledger's encoding starts with the version of the whole state.
+        let ledger = Arc::new(LedgerState::deserialize_reader(reader)?);
+        let (draw_inputs, participation) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { ledger, draw_inputs, participation })
+    }
 }
 
 impl ChainState {
@@ -34,6 +53,11 @@ impl ChainState {
     /// Height of the last applied block.
     pub fn height(&self) -> Height {
         self.ledger.height()
+    }
+
+    /// Version of the last applied block, or of the genesis.
+    pub fn version(&self) -> ProtocolVersion {
+        self.ledger.rules().version
     }
 
     /// Shard summaries and inboxes.
@@ -72,14 +96,34 @@ impl ChainState {
         Ok(())
     }
 
+    /// Checks that the version does not decrease, and rises only in a block without chunks.
+    fn check_version(&self, body: &BlockBody) -> Result<(), BlockError> {
+        let (version, parent_version) = (body.version, self.version());
+        if version < parent_version {
+            return Err(BlockError::Downgrade { version, parent_version });
+        }
+        if version > parent_version && !body.chunks.is_empty() {
+            return Err(BlockError::ChunksInSwitchBlock {
+                version,
+                chunk_count: body.chunks.len(),
+            });
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply_body(
         &self,
         spec: &ChainSpec,
         proposer: ValidatorId,
         body: &BlockBody,
     ) -> Result<Self, BlockError> {
+        self.check_version(body)?;
         let headers: Vec<_> = body.chunks.iter().map(|chunk| &chunk.header).collect();
-        let ledger = Arc::new(self.ledger.apply_headers(spec, &headers)?);
+        let mut ledger = self.ledger.apply_headers(spec, &headers)?;
+        if body.version > self.version() {
+            ledger.switch_to_version_2();
+        }
+        let ledger = Arc::new(ledger);
         let mut participation = self.participation.clone();
         if let Some(acknowledgements) = &body.acknowledgements {
             participation.record_acknowledgements(spec, self.height(), proposer, acknowledgements);

@@ -2,8 +2,8 @@
 
 use basalt_runtime::ShardState;
 use basalt_types::{
-    BlsPublicKey, BlsSignature, GENESIS_VERSION, Genesis, GenesisShard, GenesisValidator, Hash,
-    MAX_VALIDATOR_COUNT, Parameters, PublicKey, ShardId,
+    BlsPublicKey, BlsSignature, Genesis, GenesisShard, GenesisValidator, Hash, MAX_VALIDATOR_COUNT,
+    Parameters, PublicKey, ShardId,
 };
 
 use crate::{CommitteePolicy, Host, OpeningState, PlanError, error::check_count, placement};
@@ -60,7 +60,7 @@ impl GenesisPlan {
             account_count: self.opening_state.count_shard_accounts(ShardId(shard)),
         };
         let mut genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: self.parameters.get_genesis_version(),
             name: self.name.clone(),
             parameters: self.parameters.clone(),
             committee_sizes: Vec::new(),

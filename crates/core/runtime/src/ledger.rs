@@ -1,11 +1,13 @@
 //! The state that every node derives from chunk headers: shard summaries, inboxes and demands.
 
+use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
 use basalt_trie::Trie;
 use basalt_types::encoding::{read_varints, write_varints};
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, ChunkHeader, ChunkPointer, Hash, Height, ShardId, ShardSummary,
+    AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, ChunkPointer, Hash, Height,
+    ProtocolRules, ShardId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -57,16 +59,30 @@ impl PartialEq for GrantCache {
 }
 
 /// The summaries, inboxes and demands of all shards after one block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerState {
-    height: Height,
+    position: ChainPosition,
     shards: Vec<ShardSummary>,
     /// Sorted by height, then source.
     pending_chunks: Vec<PendingChunk>,
     /// The `credit_demands` of each shard's latest chunk.
     demands: Vec<CreditCounts>,
-    #[borsh(skip)]
     grants: GrantCache,
+}
+
+impl BorshSerialize for LedgerState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { position, shards, pending_chunks, demands, grants: _ } = self;
+        (position, shards, pending_chunks, demands).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for LedgerState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let position = ChainPosition::deserialize_reader(reader)?;
+        let (shards, pending_chunks, demands) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { position, shards, pending_chunks, demands, grants: GrantCache::default() })
+    }
 }
 
 impl LedgerState {
@@ -78,7 +94,7 @@ impl LedgerState {
             last_chunk: ChunkPointer::default(),
         });
         Self {
-            height: Height(0),
+            position: ChainPosition::from_genesis(spec.genesis().version),
             demands: vec![CreditCounts(vec![0; shards.len()]); shards.len()],
             shards: shards.collect(),
             pending_chunks: Vec::new(),
@@ -88,7 +104,28 @@ impl LedgerState {
 
     /// Height of the last applied block.
     pub fn height(&self) -> Height {
-        self.height
+        self.position.height
+    }
+
+    /// The height with the protocol versions up to it.
+    pub fn position(&self) -> ChainPosition {
+        self.position
+    }
+
+    /// The rules of this state and of the chunks of the next height.
+    pub fn rules(&self) -> ProtocolRules {
+        self.get_protocol_rules(self.height())
+    }
+
+    /// Returns the rules of `height`. Above this state, it assumes no further switch.
+    pub fn get_protocol_rules(&self, height: Height) -> ProtocolRules {
+        self.position.get_protocol_rules(height)
+    }
+
+    /// Converts the version-1 state after the switch block to version 2.
+    pub fn switch_to_version_2(&mut self) {
+        self.position.switch_height = Some(self.height());
+        self.grants = GrantCache::default();
     }
 
     /// The summary of each shard.
@@ -107,7 +144,7 @@ impl LedgerState {
     /// exist.
     pub fn is_stalled(&self, shard: ShardId) -> bool {
         let last_height = self.shards[shard.as_index()].last_chunk.height;
-        self.height.count_blocks_since(last_height) >= STALL_BLOCKS
+        self.position.height.count_blocks_since(last_height) >= STALL_BLOCKS
     }
 
     /// Returns the unapplied batches of `destination`, oldest first.
@@ -137,7 +174,8 @@ impl LedgerState {
             let is_needed = remaining_credits > 0;
             remaining_credits = remaining_credits.saturating_sub(entry.credit_count.into());
             is_needed
-                && self.height.next().count_blocks_since(entry.id.height) >= OVERDUE_AGE_BLOCKS
+                && self.position.height.next().count_blocks_since(entry.id.height)
+                    >= OVERDUE_AGE_BLOCKS
         };
         self.iter_inbox(shard).take_while(is_mandatory).count()
     }
@@ -158,7 +196,8 @@ impl LedgerState {
             let inbox_credits: u32 =
                 self.iter_inbox(destination).map(|entry| u32::from(entry.credit_count)).sum();
             let free_credits = (2 * parameters.min_applied_credits).strict_sub(inbox_credits);
-            let shares = allocate_grants(parameters, free_credits, &demands, self.height.0);
+            let shares =
+                allocate_grants(parameters, free_credits, &demands, self.position.height.0);
             for (source, share) in sources.zip(shares) {
                 grants[source.as_index()][destination.as_index()] = share;
             }
@@ -183,8 +222,8 @@ impl LedgerState {
             return Err(HeaderError::ShardOrder { shard: pair[1].shard, preceding: pair[0].shard });
         }
         headers.iter().try_for_each(|header| self.validate_header(spec, header))?;
-        let mut next =
-            Self { height: self.height.next(), grants: GrantCache::default(), ..self.clone() };
+        let position = ChainPosition { height: self.height().next(), ..self.position };
+        let mut next = Self { position, grants: GrantCache::default(), ..self.clone() };
         headers.iter().for_each(|header| next.record_header(header));
         next.pending_chunks.retain(|chunk| chunk.unapplied.0.iter().any(|&count| count > 0));
         Ok(next)

@@ -1,22 +1,20 @@
 //! Blocks: chunk headers with their certificates, and the votes that finalize them.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AggregateSignature, Bitmap, BlsSignature, ChainSpec, ChunkHeader, Hash, HashDomain, Height,
-    Round, ShardId, ValidatorId,
+    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, Hash, HashDomain, Height,
+    ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet,
 };
-
-/// Version of the block format and of everything that a block commits to.
-pub const BLOCK_VERSION: u16 = 1;
 
 /// The part of a block that validators vote on and light clients verify.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockHeader {
-    /// Equals [`BLOCK_VERSION`].
-    pub version: u16,
+    /// Version of the block format and of everything that the block commits to.
+    pub version: ProtocolVersion,
     /// Number of the validator set that signs the block. The genesis set is epoch 0.
     pub epoch: u32,
     /// Position in the chain, from 1.
@@ -38,7 +36,11 @@ pub struct BlockHeader {
 impl BlockHeader {
     /// Returns the block hash.
     pub fn compute_hash(&self) -> Hash {
-        Hash::from_value(HashDomain::BlockHeader, self)
+        let domain = match self.version {
+            ProtocolVersion::V1 => HashDomain::BlockHeaderV1,
+            ProtocolVersion::V2 => HashDomain::BlockHeader,
+        };
+        Hash::from_value(domain, self)
     }
 }
 
@@ -73,14 +75,17 @@ impl Acknowledgements {
     }
 
     /// Returns the stake of the timely signers.
-    pub fn sum_timely_stake(&self, spec: &ChainSpec) -> u64 {
-        spec.sum_stake(spec.iter_validators().filter(|id| self.is_timely(id.as_index())))
+    pub fn sum_timely_stake(&self, validators: &ValidatorSet) -> u64 {
+        validators
+            .sum_stake(validators.iter_validators().filter(|id| self.is_timely(id.as_index())))
     }
 }
 
 /// The contents of a block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockBody {
+    /// The header's version. It selects the encoding of the body and is not part of it.
+    pub version: ProtocolVersion,
     /// At most one chunk per shard, in shard order.
     pub chunks: Vec<IncludedChunk>,
     /// The signature of [`crate::SigningPayload::SeedReveal`], present exactly if the proposer is the
@@ -90,7 +95,19 @@ pub struct BlockBody {
     pub acknowledgements: Option<Acknowledgements>,
 }
 
+impl BorshSerialize for BlockBody {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version: _, chunks, seed_reveal, acknowledgements } = self;
+        (chunks, seed_reveal, acknowledgements).serialize(writer)
+    }
+}
+
 impl BlockBody {
+    fn read_fields(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<Self> {
+        let (chunks, seed_reveal, acknowledgements) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { version, chunks, seed_reveal, acknowledgements })
+    }
+
     /// Returns the hash that the header commits to.
     pub fn compute_hash(&self) -> Hash {
         Hash::from_value(HashDomain::BlockBody, self)
@@ -104,11 +121,18 @@ impl BlockBody {
 }
 
 /// A block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 #[allow(missing_docs)]
 pub struct Block {
     pub header: BlockHeader,
     pub body: BlockBody,
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let header = BlockHeader::deserialize_reader(reader)?;
+        Ok(Self { body: BlockBody::read_fields(header.version, reader)?, header })
+    }
 }
 
 /// Precommits of one round by more than two-thirds of stake.

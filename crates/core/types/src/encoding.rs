@@ -26,6 +26,11 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(|error| DecodeError(error.to_string()))
 }
 
+/// Reads one field of a larger value.
+pub fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
 /// Writes `value` as an unsigned LEB128 varint.
 #[inline(always)]
 pub fn write_varint<T: Copy + Into<u64>, W: Write>(value: &T, writer: &mut W) -> io::Result<()> {

@@ -1,17 +1,22 @@
 //! The genesis: everything that defines a chain. Its hash is the chain id.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::read_value;
 use crate::{
-    AccountId, Amount, BlsPublicKey, BlsSignature, Hash, HashDomain, PublicKey, ShardId,
-    ValidatorId,
+    AccountId, Amount, BlsPublicKey, BlsSignature, Hash, HashDomain, ProtocolVersion, PublicKey,
+    ShardId, ValidatorId,
 };
 
-/// Version of the genesis format.
-pub const GENESIS_VERSION: u16 = 1;
+/// Version of a new genesis.
+pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
+/// One hour: the default `payment_id_window_ms`, and that of every chain with a version-1 genesis.
+pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
+const MIN_PAYMENT_ID_WINDOW_MS: u64 = 1000;
+const MAX_PAYMENT_ID_WINDOW_MS: u64 = 24 * 3_600_000;
 /// Maximum number of shards.
 pub const MAX_SHARD_COUNT: usize = 1024;
 /// Maximum number of validators.
@@ -22,7 +27,7 @@ pub const MAX_CURRENCY_COUNT: usize = 32;
 pub const MAX_ACCOUNTS_PER_SHARD: u32 = 1 << 24;
 
 /// Limits and timings that all validators must agree on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// Scheduled time between the starts of two heights.
@@ -37,6 +42,27 @@ pub struct Parameters {
     pub min_applied_credits: u32,
     /// Maximum number of credits in one receipt batch.
     pub max_batch_credits: u16,
+    /// Absent exactly in a version-1 genesis. See [`Self::get_payment_id_window_ms`].
+    #[borsh(serialize_with = "write_if_present")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_id_window_ms: Option<u64>,
+}
+
+/// Writes no tag, because the genesis version determines whether `value` is present.
+fn write_if_present(value: &Option<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+    value.iter().try_for_each(|value| BorshSerialize::serialize(value, writer))
+}
+
+impl Parameters {
+    /// Returns how long after its creation time a payment id can execute.
+    pub fn get_payment_id_window_ms(&self) -> u64 {
+        self.payment_id_window_ms.unwrap_or(DEFAULT_PAYMENT_ID_WINDOW_MS)
+    }
+
+    /// Returns the genesis version that has exactly these parameters.
+    pub fn get_genesis_version(&self) -> ProtocolVersion {
+        self.payment_id_window_ms.map_or(ProtocolVersion::V1, |_| ProtocolVersion::V2)
+    }
 }
 
 impl Default for Parameters {
@@ -48,6 +74,7 @@ impl Default for Parameters {
             max_witness_bytes: 8 << 20,
             min_applied_credits: 4096,
             max_batch_credits: 2048,
+            payment_id_window_ms: Some(DEFAULT_PAYMENT_ID_WINDOW_MS),
         }
     }
 }
@@ -144,11 +171,11 @@ pub struct GenesisShard {
 }
 
 /// The definition of a chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Equals [`GENESIS_VERSION`].
-    pub version: u16,
+    /// Version of the genesis format and of the rules at height 0.
+    pub version: ProtocolVersion,
     /// Distinguishes chains that are otherwise equal.
     pub name: String,
     /// Limits and timings.
@@ -165,12 +192,43 @@ pub struct Genesis {
     pub validators: Vec<GenesisValidator>,
 }
 
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, name) = read_value(reader)?;
+        let parameters = Parameters {
+            block_interval_ms: read_value(reader)?,
+            endorsement_timeout_ms: read_value(reader)?,
+            max_expiry_blocks: read_value(reader)?,
+            max_witness_bytes: read_value(reader)?,
+            min_applied_credits: read_value(reader)?,
+            max_batch_credits: read_value(reader)?,
+            payment_id_window_ms: (version >= ProtocolVersion::V2)
+                .then(|| read_value(reader))
+                .transpose()?,
+        };
+        let (committee_sizes, currencies, first_registrar_account, shards, validators) =
+            read_value(reader)?;
+        Ok(Self {
+            version,
+            name,
+            parameters,
+            committee_sizes,
+            currencies,
+            first_registrar_account,
+            shards,
+            validators,
+        })
+    }
+}
+
 /// A genesis that defines no usable chain.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum GenesisError {
     #[error("{field} is {value}, expected {minimum} to {maximum}")]
     OutOfRange { field: &'static str, value: u128, minimum: u64, maximum: u64 },
+    #[error("version is {version}, but payment_id_window_ms must be set exactly from version 2 on")]
+    ParameterVersion { version: ProtocolVersion },
     #[error("currency code {code:?} must be unique and have 3 to 8 uppercase letters or digits")]
     CurrencyCode { code: String },
     #[error("validator {validator} has a malformed or duplicate key")]
@@ -206,7 +264,9 @@ impl Genesis {
 
     /// Checks every rule except the proofs of possession.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        check_range("version", self.version, GENESIS_VERSION.into(), GENESIS_VERSION.into())?;
+        if self.version != self.parameters.get_genesis_version() {
+            return Err(GenesisError::ParameterVersion { version: self.version });
+        }
         check_range("shard count", self.shards.len(), 2, MAX_SHARD_COUNT as u64)?;
         for shard in &self.shards {
             check_range("account_count", shard.account_count, 1, MAX_ACCOUNTS_PER_SHARD.into())?;
@@ -241,6 +301,12 @@ impl Genesis {
         check_range("endorsement_timeout_ms", parameters.endorsement_timeout_ms, 1, interval_ms)?;
         check_range("max_expiry_blocks", parameters.max_expiry_blocks, 4, 4096)?;
         check_range("max_witness_bytes", parameters.max_witness_bytes, 1 << 12, 8 << 20)?;
+        check_range(
+            "payment_id_window_ms",
+            parameters.get_payment_id_window_ms(),
+            MIN_PAYMENT_ID_WINDOW_MS,
+            MAX_PAYMENT_ID_WINDOW_MS,
+        )?;
         let min_applied_credits = u64::from(parameters.min_applied_credits);
         check_range(
             "min_applied_credits",

@@ -21,7 +21,9 @@ pub enum HashDomain {
     ReceiptBatch = 6,
     ReceiptDetails = 7,
     ShardSummary = 8,
-    BlockHeader = 9,
+    BlockHeaderV1 = 9,
+    /// From version 2 on, so that a version-1 client rejects the commit of a newer header.
+    BlockHeader = 32,
     BlockBody = 10,
     ChainState = 11,
     SigningPayload = 12,

@@ -15,31 +15,35 @@ mod genesis;
 mod hash;
 mod ids;
 mod receipt;
+mod rules;
 mod transaction;
+mod validator_set;
 mod vote;
 
 pub use bitmap::Bitmap;
 pub use block::{
-    Acknowledgements, BLOCK_VERSION, Block, BlockBody, BlockHeader, Commit, FinalizedBlock,
-    FinalizedHeader, IncludedChunk,
+    Acknowledgements, Block, BlockBody, BlockHeader, Commit, FinalizedBlock, FinalizedHeader,
+    IncludedChunk,
 };
 pub use bls::{AggregateSignature, BlsPublicKey, BlsSecretKey, BlsSignature, SignatureShare};
-pub use chain_spec::{CertificateError, ChainSpec};
+pub use chain_spec::ChainSpec;
 pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
 pub use ed25519::{PublicKey, SecretKey, Signature};
 pub use genesis::{
-    CommitteeSize, Currency, GENESIS_VERSION, Genesis, GenesisError, GenesisShard,
-    GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS,
-    MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw, TOTAL_STAKE_SEATS,
-    count_stake_seats,
+    CommitteeSize, Currency, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION, Genesis, GenesisError,
+    GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT,
+    MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw,
+    TOTAL_STAKE_SEATS, count_stake_seats,
 };
 pub use hash::{Hash, HashDomain};
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
+pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use transaction::{
     DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,
     Transaction, TransactionId,
 };
+pub use validator_set::{CertificateError, ValidatorSet};
 pub use vote::{SigningPayload, Vote, VoteCertificate, VoteKind};

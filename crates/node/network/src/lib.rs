@@ -32,4 +32,4 @@ pub use config::{NetworkConfig, Priority, Transport, ValidatorEndpoint};
 pub use inbound::InboundMessage;
 pub use network::{Network, NetworkDriver, NetworkError};
 pub use request::{InboundRequest, RequestError};
-pub use tls::WIRE_VERSION;
+pub use tls::WIRE_VERSIONS;

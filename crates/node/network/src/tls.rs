@@ -1,10 +1,13 @@
 //! The handshake: TLS 1.3 with pinned raw Ed25519 keys (RFC 7250) on both ends.
 //!
-//! The ALPN protocol name holds the wire version and the chain id. Sessions are never resumed.
+//! Each ALPN protocol name holds a wire version and the chain id. The dialer offers all its
+//! versions, and the listener selects the highest common one. Sessions are never resumed.
 
-use std::{collections::HashMap, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap, io, net::Ipv4Addr, ops::RangeInclusive, sync::Arc, time::Duration,
+};
 
-use basalt_types::{PeerId, PublicKey};
+use basalt_types::{Hash, PeerId, PublicKey};
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
@@ -32,8 +35,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{config::NetworkConfig, socket};
 
-/// Version of the peer protocol. Peers with different versions do not connect.
-pub const WIRE_VERSION: u16 = 2;
+/// The peer protocol versions that this release speaks. Peers without a common one do not connect.
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 3..=3;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
@@ -156,7 +159,7 @@ impl Authenticator {
             vec![[PUBLIC_KEY_PREFIX, &local_key.0].concat().into()],
             aws_lc_rs::sign::any_eddsa_type(&secret_key.into())?,
         ));
-        let protocols = vec![format!("basalt/{WIRE_VERSION}/{}", config.chain_id).into_bytes()];
+        let protocols = list_protocol_names(WIRE_VERSIONS, &config.chain_id);
 
         let client_identity = AlwaysResolvesClientRawPublicKeys::new(identity.clone());
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -224,6 +227,11 @@ impl Authenticator {
         let peer = self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
         Ok((peer, Box::new(stream.into())))
     }
+}
+
+/// Returns the ALPN names of `versions`, in descending order of preference.
+pub(crate) fn list_protocol_names(versions: RangeInclusive<u16>, chain_id: &Hash) -> Vec<Vec<u8>> {
+    versions.rev().map(|version| format!("basalt/{version}/{chain_id}").into_bytes()).collect()
 }
 
 pub(crate) fn check_peer(peer: PeerId, expected_peer: PeerId) -> io::Result<()> {

@@ -12,6 +12,7 @@ fn build_chain_and_block() -> (TestChain, Block) {
     let chunks =
         vec![chain.certify_chunk(ShardId(0), usize::MAX), chain.certify_chunk(SHARD, usize::MAX)];
     let body = BlockBody {
+        version: ProtocolVersion::LATEST,
         chunks,
         seed_reveal: None,
         acknowledgements: chain.acknowledge_without(&[ValidatorId(0)]),

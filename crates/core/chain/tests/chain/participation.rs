@@ -57,7 +57,7 @@ fn suspends_a_shard_with_one_copy_until_a_second_replica_confirms() {
             (vec![chain.certify_chunk(shard, usize::MAX)], chain.acknowledge_without(&[SILENT]));
         chain.append_block(
             ValidatorId(0),
-            BlockBody { chunks, acknowledgements, seed_reveal: None },
+            BlockBody { chunks, acknowledgements, ..BlockBody::default() },
         );
     }
     let expected = BlockError::UnderReplicated { shard, durable_height: Height(0) };

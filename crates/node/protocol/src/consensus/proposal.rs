@@ -231,8 +231,8 @@ fn build_block(
     let identity = context.identity();
     let mut body = BlockBody {
         chunks: assembler.list_chunks(),
-        seed_reveal: None,
         acknowledgements: acknowledgements.get_latest(),
+        ..BlockBody::default()
     };
     if context.head.duties().get_base_proposer() == identity.id {
         let share = identity.sign_payload(SigningPayload::SeedReveal { height: context.height() });

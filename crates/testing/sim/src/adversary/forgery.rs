@@ -127,8 +127,8 @@ impl Forger<'_> {
     /// ledger are private, but its encoding starts with the height and the shards.
     fn replace_ledger(&mut self, shards: &[ShardSummary], source: &LedgerState) -> Option<()> {
         let mut bytes = encode(source);
-        let prefix_bytes = count_encoded_bytes(&(source.height(), source.shards()));
-        bytes.splice(..prefix_bytes, encode(&(self.context.ledger.height(), shards)));
+        let prefix_bytes = count_encoded_bytes(&(source.position(), source.shards()));
+        bytes.splice(..prefix_bytes, encode(&(self.context.ledger.position(), shards)));
         self.context.ledger = decode(&bytes).ok()?;
         Some(())
     }

@@ -124,7 +124,17 @@ fn build_block(height: Height) -> FinalizedBlock {
     fn build_zero_value<T: borsh::BorshDeserialize>() -> T {
         T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
     }
-    let header = BlockHeader { height, ..build_zero_value() };
+    let header = BlockHeader {
+        version: basalt_types::ProtocolVersion::LATEST,
+        epoch: 0,
+        height,
+        parent_hash: build_zero_value(),
+        timestamp_ms: 0,
+        proposer: build_zero_value(),
+        body_hash: build_zero_value(),
+        shards_root: build_zero_value(),
+        chain_state_hash: build_zero_value(),
+    };
     let body = BlockBody { chunks: vec![build_zero_value()], ..BlockBody::default() };
     FinalizedBlock { block: Arc::new(Block { header, body }), commit: build_zero_value() }
 }
