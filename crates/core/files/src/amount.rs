@@ -4,13 +4,24 @@ use basalt_types::{Amount, Currency};
 
 const DECIMAL_MARKS: [char; 2] = ['.', ','];
 const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '’'];
+/// The symbols that may accompany an amount, by currency code. A longer one precedes its suffix.
+const SYMBOLS: [(&str, &[&str]); 7] = [
+    ("USD", &["US$", "$"]),
+    ("MXN", &["MX$", "$"]),
+    ("CAD", &["CA$", "$"]),
+    ("AUD", &["A$", "$"]),
+    ("EUR", &["€"]),
+    ("GBP", &["£"]),
+    ("JPY", &["¥"]),
+];
 
 /// Text that does not denote exactly one amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AmountError {
     #[error(
-        "expected an unsigned decimal amount without a currency symbol or exponent, such as 1234.50"
+        "expected an unsigned decimal amount such as 1234.50, without an exponent or the symbol of \
+         another currency"
     )]
     Malformed,
     #[error(
@@ -37,10 +48,11 @@ pub fn format_amount(amount: Amount, currency: &Currency) -> String {
 /// Parses an amount in major units of `currency`, and never rounds.
 ///
 /// Accepts `1234.50`, `1234,50`, `1,234.50`, `1.234,50` and `1 234`. Rejects `1,234` as ambiguous,
-/// and `1.234` too unless the currency has at least three decimals.
+/// and `1.234` too unless the currency has at least three decimals. The code or symbol of
+/// `currency` may precede or follow the number.
 pub fn parse_amount(text: &str, currency: &Currency) -> Result<Amount, AmountError> {
     let decimals = currency.decimals;
-    let (integer, fraction) = split_fraction(text.trim(), decimals)?;
+    let (integer, fraction) = split_fraction(remove_symbol(text.trim(), &currency.code), decimals)?;
     let integer = remove_group_separators(integer).ok_or(AmountError::Malformed)?;
     let fraction = fraction.trim_end_matches('0');
     if fraction.len() > decimals.into() {
@@ -50,6 +62,13 @@ pub fn parse_amount(text: &str, currency: &Currency) -> Result<Amount, AmountErr
     let digits = format!("{integer}{fraction:0<width$}", width = decimals.into());
     let minor_units: i64 = digits.parse().map_err(|_| AmountError::TooLarge)?;
     Ok(Amount(minor_units.unsigned_abs()))
+}
+
+fn remove_symbol<'a>(text: &'a str, code: &str) -> &'a str {
+    let symbols =
+        SYMBOLS.iter().filter(|entry| entry.0 == code).flat_map(|entry| entry.1.iter().copied());
+    let strip_symbol = |symbol: &str| text.strip_prefix(symbol).or(text.strip_suffix(symbol));
+    symbols.filter_map(strip_symbol).chain(strip_symbol(code)).next().map_or(text, str::trim)
 }
 
 fn split_fraction(text: &str, decimals: u8) -> Result<(&str, &str), AmountError> {
@@ -102,7 +121,17 @@ mod tests {
     #[test]
     fn parses_unambiguous_forms() {
         let currency = create_currency(2);
-        for text in ["1234.5", " 1234,50 ", "1,234.50", "1.234,50", "1 234,5", "1'234.5000"] {
+        for text in [
+            "1234.5",
+            " 1234,50 ",
+            "1,234.50",
+            "1.234,50",
+            "1 234,5",
+            "$1,234.50",
+            "1234,50 US$",
+            "USD 1234.5",
+            "1'234.5000",
+        ] {
             assert_eq!(parse_amount(text, &currency), Ok(Amount(123_450)), "{text}");
         }
         assert_eq!(parse_amount("1,234,567", &currency), Ok(Amount(123_456_700)));
@@ -121,7 +150,10 @@ mod tests {
     #[test]
     fn rejects_malformed_inexact_and_oversized_amounts() {
         let currency = create_currency(2);
-        for text in ["", ".", "-1", "+1", "(1)", "$1", "1e3", "1.", "1.2.3", "12,34.50", "1 2"] {
+        for text in [
+            "", ".", "-1", "+1", "(1)", "€1", "MX$1", "1 EUR", "$-1", "1e3", "1.", "1.2.3",
+            "12,34.50", "1 2",
+        ] {
             assert_eq!(parse_amount(text, &currency), Err(AmountError::Malformed), "{text}");
         }
         let expected =

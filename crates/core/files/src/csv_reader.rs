@@ -2,7 +2,8 @@
 //!
 //! It accepts files as spreadsheets save them: UTF-8, or UTF-16 with a byte order mark; any line
 //! ending; commas, semicolons, tabs or pipes; title rows above the header; columns in any order
-//! and letter case; additional named columns; empty rows; and spaces around values.
+//! and letter case; additional named columns; empty rows; and spaces around values. It refuses
+//! every row whose fields or quotes could have been meant in another way.
 
 use std::{
     fmt::Display,
@@ -13,9 +14,9 @@ use std::{
 };
 
 use csv::ByteRecord;
-use encoding_rs_io::DecodeReaderBytes;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use crate::{FileError, WithPath};
+use crate::{Encoding, FileError, WithPath, csv_input::CsvInput};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must end within this many bytes from the start of the file.
@@ -31,11 +32,18 @@ pub enum CsvError {
     DuplicateColumn { line: u64, column: &'static str },
     #[error(
         "line {line}: the row has {field_count} fields, but the header has {column_count}; \
-         quote any value that contains the separator"
+         quote any value that contains the separator, and keep the separators of empty values"
     )]
-    TooManyFields { line: u64, field_count: usize, column_count: usize },
+    FieldCount { line: u64, field_count: usize, column_count: usize },
     #[error("line {line}: a quoted value has no closing quote")]
     UnclosedQuote { line: u64 },
+    #[error(
+        "line {line}: a quoted value has text after its closing quote or includes the next row; \
+         write a quote inside a quoted value as two quotes"
+    )]
+    MalformedQuote { line: u64 },
+    #[error("line {line}: field {field_number} has a value, but its column has no name")]
+    UnnamedColumn { line: u64, field_number: usize },
     #[error("line {line}: column {column} is not valid UTF-8; save the file as CSV UTF-8")]
     Encoding { line: u64, column: &'static str },
     #[error("line {line}: column {column} has the value {value:?}: {cause}")]
@@ -54,9 +62,9 @@ pub enum CsvError {
 /// # Ok::<(), basalt_files::FileError>(())
 /// ```
 pub struct CsvReader {
-    records: csv::Reader<LineFeedReader>,
-    record: ByteRecord,
-    column_count: usize,
+    records: csv::Reader<CsvInput>,
+    separator: u8,
+    header: ByteRecord,
     row: CsvRow,
 }
 
@@ -65,6 +73,7 @@ pub struct CsvReader {
 pub struct CsvRow {
     path: PathBuf,
     line: u64,
+    record: ByteRecord,
     cells: Vec<Cell>,
 }
 
@@ -82,25 +91,39 @@ impl CsvReader {
         required: &[&'static str],
         optional: &[&'static str],
     ) -> Result<Self, FileError> {
-        let mut input = DecodeReaderBytes::new(File::open(path).with_path(path)?);
+        Self::open_with_encoding(path, required, optional, None)
+    }
+
+    /// Like [`Self::open`], for a file that has `encoding` unless it starts with a byte order mark.
+    pub fn open_with_encoding(
+        path: &Path,
+        required: &[&'static str],
+        optional: &[&'static str],
+        encoding: Option<&'static Encoding>,
+    ) -> Result<Self, FileError> {
+        let file = File::open(path).with_path(path)?;
+        let mut input =
+            DecodeReaderBytesBuilder::new().encoding(encoding).bom_override(true).build(file);
         let mut prefix = Vec::new();
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut prefix).with_path(path)?;
         let (separator, title_row_count) = find_header(&prefix, required).with_path(path)?;
-        // With a final line feed, only an unclosed quote makes a record reach the end of the input.
-        let input = Box::new(Cursor::new(prefix).chain(input).chain(&b"\n"[..]));
-        let input = LineFeedReader { input, follows_carriage_return: false, is_at_end: false };
+        let input = CsvInput::new(Cursor::new(prefix).chain(input), separator);
+        let (record, cells) = Default::default();
         let mut reader = Self {
             records: create_parser(separator, input),
-            record: ByteRecord::new(),
-            column_count: 0,
-            row: CsvRow { path: path.to_owned(), line: 0, cells: Vec::new() },
+            separator,
+            header: ByteRecord::new(),
+            row: CsvRow { path: path.to_owned(), line: 0, record, cells },
         };
-        for _ in 0..=title_row_count {
+        for _ in 0..title_row_count {
             reader.read_record()?;
+            reader.take_malformed_line();
         }
-        reader.column_count = count_fields(&reader.record);
+        reader.read_record()?;
+        reader.header = reader.row.record.clone();
+        reader.check_quotes().with_path(path)?;
         for &column in required.iter().chain(optional) {
-            let mut indexes = find_column(&reader.record, column);
+            let mut indexes = find_column(&reader.header, column);
             reader.row.cells.push(Cell {
                 column,
                 field_index: indexes.next(),
@@ -119,10 +142,19 @@ impl CsvReader {
         self.row.get_cell(column).field_index.is_some()
     }
 
+    /// Returns the first named column that is neither required, optional nor in `ignored_columns`.
+    pub fn find_unknown_column(&self, ignored_columns: &[&str]) -> Option<String> {
+        let columns = self.row.cells.iter().map(|cell| &cell.column).chain(ignored_columns);
+        let is_known =
+            |name| is_blank(name) || columns.clone().any(|column| is_same_name(name, column));
+        let name = self.header.iter().find(|name| !is_known(name))?;
+        Some(String::from_utf8_lossy(name).trim().to_owned())
+    }
+
     /// Returns the next non-empty row, or `None` at the end of the file.
     pub fn read_row(&mut self) -> Result<Option<&CsvRow>, FileError> {
         while self.read_record()? {
-            if count_fields(&self.record) > 0 {
+            if !is_blank(self.row.record.as_slice()) {
                 self.decode_record().with_path(&self.row.path)?;
                 return Ok(Some(&self.row));
             }
@@ -131,12 +163,12 @@ impl CsvReader {
     }
 
     fn read_record(&mut self) -> Result<bool, FileError> {
-        let result = self.records.read_byte_record(&mut self.record).map_err(io::Error::from);
+        let result = self.records.read_byte_record(&mut self.row.record).map_err(io::Error::from);
         if !result.with_path(&self.row.path)? {
             return Ok(false);
         }
         // The parser's own start position precedes any skipped empty lines.
-        let line_feed_count = memchr::memchr_iter(b'\n', self.record.as_slice()).count();
+        let line_feed_count = memchr::memchr_iter(b'\n', self.row.record.as_slice()).count();
         let line = self.records.position().line() - line_feed_count as u64;
         if self.records.get_ref().is_at_end {
             return Err(CsvError::UnclosedQuote { line }).with_path(&self.row.path);
@@ -145,15 +177,45 @@ impl CsvReader {
         Ok(true)
     }
 
+    fn take_malformed_line(&mut self) -> Option<u64> {
+        let end_line = self.records.position().line();
+        self.records.get_mut().take_malformed_line(end_line)
+    }
+
+    fn check_quotes(&mut self) -> Result<(), CsvError> {
+        // Two stray quotes can join two rows into valid CSV. The value between them then has a line
+        // feed and the separators of one row.
+        let joins_rows = |field: &[u8]| {
+            field.contains(&b'\n')
+                && memchr::memchr_iter(self.separator, field).count() + 1 >= self.header.len()
+        };
+        let joined_line = self.row.record.iter().any(joins_rows).then_some(self.row.line);
+        let line = self.take_malformed_line().or(joined_line);
+        line.map_or(Ok(()), |line| Err(CsvError::MalformedQuote { line }))
+    }
+
     fn decode_record(&mut self) -> Result<(), CsvError> {
-        let (line, column_count) = (self.row.line, self.column_count);
-        let field_count = count_fields(&self.record);
-        if field_count > column_count {
-            return Err(CsvError::TooManyFields { line, field_count, column_count });
+        self.check_quotes()?;
+        let (line, field_count, column_count) =
+            (self.row.line, self.row.record.len(), self.header.len());
+        if field_count > column_count || !self.header.iter().skip(field_count).all(is_blank) {
+            return Err(CsvError::FieldCount { line, field_count, column_count });
+        }
+        for (index, (name, field)) in self.header.iter().zip(&self.row.record).enumerate() {
+            // Data frames export their row numbers as an unnamed first column.
+            let is_row_number = || index == 0 && field.iter().all(u8::is_ascii_digit);
+            if is_blank(name) && !is_blank(field) && !is_row_number() {
+                return Err(CsvError::UnnamedColumn { line, field_number: index + 1 });
+            }
         }
         for Cell { column, field_index, value } in &mut self.row.cells {
-            let bytes = field_index.and_then(|index| self.record.get(index)).unwrap_or_default();
-            let text = str::from_utf8(bytes).map_err(|_| CsvError::Encoding { line, column })?;
+            let bytes =
+                field_index.and_then(|index| self.row.record.get(index)).unwrap_or_default();
+            // A decoder replaces invalid bytes instead of failing.
+            let text = str::from_utf8(bytes)
+                .ok()
+                .filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
+            let text = text.ok_or(CsvError::Encoding { line, column })?;
             text.trim().clone_into(value);
         }
         Ok(())
@@ -169,6 +231,11 @@ impl CsvRow {
     /// Returns the trimmed value of `column`, which is empty if the row or the header lacks it.
     pub fn get(&self, column: &str) -> &str {
         &self.get_cell(column).value
+    }
+
+    /// Returns whether any field equals `label`, ignoring case, spaces and punctuation.
+    pub fn has_label(&self, label: &str) -> bool {
+        find_column(&self.record, label).next().is_some()
     }
 
     /// Parses the value of `column` with [`FromStr`].
@@ -226,47 +293,21 @@ fn find_header(prefix: &[u8], required: &[&'static str]) -> Result<(u8, usize), 
     Err(CsvError::MissingColumns { required: required.to_vec(), missing: fewest_missing })
 }
 
-/// Returns the indexes of the fields that equal `column`, ignoring case, spaces and punctuation.
 fn find_column(header: &ByteRecord, column: &str) -> impl Iterator<Item = usize> {
-    fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
-        name.iter().map(u8::to_ascii_lowercase).filter(u8::is_ascii_alphanumeric)
+    (0..header.len()).filter(|&index| is_same_name(&header[index], column))
+}
+
+/// Compares two column names, ignoring ASCII case, spaces and punctuation.
+fn is_same_name(name: &[u8], column: &str) -> bool {
+    fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+        let characters = name.chars().filter(|character| character.is_alphanumeric());
+        characters.map(|character| character.to_ascii_lowercase())
     }
-    (0..header.len())
-        .filter(|&index| normalize_name(&header[index]).eq(normalize_name(column.as_bytes())))
+    normalize_name(&String::from_utf8_lossy(name)).eq(normalize_name(column))
 }
 
-/// Counts the fields through the last non-empty one.
-fn count_fields(record: &ByteRecord) -> usize {
-    record.iter().rposition(|field| !field.trim_ascii().is_empty()).map_or(0, |index| index + 1)
-}
-
-/// Converts CRLF and CR to LF, because the parser's line numbers are exact only for LF.
-struct LineFeedReader {
-    input: Box<dyn Read + Send>,
-    follows_carriage_return: bool,
-    is_at_end: bool,
-}
-
-impl Read for LineFeedReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut output_length = 0;
-        while output_length == 0 && !self.is_at_end && !buffer.is_empty() {
-            let input_length = self.input.read(buffer)?;
-            self.is_at_end = input_length == 0;
-            if !self.follows_carriage_return && !buffer[..input_length].contains(&b'\r') {
-                return Ok(input_length);
-            }
-            for index in 0..input_length {
-                let byte = buffer[index];
-                if byte != b'\n' || !self.follows_carriage_return {
-                    buffer[output_length] = if byte == b'\r' { b'\n' } else { byte };
-                    output_length += 1;
-                }
-                self.follows_carriage_return = byte == b'\r';
-            }
-        }
-        Ok(output_length)
-    }
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(u8::is_ascii_whitespace)
 }
 
 #[cfg(test)]
@@ -313,13 +354,26 @@ mod tests {
     fn reports_line_and_cause() {
         let (required, missing) = (vec!["host", "api_port"], vec!["api_port"]);
         let (value, cause) = ("x".into(), "invalid digit found in string".into());
-        let cases: [(&[u8], _); 6] = [
+        let cases: [(&[u8], _); 13] = [
             (b"host;port\na;1", CsvError::MissingColumns { required, missing }),
             (b"host,api_port,Host", CsvError::DuplicateColumn { line: 1, column: "host" }),
+            (b"host,api_port,\na,1,000", CsvError::UnnamedColumn { line: 2, field_number: 3 }),
             (
-                b"host,api_port,\na,1,000",
-                CsvError::TooManyFields { line: 2, field_count: 3, column_count: 2 },
+                b"host,api_port,note\na,1,250,",
+                CsvError::FieldCount { line: 2, field_count: 4, column_count: 3 },
             ),
+            (
+                b"host,api_port,note\na,1",
+                CsvError::FieldCount { line: 2, field_count: 2, column_count: 3 },
+            ),
+            (
+                b"host,api_port,note\na,1,\"screen 27\"\"\nb,2,\"cable\"\n",
+                CsvError::MalformedQuote { line: 2 },
+            ),
+            (b"host,x,api_port\na,\"screen,1\nb,27\",2\n", CsvError::MalformedQuote { line: 2 }),
+            (b"host,api_port,\"x\na,1,27\"\nb,2,y\n", CsvError::MalformedQuote { line: 1 }),
+            (b"\"May\" hosts\nhost,api_port\na,\"1\"2", CsvError::MalformedQuote { line: 3 }),
+            (b"\xef\xbb\xbfhost,api_port\n\xe9,1", CsvError::Encoding { line: 2, column: "host" }),
             (b"host,api_port,x\na,1,\"x\nb,2,y\n", CsvError::UnclosedQuote { line: 2 }),
             (b"host,api_port\n\xe9,1", CsvError::Encoding { line: 2, column: "host" }),
             (

@@ -2,6 +2,7 @@
 //! key files, CSV input, decimal amounts and the derived keys of test networks.
 
 mod amount;
+mod csv_input;
 mod csv_reader;
 mod derived_keys;
 mod disk;
@@ -16,6 +17,7 @@ pub use disk::{
     check_version, create_directory, read_genesis, read_json, remove_synced, write_atomically,
     write_json,
 };
+pub use encoding_rs::Encoding;
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::KeySeed;
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

@@ -5,10 +5,11 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::AccountResponse;
-use basalt_files::{CsvReader, CsvRow, FileError};
+use basalt_files::{CsvError, CsvReader, CsvRow, Encoding, FileError, FileErrorKind};
 use basalt_types::{AccountId, Amount, CurrencyId, Operation, Reference};
+use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,28 @@ use crate::wallet::Wallet;
 
 const MAX_REPORTED_ERRORS: usize = 20;
 const MAX_CONCURRENT_READS: usize = 16;
+/// Columns that describe a row and cannot change whom, what, when or whether it pays.
+const DESCRIPTIVE_COLUMNS: &str = "id,line,row,name,first_name,last_name,full_name,employee,employee_id,\
+    employee_name,employee_number,payee_name,recipient_name,email,department,note,notes,comment,comments";
+const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+
+#[derive(Debug, Args)]
+pub struct FormatArguments {
+    /// The currency of rows that name none
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// The file's text encoding, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+    /// A column that has no effect on the payments; repeat the option for several
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_columns: Vec<String>,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("expected an encoding such as windows-1252")
+}
 
 /// The content of a row. It identifies the row between runs, whatever its position or spelling.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,24 +71,69 @@ pub fn read_rows(
     wallet: &Wallet,
     path: &Path,
     sender: AccountId,
-    default_currency: Option<CurrencyId>,
+    format: &FormatArguments,
 ) -> anyhow::Result<Vec<PayoutRow>> {
-    let mut reader = CsvReader::open(path, &["to", "amount"], &["currency", "reference"])?;
+    let default_currency =
+        format.currency.as_ref().map(|code| wallet.parse_currency(code)).transpose()?;
+    let (required, optional) = (["to", "amount"], ["currency", "reference"]);
+    let mut reader = CsvReader::open_with_encoding(path, &required, &optional, format.encoding)?;
+    let ignored_columns = format.ignored_columns.iter().map(String::as_str);
+    let ignored_columns = Vec::from_iter(ignored_columns.chain(DESCRIPTIVE_COLUMNS.split(',')));
+    if let Some(column) = reader.find_unknown_column(&ignored_columns) {
+        bail!(
+            "{} has the unknown column {column:?}; nothing was sent. Rename it if it is the \
+             currency or the reference, or pass --ignore-column {column:?}",
+            path.display()
+        );
+    }
     ensure!(
         reader.has_column("currency") || default_currency.is_some(),
         "{} has no currency column; add one or pass --currency",
         path.display()
     );
     let (mut rows, mut errors) = (Vec::new(), Vec::new());
-    while let Some(row) = reader.read_row()? {
-        match parse_payment(wallet, row, sender, default_currency) {
-            Ok(payment) => rows.push(PayoutRow { line: row.line(), payment }),
-            Err(error) => errors.push(error.kind.to_string()),
-        }
+    while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
+        let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
+            && TOTAL_LABELS.iter().any(|label| row.has_label(label));
+        let result = if is_total {
+            check_total(wallet, row, &rows)
+        } else {
+            parse_payment(wallet, row, sender, default_currency)
+                .map(|payment| rows.push(PayoutRow { line: row.line(), payment }))
+        };
+        errors.extend(result.err().map(|error| error.kind.to_string()));
     }
     report_errors(path, &errors)?;
     ensure!(!rows.is_empty(), "{} has no rows below its header", path.display());
     Ok(rows)
+}
+
+fn suggest_encoding(error: FileError) -> anyhow::Error {
+    match error.kind {
+        FileErrorKind::Csv(CsvError::Encoding { .. }) => {
+            anyhow!("{error}, or pass its encoding, such as --encoding windows-1252")
+        }
+        _ => error.into(),
+    }
+}
+
+/// Checks that `total_row` has the sum of the `rows` above it, or of those in the currency it names.
+fn check_total(wallet: &Wallet, total_row: &CsvRow, rows: &[PayoutRow]) -> Result<(), FileError> {
+    let has_currency = !total_row.get("currency").is_empty();
+    let currency = match rows.first() {
+        Some(row) if !has_currency => row.payment.currency,
+        _ => total_row.parse_with("currency", |code| wallet.parse_currency(code))?,
+    };
+    let rows = rows.iter().filter(|row| !has_currency || row.payment.currency == currency);
+    let expected = Amount(rows.fold(0, |sum, row| row.payment.amount.0.saturating_add(sum)));
+    total_row.parse_with("amount", |text| {
+        let sum = wallet.format_amount(expected, currency);
+        ensure!(
+            wallet.parse_amount(text, currency)? == expected,
+            "the rows above this total sum to {sum}"
+        );
+        Ok(())
+    })
 }
 
 fn parse_payment(

@@ -43,9 +43,8 @@ pub struct PayoutArguments {
     /// The sender's account id
     #[arg(long, value_name = "ACCOUNT")]
     from: String,
-    /// The currency of rows that name none
-    #[arg(long, value_name = "CODE")]
-    currency: Option<String>,
+    #[command(flatten)]
+    format: input::FormatArguments,
     /// The sender's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -76,8 +75,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let sender = wallet.load_sender(from, arguments.key.as_deref())?;
-    let currency = arguments.currency.as_ref().map(|code| wallet.parse_currency(code));
-    let rows = input::read_rows(&wallet, file, from, currency.transpose()?)?;
+    let rows = input::read_rows(&wallet, file, from, &arguments.format)?;
     let journal_path = resolve_path(&journal_file)?;
     ensure!(
         ![&resolve_path(file)?, &journal_path].contains(&&resolve_path(&results_file)?),

@@ -1,0 +1,93 @@
+//! The bytes that the CSV parser reads: with normalized line endings, and with the quoting checked.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QuoteState {
+    FieldStart,
+    Unquoted,
+    Quoted,
+    /// After a quote that either closes a value or is the first of an escaped pair.
+    AfterQuote,
+    /// In the spaces after a closing quote.
+    Closed,
+}
+
+/// Converts CRLF and CR to LF, because the parser's line numbers are exact only for LF. It also
+/// finds text after a closing quote, which the parser would append to the value without an error.
+pub(crate) struct CsvInput {
+    input: Box<dyn Read + Send>,
+    separator: u8,
+    follows_carriage_return: bool,
+    state: QuoteState,
+    line: u64,
+    opening_quote_line: u64,
+    /// The first line of each malformed value that has been read.
+    malformed_lines: VecDeque<u64>,
+    pub is_at_end: bool,
+}
+
+impl CsvInput {
+    pub fn new(input: impl Read + Send + 'static, separator: u8) -> Self {
+        Self {
+            // With a final line feed, only an unclosed quote makes a record reach the end.
+            input: Box::new(input.chain(&b"\n"[..])),
+            separator,
+            follows_carriage_return: false,
+            state: QuoteState::FieldStart,
+            line: 1,
+            opening_quote_line: 0,
+            malformed_lines: VecDeque::new(),
+            is_at_end: false,
+        }
+    }
+
+    /// Removes the malformed values that start before `end_line`, and returns the first one's line.
+    pub fn take_malformed_line(&mut self, end_line: u64) -> Option<u64> {
+        let line_count = self.malformed_lines.partition_point(|&line| line < end_line);
+        self.malformed_lines.drain(..line_count).next()
+    }
+
+    fn advance_state(&mut self, byte: u8) {
+        use QuoteState::*;
+        self.state = match (self.state, byte) {
+            (Quoted, b'"') => AfterQuote,
+            (Quoted, _) | (AfterQuote, b'"') => Quoted,
+            _ if byte == self.separator || byte == b'\n' => FieldStart,
+            (FieldStart, b'"') => {
+                self.opening_quote_line = self.line;
+                Quoted
+            }
+            (FieldStart | Unquoted, _) => Unquoted,
+            (AfterQuote | Closed, b' ') => Closed,
+            (AfterQuote | Closed, _) => {
+                self.malformed_lines.push_back(self.opening_quote_line);
+                Unquoted
+            }
+        };
+        self.line += u64::from(byte == b'\n');
+    }
+}
+
+impl Read for CsvInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut output_length = 0;
+        while output_length == 0 && !self.is_at_end && !buffer.is_empty() {
+            let input_length = self.input.read(buffer)?;
+            self.is_at_end = input_length == 0;
+            for index in 0..input_length {
+                let byte = buffer[index];
+                if byte != b'\n' || !self.follows_carriage_return {
+                    buffer[output_length] = if byte == b'\r' { b'\n' } else { byte };
+                    self.advance_state(buffer[output_length]);
+                    output_length += 1;
+                }
+                self.follows_carriage_return = byte == b'\r';
+            }
+        }
+        Ok(output_length)
+    }
+}
