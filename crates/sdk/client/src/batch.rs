@@ -15,8 +15,8 @@ use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, Deduplication, NodeError, Receipt, Rejection, Sender,
-    node_pool::Failover,
+    Attempt, Client, ClientError, Deduplication, NodeClient, NodeError, Receipt, Rejection, Sender,
+    client::build_call_options,
     nonce_schedule::NonceSchedule,
     submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
     tracker::{Tracker, find_destination},
@@ -103,12 +103,12 @@ impl Client {
     }
 }
 
-struct PendingTransaction {
+struct PendingTransaction<'a> {
     signed: SignedTransaction,
     /// The height from which the next submission is due.
     due_height: Height,
-    /// The index of the node that claimed to accept the last submission.
-    accepted_by: Option<usize>,
+    /// The node that claimed to accept the last submission.
+    accepted_by: Option<&'a NodeClient>,
 }
 
 struct BatchRun<'a, J> {
@@ -118,21 +118,21 @@ struct BatchRun<'a, J> {
     journal: &'a mut J,
     tracker: Tracker,
     unsigned: VecDeque<usize>,
-    pending: HashMap<TransactionId, PendingTransaction>,
+    pending: HashMap<TransactionId, PendingTransaction<'a>>,
     entry_indexes: HashMap<TransactionId, usize>,
     attempt_counts: Vec<u8>,
     receipts: Vec<Option<Receipt>>,
     progressed_at: Instant,
-    last_error: Option<NodeError>,
+    last_error: Option<String>,
 }
 
-impl<J: BatchJournal> BatchRun<'_, J> {
+impl<'a, J: BatchJournal> BatchRun<'a, J> {
     async fn execute_entries(mut self) -> Result<Vec<Receipt>, Interruption> {
         self.resume_attempts().await?;
         while !(self.unsigned.is_empty() && self.tracker.is_idle()) {
             let timeout = self.client.options.transaction_timeout;
             if self.progressed_at.elapsed() > timeout {
-                let cause = self.last_error.map_or("none".to_owned(), |error| error.to_string());
+                let cause = self.last_error.as_deref().unwrap_or("none");
                 return Err(format!("no progress for {timeout:?}; last node error: {cause}").into());
             }
             self.start_attempts().await?;
@@ -247,34 +247,28 @@ impl<J: BatchJournal> BatchRun<'_, J> {
             self.pending.iter_mut().filter(|(_, pending)| pending.due_height <= height).collect();
         due.sort_unstable_by_key(|(_, pending)| pending.signed.transaction.nonce);
         // The node that accepted an overdue transaction may have dropped it.
-        for node_index in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
-            client.pool.demote_node(node_index, None);
+        for node in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
+            client.pool.demote_node(node);
         }
         let (ids, transactions): (Vec<_>, Vec<_>) =
             due.into_iter().map(|(&id, pending)| (id, pending.signed.clone())).unzip();
 
         let shard = client.spec.get_shard(self.sender.account());
-        let deadline = Instant::now() + client.get_block_interval();
-        let mut failover = Failover::new(&client.pool, Some(shard), deadline);
+        let options = build_call_options(
+            Some(shard),
+            client.options.request_timeout,
+            client.get_block_interval(),
+        );
         let query = ReadQuery { min_height: Some(height) };
-        let mut start = 0;
-        while start < ids.len() {
-            let range = start..ids.len().min(start + TRANSACTIONS_PER_REQUEST);
-            let (node, chain_id) = (failover.get_node(), client.spec.chain_id());
-            match node.submit_batch(chain_id, &transactions[range.clone()], query).await {
-                Ok(response) => {
-                    start = range.end;
-                    self.schedule_resubmissions(
-                        &ids[range],
-                        response.results,
-                        failover.node_index(),
-                    );
-                }
-                Err(error) => {
-                    if !failover.switch_node(self.last_error.insert(error)).await {
-                        return;
-                    }
-                }
+        for (ids, transactions) in
+            ids.chunks(TRANSACTIONS_PER_REQUEST).zip(transactions.chunks(TRANSACTIONS_PER_REQUEST))
+        {
+            let request = |node: &'a NodeClient| async move {
+                Ok((node, node.submit_batch(client.spec.chain_id(), transactions, query).await?))
+            };
+            match client.pool.call_any(options, request).await {
+                Ok((node, response)) => self.schedule_resubmissions(ids, response.results, node),
+                Err(failures) => return self.last_error = Some(failures.to_string()),
             }
         }
     }
@@ -283,11 +277,11 @@ impl<J: BatchJournal> BatchRun<'_, J> {
         &mut self,
         ids: &[TransactionId],
         results: Vec<BatchItem>,
-        node_index: usize,
+        node: &'a NodeClient,
     ) {
         let interval_ms = self.client.spec.parameters().block_interval_ms;
         if results.iter().any(|item| item.error.is_some()) {
-            self.client.pool.demote_node(node_index, None);
+            self.client.pool.demote_node(node);
         }
         for (id, item) in ids.iter().zip(results) {
             let retry_after_ms = item.error.as_ref().and_then(|problem| problem.retry_after_ms);
@@ -297,8 +291,8 @@ impl<J: BatchJournal> BatchRun<'_, J> {
             let pending = self.pending.get_mut(id).expect("a submitted transaction is pending");
             pending.due_height = self.tracker.height().saturating_add(delay_blocks.into());
             match item.error {
-                Some(problem) => self.last_error = Some(NodeError::Problem(problem)),
-                None => pending.accepted_by = Some(node_index),
+                Some(problem) => self.last_error = Some(NodeError::Problem(problem).to_string()),
+                None => pending.accepted_by = Some(node),
             }
         }
     }

@@ -3,32 +3,30 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountQuery, AccountResponse, ErrorCode, HeadQuery, ReadQuery, ShardListResponse,
-    StatementQuery, StatementResponse,
+    AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse, StatementQuery,
+    StatementResponse,
 };
 use basalt_types::{AccountId, Block, ChainSpec, Chunk, ChunkHeader, Height, ShardId};
-use futures::{StreamExt, stream};
-use tokio::{sync::Mutex, time::Instant};
+use rand::seq::SliceRandom;
 
 use crate::{
-    ClientError, Endpoint, NodeClient, NodeError,
-    node_pool::NodePool,
+    CallOptions, ClientError, Endpoint, NodeClient, NodeError, NodePool,
+    deadline::{apply_deadline, compute_deadline},
+    head::HeadCache,
     verification::{Verifier, check_min_height},
 };
 
-/// Number of nodes whose verified heads are compared, so that one of them may be stale.
-const HEAD_CONFIRMATION_COUNT: usize = 2;
-/// Server-side wait for a height, in block intervals.
-const HEAD_WAIT_BLOCKS: u32 = 3;
+/// After this time without a response to a read, the next node is asked too.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 /// Timeouts and limits of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// Timeout of one HTTP request, in addition to its server-side wait.
     pub request_timeout: Duration,
-    /// A read starts no retry after this time.
+    /// Total time of a read, with all its requests and retries.
     pub read_timeout: Duration,
-    /// A transaction starts no retry after this time, and a batch stops after this time without
+    /// Total time of a transaction, with all its attempts. A batch stops after this time without
     /// progress. It should exceed `expiry_blocks` block intervals, after which outcomes are final.
     pub transaction_timeout: Duration,
     /// Reads reflect every block that two nodes had finalized this long ago.
@@ -58,7 +56,7 @@ pub struct Client {
     pub(crate) options: ClientOptions,
     pub(crate) pool: NodePool,
     pub(crate) verifier: Verifier,
-    head_refreshed_at: Mutex<Option<Instant>>,
+    pub(crate) head_cache: HeadCache,
 }
 
 impl Client {
@@ -68,9 +66,14 @@ impl Client {
         endpoints: impl IntoIterator<Item = impl Into<Endpoint>>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        let pool = NodePool::new(endpoints.into_iter().map(Into::into).collect(), &options)?;
+        let mut endpoints: Vec<Endpoint> = endpoints.into_iter().map(Into::into).collect();
+        if options.shuffle_endpoints {
+            endpoints.shuffle(&mut rand::rng());
+        }
+        let pool = NodePool::new(endpoints, options.request_timeout)
+            .map_err(|error| ClientError::Configuration(error.to_string()))?;
         let verifier = Verifier::new(spec.clone());
-        Ok(Self { spec, options, pool, verifier, head_refreshed_at: Mutex::default() })
+        Ok(Self { spec, options, pool, verifier, head_cache: HeadCache::default() })
     }
 
     /// The chain's genesis and derived tables.
@@ -83,48 +86,15 @@ impl Client {
         self.verifier.get_height()
     }
 
-    /// Returns the finalized height, asking two nodes unless it did so within `max_staleness`.
-    /// One answer suffices if no other node gives a valid one.
-    pub async fn get_head_height(&self) -> Result<Height, ClientError> {
-        let called_at = Instant::now();
-        let deadline = called_at + self.options.read_timeout;
-        let mut refreshed_at = self.head_refreshed_at.lock().await;
-        while refreshed_at.is_none_or(|time| time + self.options.max_staleness <= called_at) {
-            match self.refresh_head(self.verifier.get_min_height(), deadline).await {
-                Ok(()) => *refreshed_at = Some(Instant::now()),
-                Err(error) if Instant::now() >= deadline => return Err(error),
-                Err(_) => tokio::time::sleep(self.get_block_interval()).await,
-            }
-        }
-        Ok(self.get_verified_height())
-    }
-
-    /// Starts from the heads that two nodes have now, which saves the 1 to 2 blocks of the first
-    /// read's barrier. Later reads may then miss a block that another client has already seen.
-    pub async fn skip_read_barrier(&self) -> Result<(), ClientError> {
-        let min_height = self.get_verified_height().max(Height(1));
-        self.refresh_head(Some(min_height), Instant::now() + self.options.request_timeout).await?;
-        *self.head_refreshed_at.lock().await = Some(Instant::now());
-        Ok(())
-    }
-
-    /// Waits until `height` is finalized, and returns the verified height.
-    pub async fn wait_for_height(&self, height: Height) -> Result<Height, ClientError> {
-        if self.get_verified_height() < height {
-            let request = |node| self.fetch_head(node, Some(height));
-            self.pool.call_any(None, self.options.transaction_timeout, request).await?;
-        }
-        Ok(self.get_verified_height())
-    }
-
     /// Returns the proved state of `account`, or `None` if it is proved not to exist.
     pub async fn get_account(
         &self,
         account: AccountId,
     ) -> Result<Option<AccountResponse>, ClientError> {
-        self.get_head_height().await?;
-        self.call_any(Some(self.spec.get_shard(account)), |node| self.fetch_account(node, account))
-            .await
+        self.read_at_head(Some(self.spec.get_shard(account)), |node, _| {
+            self.fetch_account(node, account)
+        })
+        .await
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
@@ -162,8 +132,8 @@ impl Client {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        let min_height = query.min_height.max(Some(self.get_head_height().await?));
-        self.call_any(Some(self.spec.get_shard(account)), |node| async move {
+        self.read_at_head(Some(self.spec.get_shard(account)), |node, height| async move {
+            let min_height = query.min_height.max(Some(height));
             let page = node.get_statement(account, StatementQuery { min_height, ..query }).await?;
             self.confirm_height(node, page.height, min_height).await?;
             Ok(page)
@@ -173,8 +143,8 @@ impl Client {
 
     /// Returns the overview of all shards. It has no proof: this is one node's answer.
     pub async fn list_shards(&self) -> Result<ShardListResponse, ClientError> {
-        let min_height = Some(self.get_head_height().await?);
-        self.call_any(None, |node| async move {
+        self.read_at_head(None, |node, height| async move {
+            let min_height = Some(height);
             let response = node.list_shards(ReadQuery { min_height }).await?;
             self.confirm_height(node, response.height, min_height).await?;
             Ok(response)
@@ -191,55 +161,21 @@ impl Client {
         shard: Option<ShardId>,
         request: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        self.pool.call_any(shard, self.options.read_timeout, request).await
+        let options = build_call_options(shard, self.options.read_timeout, HEDGE_DELAY);
+        Ok(self.pool.call_any(options, request).await?)
     }
 
-    async fn refresh_head(
-        &self,
-        min_height: Option<Height>,
-        deadline: Instant,
-    ) -> Result<(), ClientError> {
-        let indexes = self.pool.rank_nodes();
-        let mut last_failure = (indexes[0], NodeError::Transport("read_timeout passed".to_owned()));
-        // The additional request hides the latency of one unresponsive node.
-        let results = stream::iter(indexes)
-            .map(|index| async move {
-                (index, self.fetch_head(self.pool.get_node(index), min_height).await)
-            })
-            .buffer_unordered(HEAD_CONFIRMATION_COUNT + 1);
-        let mut results = std::pin::pin!(results.take_until(tokio::time::sleep_until(deadline)));
-        let mut confirmation_count = 0;
-        while confirmation_count < HEAD_CONFIRMATION_COUNT
-            && let Some((index, result)) = results.next().await
-        {
-            match result {
-                Ok(()) => confirmation_count += 1,
-                Err(error) => {
-                    self.pool.demote_node(index, Some(&error));
-                    last_failure = (index, error);
-                }
-            }
-        }
-        if confirmation_count > 0 {
-            return Ok(());
-        }
-        let api_url = self.pool.get_node(last_failure.0).api_url().to_owned();
-        Err(ClientError::Unavailable { api_url, last_error: last_failure.1.into() })
-    }
-
-    async fn fetch_head(
-        &self,
-        node: &NodeClient,
-        min_height: Option<Height>,
-    ) -> Result<(), NodeError> {
-        let timeout_ms = Some(HEAD_WAIT_BLOCKS * self.spec.parameters().block_interval_ms);
-        let head = node.get_head(HeadQuery { min_height, timeout_ms }).await?;
-        if head.chain_id != *self.spec.chain_id() {
-            let cause = format!("chain_id is {}, expected {}", head.chain_id, self.spec.chain_id());
-            return Err(NodeError::InvalidResponse(cause));
-        }
-        self.verifier.verify_head(&head)?;
-        check_min_height(head.height, min_height)
+    /// Reads the head and passes its height to `request`, both within one `read_timeout`.
+    pub(crate) async fn read_at_head<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        shard: Option<ShardId>,
+        request: impl Fn(&'a NodeClient, Height) -> F,
+    ) -> Result<T, ClientError> {
+        apply_deadline(self.options.read_timeout, async {
+            let height = self.get_head_height().await?;
+            self.call_any(shard, |node| request(node, height)).await
+        })
+        .await
     }
 
     /// Checks that `height`, which `node` reported without a proof, is finalized and not stale.
@@ -273,5 +209,18 @@ impl Client {
             }
             Err(error) => Err(error),
         }
+    }
+}
+
+pub(crate) fn build_call_options(
+    shard: Option<ShardId>,
+    timeout: Duration,
+    hedge_delay: Duration,
+) -> CallOptions {
+    CallOptions {
+        shard,
+        hedge_delay,
+        deadline: compute_deadline(timeout),
+        cancels_at_deadline: true,
     }
 }

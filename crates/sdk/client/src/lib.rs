@@ -25,7 +25,10 @@
 
 mod batch;
 mod client;
+mod deadline;
 mod error;
+mod events;
+mod head;
 mod node_client;
 mod node_error;
 mod node_pool;
@@ -33,14 +36,17 @@ mod nonce_schedule;
 mod sender;
 mod submission;
 mod tracker;
+mod transport;
 mod verification;
 
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
 pub use error::{ClientError, Rejection};
-pub use node_client::{NodeClient, StreamEvent, build_http_client};
-pub use node_error::NodeError;
-pub use node_pool::Endpoint;
+pub use events::StreamEvent;
+pub use node_client::NodeClient;
+pub use node_error::{NodeError, NodeFailures};
+pub use node_pool::{CallOptions, Endpoint, NodePool};
 pub use nonce_schedule::{Deduplication, derive_nonce_residues};
 pub use sender::{Attempt, Sender, allows_random_nonce};
 pub use tracker::Receipt;
+pub use transport::{build_http_client, redact_url};

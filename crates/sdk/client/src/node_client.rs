@@ -1,12 +1,12 @@
 //! A typed client of one node: one method per endpoint, without retries or verification.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
-    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, HeightEvent, LedgerEvent,
-    NodeStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery,
-    StatementResponse, StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse,
+    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, ReadQuery,
+    ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse, StatusResponse,
+    SubmitRequest, TransactionQuery, TransactionResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -15,48 +15,42 @@ use basalt_types::{
     TransactionId, encoding,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use eventsource_stream::Eventsource;
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use reqwest::{Method, RequestBuilder, Response, header};
-use serde::de::DeserializeOwned;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use reqwest::{Method, RequestBuilder, header};
 
-use crate::NodeError;
+use crate::{
+    NodeError, StreamEvent,
+    events::EventDecoder,
+    transport::{fetch_binary, fetch_bytes, fetch_json, parse_json, redact_url, send_request},
+};
 
-/// A longer response body is an [`NodeError::InvalidResponse`].
-const MAX_RESPONSE_BYTES: usize = 64 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// Ends an event stream whose node has stopped sending. It exceeds [`MAX_WAIT_MS`].
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Builds a connection pool for [`NodeClient`]s to share. It uses no proxy and follows no redirect.
-pub fn build_http_client() -> Result<reqwest::Client, NodeError> {
-    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-    Ok(builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()?)
-}
-
-/// One server-sent event.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StreamEvent {
-    /// A transaction affected the shard or account.
-    Transaction(LedgerEvent),
-    /// The stream has delivered every event through this height.
-    Height(Height),
-}
 
 /// A client of one node. Clones share the connection pool.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct NodeClient {
     http_client: reqwest::Client,
+    /// The base URL with its credentials. It must not appear in any message.
+    request_url: Arc<str>,
     api_url: Arc<str>,
     timeout: Duration,
+}
+
+impl fmt::Debug for NodeClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "NodeClient({})", self.api_url)
+    }
 }
 
 impl NodeClient {
     /// Creates a client of the node at `api_url`, such as `http://127.0.0.1:8000`.
     pub fn new(http_client: reqwest::Client, api_url: &str) -> Self {
-        let api_url = api_url.trim_end_matches('/').into();
-        Self { http_client, api_url, timeout: DEFAULT_REQUEST_TIMEOUT }
+        let request_url: Arc<str> = api_url.trim_end_matches('/').into();
+        let api_url = redact_url(&request_url).into();
+        Self { http_client, request_url, api_url, timeout: DEFAULT_REQUEST_TIMEOUT }
     }
 
     /// Sets the timeout of each request, 10 s by default. A query's server-side wait is added.
@@ -64,7 +58,7 @@ impl NodeClient {
         Self { timeout, ..self }
     }
 
-    /// The node's base URL.
+    /// The node's base URL, without credentials.
     pub fn api_url(&self) -> &str {
         &self.api_url
     }
@@ -137,11 +131,14 @@ impl NodeClient {
         &self,
         query: EventsQuery,
     ) -> Result<BoxStream<'static, Result<StreamEvent, NodeError>>, NodeError> {
-        let url = format!("{}{}", self.api_url, routes::EVENTS);
+        let url = format!("{}{}", self.request_url, routes::EVENTS);
         let response = send_request(self.http_client.get(url).query(&query)).await?;
-        let events = response.bytes_stream().eventsource();
-        let events = events.map_err(|error| NodeError::Transport(error.to_string()));
-        Ok(events.try_filter_map(async |event| parse_event(&event.event, &event.data)).boxed())
+        let mut decoder = EventDecoder::new();
+        let fragments = response.bytes_stream().map_err(NodeError::from);
+        Ok(fragments
+            .map_ok(move |bytes| stream::iter(decoder.decode_bytes(&bytes)))
+            .try_flatten()
+            .boxed())
     }
 
     /// Reads the latest finalized header, waiting for `query.min_height` if necessary.
@@ -155,7 +152,7 @@ impl NodeClient {
         &self,
         query: BlockRangeQuery,
     ) -> Result<BlockRangeResponse, NodeError> {
-        fetch_json(self.build_get(routes::BLOCKS).query(&query)).await
+        parse_json(&fetch_bytes(self.build_get(routes::BLOCKS).query(&query)).await?)
     }
 
     /// Reads a block with its commit.
@@ -200,7 +197,7 @@ impl NodeClient {
 
     /// Reads the genesis.
     pub async fn get_genesis(&self) -> Result<Genesis, NodeError> {
-        fetch_json(self.build_get(routes::GENESIS)).await
+        parse_json(&fetch_bytes(self.build_get(routes::GENESIS)).await?)
     }
 
     /// Reads the node's diagnostics.
@@ -226,7 +223,7 @@ impl NodeClient {
 
     fn build_request(&self, method: Method, path: &str, wait_ms: u32) -> RequestBuilder {
         let timeout = self.timeout + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into());
-        self.http_client.request(method, format!("{}{path}", self.api_url)).timeout(timeout)
+        self.http_client.request(method, format!("{}{path}", self.request_url)).timeout(timeout)
     }
 
     fn build_get(&self, path: &str) -> RequestBuilder {
@@ -254,55 +251,4 @@ fn check_item_count(item_count: usize, expected: usize) -> Result<(), NodeError>
         return Ok(());
     }
     Err(NodeError::InvalidResponse(format!("item count is {item_count}, expected {expected}")))
-}
-
-fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
-    serde_json::from_slice(body).map_err(NodeError::from_invalid_response)
-}
-
-fn parse_event(name: &str, data: &str) -> Result<Option<StreamEvent>, NodeError> {
-    let data = data.as_bytes();
-    match name {
-        "transaction" => Ok(Some(StreamEvent::Transaction(parse_json(data)?))),
-        "height" => Ok(Some(StreamEvent::Height(parse_json::<HeightEvent>(data)?.height))),
-        "problem" => Err(NodeError::Problem(parse_json(data)?)),
-        _ => Ok(None),
-    }
-}
-
-async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    Err(match parse_json(&read_body(response).await?) {
-        Ok(problem) => NodeError::Problem(problem),
-        Err(_) => NodeError::InvalidResponse(format!("HTTP {status} without problem details")),
-    })
-}
-
-async fn read_body(mut response: Response) -> Result<Vec<u8>, NodeError> {
-    let mut body = Vec::new();
-    while let Some(bytes) = response.chunk().await? {
-        if body.len() + bytes.len() > MAX_RESPONSE_BYTES {
-            let cause = format!("the body exceeds {MAX_RESPONSE_BYTES} bytes");
-            return Err(NodeError::InvalidResponse(cause));
-        }
-        body.extend_from_slice(&bytes);
-    }
-    Ok(body)
-}
-
-async fn fetch_bytes(request: RequestBuilder) -> Result<Vec<u8>, NodeError> {
-    read_body(send_request(request).await?).await
-}
-
-async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, NodeError> {
-    parse_json(&fetch_bytes(request).await?)
-}
-
-async fn fetch_binary<T: BorshDeserialize>(request: RequestBuilder) -> Result<T, NodeError> {
-    let body = fetch_bytes(request.header(header::ACCEPT, BINARY_MEDIA_TYPE)).await?;
-    encoding::decode(&body).map_err(NodeError::from_invalid_response)
 }

@@ -1,8 +1,22 @@
-//! The failure of one request to one node.
+//! The failures of requests to nodes.
 
-use std::{error::Error, fmt::Display, time::Duration};
+use std::{
+    error::Error,
+    fmt::{self, Display},
+    io, iter,
+    time::Duration,
+};
 
 use basalt_api::{Disposition, ErrorCode, Problem};
+use reqwest::StatusCode;
+
+use crate::{ClientError, NodeClient};
+
+/// [`NodeFailures`] lists at most this many causes, each of at most `MAX_CAUSE_CHARS` characters.
+const MAX_REPORTED_CAUSES: usize = 4;
+const MAX_CAUSE_CHARS: usize = 240;
+/// Delay after a proxy's status 429 or 503.
+const PROXY_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// The failure of one request to one node. Its content is that node's unverified claim.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -10,6 +24,15 @@ pub enum NodeError {
     /// The node answered with an error.
     #[error("{}: {}", .0.code, .0.detail.replace(char::is_control, " "))]
     Problem(Problem),
+    /// An HTTP error without problem details, which comes from a proxy or from another service.
+    #[error("HTTP {0}: {hint}", hint = explain_status(*.0))]
+    Http(StatusCode),
+    /// The node's TLS certificate is not trusted, so the node did not receive the request.
+    #[error("{0}; SSL_CERT_FILE names the trusted CA certificates")]
+    Certificate(String),
+    /// A node's URL or the HTTP client's settings are unusable.
+    #[error("{0}")]
+    Configuration(String),
     /// No connection was established, so the node did not receive the request.
     #[error("cannot connect: {0}")]
     Connect(String),
@@ -19,6 +42,15 @@ pub enum NodeError {
     /// The response is malformed, too large or fails verification.
     #[error("invalid response: {}", .0.replace(char::is_control, " "))]
     InvalidResponse(String),
+}
+
+fn explain_status(status: StatusCode) -> &'static str {
+    match status.as_u16() {
+        401 | 403 | 407 => "check the user name and password in the node's URL",
+        429 => "the proxy limits the request rate",
+        502..=504 => "the proxy got no answer from the node",
+        _ => "the response is not from a Basalt node",
+    }
 }
 
 impl NodeError {
@@ -38,8 +70,10 @@ impl NodeError {
     pub fn get_disposition(&self) -> Disposition {
         match self {
             Self::Problem(problem) => problem.disposition,
-            Self::Connect(_) => Disposition::NotAccepted,
-            Self::Transport(_) | Self::InvalidResponse(_) => Disposition::Unknown,
+            Self::Certificate(_) | Self::Configuration(_) | Self::Connect(_) => {
+                Disposition::NotAccepted
+            }
+            Self::Http(_) | Self::Transport(_) | Self::InvalidResponse(_) => Disposition::Unknown,
         }
     }
 
@@ -48,23 +82,85 @@ impl NodeError {
         self.get_code().is_none_or(ErrorCode::is_retryable)
     }
 
+    /// Returns whether the same request may succeed later on the same node.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Self::Problem(problem) => problem.code.is_retryable(),
+            Self::Http(status) => status.is_server_error() || matches!(status.as_u16(), 408 | 429),
+            Self::Connect(_) | Self::Transport(_) => true,
+            Self::Certificate(_) | Self::Configuration(_) | Self::InvalidResponse(_) => false,
+        }
+    }
+
     /// Returns the delay that the node requested before a retry.
     pub fn get_retry_after(&self) -> Option<Duration> {
-        let Self::Problem(problem) = self else { return None };
-        problem.retry_after_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()))
+        match self {
+            Self::Problem(problem) => Some(Duration::from_millis(problem.retry_after_ms?.into())),
+            Self::Http(status) if matches!(status.as_u16(), 429 | 503) => Some(PROXY_RETRY_AFTER),
+            _ => None,
+        }
+    }
+}
+
+/// Like [`Error::source`], which however skips the error that an [`io::Error`] wraps.
+fn get_cause<'a>(error: &&'a (dyn Error + 'static)) -> Option<&'a (dyn Error + 'static)> {
+    match error.downcast_ref::<io::Error>() {
+        Some(error) => Some(error.get_ref()?),
+        None => (*error).source(),
     }
 }
 
 impl From<reqwest::Error> for NodeError {
     fn from(error: reqwest::Error) -> Self {
-        let mut root_cause: &dyn Error = &error;
-        while let Some(source) = root_cause.source() {
-            root_cause = source;
+        let error = error.without_url();
+        let root_cause = iter::successors(error.source(), get_cause).last().unwrap_or(&error);
+        let message = root_cause.to_string();
+        match root_cause.downcast_ref() {
+            Some(rustls::Error::InvalidCertificate(_)) => Self::Certificate(message),
+            _ if error.is_builder() => Self::Configuration(message),
+            _ if error.is_connect() => Self::Connect(message),
+            _ => Self::Transport(message),
         }
-        if error.is_connect() || error.is_builder() {
-            Self::Connect(root_cause.to_string())
-        } else {
-            Self::Transport(root_cause.to_string())
-        }
+    }
+}
+
+/// The distinct errors of a call that no node answered, the most specific first. There is at least one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
+pub struct NodeFailures {
+    causes: Vec<(String, NodeError)>,
+    is_temporary: bool,
+}
+
+impl NodeFailures {
+    pub(crate) fn record_error(&mut self, node: &NodeClient, error: NodeError) {
+        self.is_temporary |= error.is_temporary();
+        self.causes.retain(|(_, cause)| *cause != error);
+        self.causes.insert(0, (node.api_url().to_owned(), error));
+        self.causes.sort_by_key(|(_, cause)| {
+            let is_timeout = matches!(cause, NodeError::Transport(_));
+            (is_timeout, matches!(cause, NodeError::Connect(_)), cause.is_temporary())
+        });
+        self.causes.truncate(MAX_REPORTED_CAUSES);
+    }
+
+    /// Returns whether any of the errors may end by itself.
+    pub fn is_temporary(&self) -> bool {
+        self.is_temporary
+    }
+}
+
+impl Display for NodeFailures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_cause = |(api_url, error): &(String, NodeError)| {
+            format!("{api_url}: {:.MAX_CAUSE_CHARS$}", error.to_string())
+        };
+        formatter.write_str(&Vec::from_iter(self.causes.iter().map(format_cause)).join("; "))
+    }
+}
+
+impl From<NodeFailures> for ClientError {
+    fn from(mut failures: NodeFailures) -> Self {
+        let (api_url, error) = failures.causes.remove(0);
+        Self::Unavailable { api_url, last_error: error.into() }
     }
 }

@@ -1,31 +1,44 @@
-//! Node selection, failover and the delays between retries.
+//! Node selection, failover, hedging and the delays between retries.
+//!
+//! A call makes passes over the nodes, the best first. The next node is asked when a request fails
+//! or stays unanswered for the hedge delay. A node that failed or was overtaken ranks last in later
+//! calls, so a dead, slow or lying node delays only the requests that were already sent to it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use basalt_api::ErrorCode;
 use basalt_types::ShardId;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::{ClientError, ClientOptions, NodeClient, NodeError, build_http_client};
+use crate::{NodeClient, NodeError, NodeFailures, build_http_client};
 
-/// A node ranks below the others for this long after a failure.
+/// For this long after a failure, a replica also ranks below nodes that must route its requests.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 /// Caps `Retry-After`, so that one node cannot suspend a request until its deadline.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A read fails early after this many errors that are not retryable.
-const MAX_PERMANENT_ERRORS: usize = 4;
+/// Number of nodes outside a shard's known replicas that one pass asks to route a request for it.
+const MAX_ROUTING_NODES: usize = 4;
+/// Each this many failures in a pass add one concurrent request, so that a search through hundreds
+/// of nodes ends within seconds. Nodes that ask for a delay do not count.
+const FAILURES_PER_EXTRA_REQUEST: usize = 8;
 
 /// A node that a client may use.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Endpoint {
-    /// Base URL of the HTTP API.
+    /// Base URL of the HTTP API. A user name and password in it are sent as basic authentication.
     pub api_url: String,
     /// The shards that the node stores, if known. Their requests prefer it, which saves a hop.
     pub shards: Vec<ShardId>,
+}
+
+impl std::fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Endpoint({}, {:?})", crate::redact_url(&self.api_url), self.shards)
+    }
 }
 
 impl From<&str> for Endpoint {
@@ -34,10 +47,17 @@ impl From<&str> for Endpoint {
     }
 }
 
-struct PooledNode {
-    client: NodeClient,
-    shards: Vec<ShardId>,
-    last_failure: Mutex<Option<Failure>>,
+/// The routing and the time limits of one call of a [`NodePool`].
+#[derive(Clone, Copy, Debug)]
+pub struct CallOptions {
+    /// The shard whose replicas are preferred.
+    pub shard: Option<ShardId>,
+    /// Time without a response after which the next node is asked too. It doubles with each use.
+    pub hedge_delay: Duration,
+    /// No pass over the nodes starts after this time, except for the first.
+    pub deadline: Instant,
+    /// Whether `deadline` also cancels the current pass.
+    pub cancels_at_deadline: bool,
 }
 
 /// The derived order ranks a node that answered with an error code above one that did not.
@@ -47,134 +67,204 @@ struct Failure {
     time: Instant,
 }
 
-impl PooledNode {
-    /// Returns a key that is lower for a better node.
-    fn get_rank(&self, shard: Option<ShardId>) -> impl Ord + use<> {
-        let failure = *self.last_failure.lock();
-        let needs_routing = shard.is_some_and(|shard| !self.shards.contains(&shard));
-        (failure.filter(|failure| failure.time.elapsed() < DEMOTION_DURATION), needs_routing)
-    }
-}
-
-pub(crate) struct NodePool {
-    nodes: Vec<PooledNode>,
+/// The nodes of one network, none of which is trusted.
+pub struct NodePool {
+    nodes: Vec<(NodeClient, Vec<ShardId>)>,
+    /// For each node, its last failure since its last success.
+    failures: Mutex<Vec<Option<Failure>>>,
 }
 
 impl NodePool {
-    pub fn new(mut endpoints: Vec<Endpoint>, options: &ClientOptions) -> Result<Self, ClientError> {
+    /// Creates a pool that prefers earlier `endpoints`.
+    pub fn new(endpoints: Vec<Endpoint>, request_timeout: Duration) -> Result<Self, NodeError> {
         if endpoints.is_empty() {
-            return Err(ClientError::Configuration("endpoints is empty".to_owned()));
+            return Err(NodeError::Configuration("the list of nodes is empty".to_owned()));
         }
-        if options.shuffle_endpoints {
-            endpoints.shuffle(&mut rand::rng());
-        }
-        let http_client =
-            build_http_client().map_err(|error| ClientError::Configuration(error.to_string()))?;
-        let nodes = endpoints.into_iter().map(|Endpoint { api_url, shards }| {
+        let (http_client, mut nodes) = (build_http_client()?, Vec::new());
+        for (index, Endpoint { api_url, shards }) in endpoints.into_iter().enumerate() {
+            let url = reqwest::Url::parse(&api_url);
+            if !url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
+                // The password of a malformed URL cannot be located, so the URL is not quoted.
+                let cause = format!("the node at index {index} has no valid http or https URL");
+                return Err(NodeError::Configuration(cause));
+            }
             let client = NodeClient::new(http_client.clone(), &api_url);
-            let client = client.with_timeout(options.request_timeout);
-            PooledNode { client, shards, last_failure: Mutex::default() }
-        });
-        Ok(Self { nodes: nodes.collect() })
+            nodes.push((client.with_timeout(request_timeout), shards));
+        }
+        Ok(Self { failures: Mutex::new(vec![None; nodes.len()]), nodes })
     }
 
-    pub fn get_node(&self, index: usize) -> &NodeClient {
-        &self.nodes[index].client
+    /// Returns the node that a call for `shard` would ask first.
+    pub fn get_preferred_node(&self, shard: ShardId) -> &NodeClient {
+        &self.nodes[self.rank_nodes(Some(shard))[0]].0
     }
 
-    /// Returns the indexes of all nodes, the best first.
-    pub fn rank_nodes(&self) -> Vec<usize> {
-        let mut indexes: Vec<usize> = (0..self.nodes.len()).collect();
-        indexes.sort_by_cached_key(|&index| self.nodes[index].get_rank(None));
-        indexes
-    }
-
-    /// Makes later requests prefer other nodes. `error` is absent if the node was merely slow.
-    pub fn demote_node(&self, index: usize, error: Option<&NodeError>) {
-        let is_faulty = error.is_some_and(|error| error.get_code().is_none());
-        *self.nodes[index].last_failure.lock() = Some(Failure { is_faulty, time: Instant::now() });
-    }
-
-    /// Sends `request` to one node after another until one succeeds or `timeout` has passed.
+    /// Returns the first success of `request`, which must verify the response.
     pub async fn call_any<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
-        shard: Option<ShardId>,
-        timeout: Duration,
+        options: CallOptions,
         request: impl Fn(&'a NodeClient) -> F,
-    ) -> Result<T, ClientError> {
-        let mut failover = Failover::new(self, shard, Instant::now() + timeout);
-        let mut permanent_error_count = 0;
-        loop {
-            let node = failover.get_node();
-            let error = match request(node).await {
-                Ok(value) => return Ok(value),
+    ) -> Result<T, NodeFailures> {
+        Ok(self.call_several(1, options, request).await?.remove(0))
+    }
+
+    /// Returns the successes of `request` on `response_count` different nodes. It returns fewer,
+    /// but at least one, if all other nodes fail or exceed the hedge delay.
+    pub async fn call_several<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        response_count: usize,
+        options: CallOptions,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<Vec<T>, NodeFailures> {
+        let mut call = Call {
+            pool: self,
+            options,
+            response_count,
+            responses: Vec::new(),
+            failures: NodeFailures::default(),
+            start_times: BTreeMap::new(),
+            backoff: MIN_BACKOFF,
+        };
+        let passes = async {
+            while let Some(retry_time) = call.run_pass(&request).await
+                && retry_time < options.deadline
+            {
+                sleep_until(retry_time).await;
+            }
+        };
+        if options.cancels_at_deadline {
+            let _ = timeout_at(options.deadline, passes).await;
+        } else {
+            passes.await;
+        }
+        call.finish_call()
+    }
+
+    /// Makes later calls prefer other nodes than `node`, which must belong to this pool.
+    pub(crate) fn demote_node(&self, node: &NodeClient) {
+        let index = self.nodes.iter().position(|(client, _)| std::ptr::eq(client, node));
+        self.record_failure(index.expect("the node belongs to the pool"), false);
+    }
+
+    fn record_failure(&self, index: usize, is_faulty: bool) {
+        self.failures.lock()[index] = Some(Failure { is_faulty, time: Instant::now() });
+    }
+
+    /// Returns the indexes of the nodes of one pass, the best first.
+    fn rank_nodes(&self, shard: Option<ShardId>) -> Vec<usize> {
+        let is_replica =
+            |index: usize| shard.is_some_and(|shard| self.nodes[index].1.contains(&shard));
+        let (mut indexes, mut others): (Vec<_>, Vec<_>) =
+            (0..self.nodes.len()).partition(|&index| is_replica(index));
+        let (failures, now) = (self.failures.lock().clone(), Instant::now());
+        let get_rank = |&index: &usize| {
+            let recent = failures[index].filter(|failure| now < failure.time + DEMOTION_DURATION);
+            (recent, !is_replica(index), failures[index])
+        };
+        if let Some(offset) = shard.and_then(|shard| shard.as_index().checked_rem(indexes.len())) {
+            // Shards that share their replicas start at different ones.
+            indexes.rotate_left(offset);
+            others.sort_by_key(|&index| failures[index].map(|failure| failure.time));
+            others.truncate(MAX_ROUTING_NODES);
+        }
+        indexes.extend(others);
+        indexes.sort_by_key(get_rank);
+        indexes
+    }
+}
+
+/// The state of one call.
+struct Call<'a, T> {
+    pool: &'a NodePool,
+    options: CallOptions,
+    response_count: usize,
+    responses: Vec<T>,
+    failures: NodeFailures,
+    /// The start time of each unanswered request, by node index.
+    start_times: BTreeMap<usize, Instant>,
+    backoff: Duration,
+}
+
+impl<'a, T> Call<'a, T> {
+    /// Asks each node at most once. Returns the time of the next pass, if one is useful.
+    async fn run_pass<F: Future<Output = Result<T, NodeError>>>(
+        &mut self,
+        request: &impl Fn(&'a NodeClient) -> F,
+    ) -> Option<Instant> {
+        let pool = self.pool;
+        let mut indexes = pool.rank_nodes(self.options.shard).into_iter();
+        let mut requests = FuturesUnordered::new();
+        let (mut hedge_delay, mut failure_count) = (self.options.hedge_delay, 0);
+        let (mut last_start, mut earliest_start) = (Instant::now(), Instant::now());
+        let (mut due_count, mut retry_time) = (self.response_count, None::<Instant>);
+        while self.responses.len() < self.response_count && indexes.len() + requests.len() > 0 {
+            let is_due = due_count > 0 && indexes.len() > 0;
+            if is_due && earliest_start <= Instant::now() {
+                let index = indexes.next()?;
+                (last_start, due_count) = (Instant::now(), due_count - 1);
+                self.start_times.insert(index, last_start);
+                requests.push(async move { (index, request(&pool.nodes[index].0).await) });
+                continue;
+            }
+            let wake_time = if is_due { earliest_start } else { last_start + hedge_delay };
+            let (index, result) = tokio::select! {
+                biased;
+                Some(completion) = requests.next() => completion,
+                () = sleep_until(wake_time) => {
+                    if indexes.len() == 0 && !self.responses.is_empty() {
+                        break;
+                    }
+                    if !is_due {
+                        (due_count, hedge_delay) = (due_count + 1, hedge_delay * 2);
+                    }
+                    continue;
+                }
+            };
+            self.start_times.remove(&index);
+            let error = match result {
+                Ok(response) => {
+                    pool.failures.lock()[index] = None;
+                    self.responses.push(response);
+                    continue;
+                }
                 Err(error) => error,
             };
-            permanent_error_count += usize::from(!error.is_retryable());
-            if permanent_error_count == MAX_PERMANENT_ERRORS || !failover.switch_node(&error).await
-            {
-                let api_url = node.api_url().to_owned();
-                return Err(ClientError::Unavailable { api_url, last_error: error.into() });
+            let retry_after = error.get_retry_after().map(|delay| delay.min(MAX_RETRY_AFTER));
+            let node_retry_time = Instant::now() + retry_after.unwrap_or_default();
+            if error.is_temporary() {
+                retry_time = Some(retry_time.unwrap_or(node_retry_time).max(node_retry_time));
             }
+            due_count += 1;
+            if error.get_code() == Some(ErrorCode::Congested) {
+                // Congestion is a property of the shard, so its delay applies to every node.
+                earliest_start = node_retry_time;
+            } else if retry_after.is_some() {
+                earliest_start = self.advance_backoff();
+            } else {
+                failure_count += 1;
+                due_count += usize::from(failure_count % FAILURES_PER_EXTRA_REQUEST == 0);
+            }
+            pool.record_failure(index, error.get_code().is_none());
+            self.failures.record_error(&pool.nodes[index].0, error);
         }
-    }
-}
-
-/// The retry state of one request.
-pub(crate) struct Failover<'a> {
-    pool: &'a NodePool,
-    shard: Option<ShardId>,
-    deadline: Instant,
-    backoff: Duration,
-    /// For each node that has failed this request, the earliest time of a retry.
-    retry_times: Vec<Option<Instant>>,
-    node_index: usize,
-}
-
-impl<'a> Failover<'a> {
-    pub fn new(pool: &'a NodePool, shard: Option<ShardId>, deadline: Instant) -> Self {
-        let retry_times = vec![None; pool.nodes.len()];
-        let mut failover =
-            Self { pool, shard, deadline, backoff: MIN_BACKOFF, retry_times, node_index: 0 };
-        failover.select_node();
-        failover
+        Some(retry_time.filter(|_| self.responses.is_empty())?.max(self.advance_backoff()))
     }
 
-    pub fn node_index(&self) -> usize {
-        self.node_index
-    }
-
-    pub fn get_node(&self) -> &'a NodeClient {
-        self.pool.get_node(self.node_index)
-    }
-
-    /// Records the current node's `error`, selects the next node and waits until it may be used.
-    /// Returns false if that time is after the deadline.
-    pub async fn switch_node(&mut self, error: &NodeError) -> bool {
-        let now = Instant::now();
-        let retry_time = now + error.get_retry_after().unwrap_or_default().min(MAX_RETRY_AFTER);
-        self.pool.demote_node(self.node_index, Some(error));
-        self.retry_times[self.node_index] = Some(retry_time);
-        self.select_node();
-
-        let mut start_time = now + self.backoff.mul_f64(rand::random_range(0.5..1.0));
+    /// Returns the end of the next delay of an exponential backoff with jitter.
+    fn advance_backoff(&mut self) -> Instant {
+        let delay = self.backoff.mul_f64(rand::random_range(0.5..1.0));
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
-        start_time = start_time.max(self.retry_times[self.node_index].unwrap_or(now));
-        // Congestion is a property of the shard, so its delay applies to every node.
-        if error.get_code() == Some(ErrorCode::Congested) {
-            start_time = start_time.max(retry_time);
-        }
-        if start_time > self.deadline {
-            return false;
-        }
-        sleep_until(start_time).await;
-        true
+        Instant::now() + delay
     }
 
-    fn select_node(&mut self) {
-        let get_key =
-            |&index: &usize| (self.retry_times[index], self.pool.nodes[index].get_rank(self.shard));
-        self.node_index =
-            (0..self.pool.nodes.len()).min_by_key(get_key).expect("nodes is not empty");
+    fn finish_call(mut self) -> Result<Vec<T>, NodeFailures> {
+        for (index, start_time) in self.start_times {
+            if start_time.elapsed() >= self.options.hedge_delay {
+                self.pool.record_failure(index, true);
+            }
+            let error = NodeError::Transport("the deadline of the call passed".to_owned());
+            self.failures.record_error(&self.pool.nodes[index].0, error);
+        }
+        if self.responses.is_empty() { Err(self.failures) } else { Ok(self.responses) }
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::{
     Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
-    node_pool::Failover, tracker::Tracker,
+    client::build_call_options, deadline::apply_deadline, tracker::Tracker,
 };
 
 /// Number of times that one call signs an operation.
@@ -68,33 +68,51 @@ impl Client {
         };
         let mut tracker = Tracker::new(id.from, attempt.created_after);
         tracker.add_transaction(id, Some(attempt.transaction.nonce));
-        let deadline = Instant::now() + self.options.transaction_timeout;
-        let mut failover = Failover::new(&self.pool, Some(self.spec.get_shard(id.from)), deadline);
-        let mut failure_count = 0;
-        loop {
-            let node = failover.get_node();
-            let error = match self.submit_to_node(node, &request, id, attempt.created_after).await {
-                Ok(receipt) => return reject_if_declined(receipt),
+        let tracker = &tokio::sync::Mutex::new(tracker);
+        let (timeout, request) = (self.options.transaction_timeout, &request);
+        let hedge_delay = self.get_block_interval() * RESUBMISSION_BLOCKS;
+        let options = build_call_options(Some(self.spec.get_shard(id.from)), timeout, hedge_delay);
+        let submit = |node| async move {
+            let error = match self.submit_to_node(node, request, id, attempt.created_after).await {
+                Ok(receipt) => return Ok(reject_if_declined(receipt)),
                 Err(error) => error,
             };
-            failure_count += 1;
-            // The first failure only causes a failover, which a read of the head would delay.
             let may_be_final = error.get_disposition() == Disposition::Rejected
-                || (failure_count > 1
-                    && self.get_head_height().await.is_ok_and(|height| height >= id.expiry_height));
+                || self.get_recent_height().await.is_ok_and(|height| height >= id.expiry_height);
             if may_be_final
-                && let Some(receipt) = self.find_final_receipt(&mut tracker, attempt).await
+                && let Some(receipt) =
+                    self.find_final_receipt(&mut *tracker.lock().await, attempt).await
             {
                 if receipt.status.state.is_executed() {
-                    return reject_if_declined(receipt);
+                    return Ok(reject_if_declined(receipt));
                 }
                 sender.invalidate_nonces().await;
-                return Err(ClientError::NotAccepted { id, last_error: error.into() });
+                return Ok(Err(ClientError::NotAccepted { id, last_error: error.into() }));
             }
-            if !failover.switch_node(&error).await {
-                let attempt = Box::new(attempt.clone());
-                return Err(ClientError::Unknown { id, attempt, last_error: error.into() });
+            Err(error)
+        };
+        loop {
+            let failures = match apply_deadline(
+                options.deadline - Instant::now(),
+                self.pool.call_any(options, submit),
+            )
+            .await
+            {
+                Ok(result) => return result,
+                Err(failures) => failures,
+            };
+            // A refusal is no proof, so the outcome remains open until the expiry.
+            let retry_time = Instant::now() + self.get_block_interval();
+            if let ClientError::Unavailable { last_error, .. } = failures.into()
+                && (retry_time >= options.deadline || last_error.get_code().is_none())
+            {
+                return Err(ClientError::Unknown {
+                    id,
+                    attempt: attempt.clone().into(),
+                    last_error,
+                });
             }
+            tokio::time::sleep_until(retry_time).await;
         }
     }
 

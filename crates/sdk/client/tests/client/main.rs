@@ -5,4 +5,5 @@ mod mock_chain;
 mod mock_node;
 mod reads;
 mod submissions;
+mod transport;
 mod vectors;

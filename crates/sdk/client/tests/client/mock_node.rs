@@ -34,6 +34,14 @@ pub fn create_sender() -> Sender {
     Sender::new(SENDER, derive_account_key(SENDER))
 }
 
+/// Serves `router` on a free loopback port, and returns its URL.
+pub async fn start_server(router: Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    api_url
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
     Honest,
@@ -96,9 +104,7 @@ impl MockNetwork {
                 .route(routes::TRANSACTIONS, post(submit_transaction))
                 .route(routes::TRANSACTION_BATCH, post(submit_batch))
                 .with_state((self.clone(), behavior));
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            api_urls.push(format!("http://{}", listener.local_addr().unwrap()));
-            tokio::spawn(axum::serve(listener, router).into_future());
+            api_urls.push(start_server(router).await);
         }
         let options =
             ClientOptions { shuffle_endpoints: false, max_staleness: Duration::ZERO, ..options };

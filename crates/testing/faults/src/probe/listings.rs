@@ -36,9 +36,10 @@ async fn read_stream_segment(
 ) -> Result<StreamSegment, NodeError> {
     let mut segment = StreamSegment::default();
     let read_items = async {
-        let mut items = node.stream_events(query).await?.take(item_count);
+        let mut items = node.stream_events(query).await?.take(1 + item_count);
         while let Some(item) = items.next().await {
             match item? {
+                StreamEvent::Start(_) => {}
                 StreamEvent::Transaction(event) => {
                     segment.cursor = Some(event.cursor);
                     segment.events.push(event);
