@@ -1,6 +1,5 @@
 """Verification of commits and Merkle proofs. Results are decoded from the proved bytes alone."""
 
-import struct
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 from itertools import zip_longest
@@ -11,7 +10,7 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 from .encoding import Domain, Reader, compute_hash, compute_padded_hash, encode_varint, verify_path
 from .errors import ProofError
 from .genesis import Genesis
-from .transactions import format_account_id, parse_account_id
+from .transactions import format_account_id, format_transaction_id, parse_account_id
 
 Json = dict[str, Any]
 
@@ -160,7 +159,8 @@ class ProofVerifier:
         transaction = Reader(bytes.fromhex(proof["transaction"]))
         sender, _nonce, expiry_height, operation_tag = (transaction.read_varint() for _ in range(4))
         digest = compute_hash(Domain.TRANSACTION, self._genesis.chain_id + transaction.data)
-        if struct.pack(">QQ", expiry_height, sender) + digest != bytes.fromhex(transaction_id):
+        proved_id = format_transaction_id(expiry_height, sender, digest)
+        if transaction_id.lower() not in (proved_id, proved_id[:-8]):
             raise ProofError(f"the proof is not about transaction {transaction_id}")
         source = sender % self._genesis.shard_count
         debit = self._verify_chunk(source, proof["debit"])

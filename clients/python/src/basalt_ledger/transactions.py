@@ -3,6 +3,7 @@
 import json
 import re
 import struct
+import zlib
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Self
@@ -12,6 +13,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .encoding import Domain, compute_hash, encode_varint
 
 MAX_REFERENCE_BYTES = 64
+
+
+def format_transaction_id(expiry_height: int, sender: int, transaction_hash: bytes) -> str:
+    """Returns 96 hexadecimal digits of the fields and 8 check digits."""
+    fields = struct.pack(">QQ", expiry_height, sender) + transaction_hash
+    return f"{fields.hex()}{zlib.crc32(fields):08x}"
 
 
 def format_account_id(number: int) -> str:
@@ -135,9 +142,9 @@ class Transaction:
     ) -> Attempt:
         encoded = self.encode(currency_codes)
         transaction_hash = compute_hash(Domain.TRANSACTION, chain_id + encoded)
-        id_prefix = struct.pack(">QQ", self.expiry_height, parse_account_id(self.sender))
+        sender = parse_account_id(self.sender)
         return Attempt(
-            id=(id_prefix + transaction_hash).hex(),
+            id=format_transaction_id(self.expiry_height, sender, transaction_hash),
             sender=self.sender,
             nonce=self.nonce,
             expiry_height=self.expiry_height,

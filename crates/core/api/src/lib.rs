@@ -9,6 +9,7 @@ mod account;
 mod chain;
 mod encoded;
 mod history;
+mod id_text;
 pub mod limits;
 mod node;
 mod problem;
@@ -32,8 +33,9 @@ pub use encoded::Encoded;
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,
 };
+pub use id_text::TransactionIdText;
 pub use node::{NodeRole, NodeStatusResponse, StoredShardStatus};
-pub use problem::{Disposition, ErrorCode, Problem};
+pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
 pub use proof::{AccountProof, ChunkProof, ShardProof, TransactionProof};
 pub use query::{
     AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, ReadQuery, StatementOrder,

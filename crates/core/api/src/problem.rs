@@ -117,6 +117,8 @@ define_error_codes! {
     Internal = "internal", 500, Unknown, true;
     /// The nonce is too far above the used nonces.
     NonceTooHigh = "nonce_too_high", 422, NotAccepted, false;
+    /// No executed transaction has this id, which lacks check digits. Check the id.
+    TransactionNotFound = "transaction_not_found", 404, Unknown, false;
 }
 
 impl fmt::Display for ErrorCode {
@@ -125,11 +127,38 @@ impl fmt::Display for ErrorCode {
     }
 }
 
+/// The heights from `first` through `last`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[allow(missing_docs)]
+pub struct HeightRange {
+    #[schema(value_type = u64)]
+    pub first: Height,
+    #[schema(value_type = u64)]
+    pub last: Height,
+}
+
 /// The body of every error response, and the error of one item of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{code}: {detail}")]
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(init = derive_type)]
 pub struct Problem {
+    /// The URI of the problem type: `urn:basalt:problem:` and `code`.
+    #[serde(default)]
+    #[borsh(skip)]
+    #[schema(value_type = String, required = true)]
+    pub r#type: Box<str>,
     /// The cause. Programs should match on this field.
     pub code: ErrorCode,
     /// Summary of `code`.
@@ -149,6 +178,9 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub height: Option<Height>,
+    /// For a statement or a stream: the heights that no node that answered retains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_heights: Option<Box<HeightRange>>,
     /// For `account_not_found` on request: proves the number of accounts in the shard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
@@ -158,7 +190,8 @@ pub struct Problem {
 impl Problem {
     /// Builds a problem whose other fields follow from `code`.
     pub fn new(code: ErrorCode, detail: impl fmt::Display) -> Self {
-        Self {
+        let mut problem = Self {
+            r#type: Box::default(),
             code,
             title: code.get_title().to_owned(),
             status: code.get_http_status(),
@@ -167,8 +200,15 @@ impl Problem {
             retryable: code.is_retryable(),
             retry_after_ms: code.is_retryable().then_some(RETRY_AFTER_MS),
             height: None,
+            missing_heights: None,
             proof: None,
-        }
+        };
+        problem.derive_type();
+        problem
+    }
+
+    fn derive_type(&mut self) {
+        self.r#type = ["urn:basalt:problem:", self.code.as_str()].concat().into();
     }
 
     /// Sets the height that the problem describes.
@@ -186,6 +226,13 @@ mod tests {
         for code in ErrorCode::ALL {
             assert_eq!(serde_json::to_value(code).unwrap(), code.as_str());
         }
+    }
+
+    #[test]
+    fn has_a_type_in_json_and_after_binary_decoding() {
+        let bytes = borsh::to_vec(&Problem::new(ErrorCode::NonceUsed, "")).unwrap();
+        let json = serde_json::to_value(borsh::from_slice::<Problem>(&bytes).unwrap()).unwrap();
+        assert_eq!(json["type"], "urn:basalt:problem:nonce_used");
     }
 
     #[test]

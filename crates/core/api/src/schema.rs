@@ -25,7 +25,7 @@ define_text_schema! {
     Hash, "^[0-9a-fA-F]{64}$", "A BLAKE3 hash.";
     PublicKey, "^[0-9a-fA-F]{64}$", "An Ed25519 public key.";
     Signature, "^[0-9a-fA-F]{128}$", "An Ed25519 signature.";
-    TransactionId, "^[0-9a-fA-F]{96}$", "Expiry height (8 bytes), sender (8 bytes) and hash of a transaction.";
+    TransactionId, "^[0-9a-fA-F]{96}([0-9a-fA-F]{8})?$", "Expiry height (8 bytes), sender (8 bytes) and hash of a transaction, then their CRC-32, which is optional on input.";
     Encoded, "^([0-9a-fA-F]{2})*$", "The canonical binary encoding of a value, in hexadecimal.";
     Cursor, "^[0-9]+-[0-9]+$", "A position in the history of a shard. It is valid on every node.";
     DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full)$", "Why a transaction only used its nonce.";

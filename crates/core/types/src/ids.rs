@@ -16,6 +16,8 @@ pub enum ParseError {
     AccountFormat,
     #[error("the check digits of the account id do not match its number")]
     AccountCheckDigits,
+    #[error("check the id: the check digits of the transaction id do not match its other digits")]
+    TransactionCheckDigits,
     #[error("reference has {byte_count} bytes, the limit is {max_bytes}")]
     ReferenceTooLong { byte_count: usize, max_bytes: usize },
 }

@@ -122,7 +122,8 @@ pub struct SignedTransaction {
 }
 
 /// Identifies a transaction. The sender routes a lookup to its shard, and the expiry height bounds
-/// the history that can hold it. The text form is 96 hexadecimal digits of the big-endian fields.
+/// the history that can hold it. The text form is 96 hexadecimal digits of the big-endian fields,
+/// followed by 8 check digits, which are optional on input.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -133,9 +134,24 @@ pub struct TransactionId {
     pub hash: Hash,
 }
 
+impl TransactionId {
+    /// Length of the text form without the check digits.
+    pub const FIELD_DIGIT_COUNT: usize = 96;
+
+    /// Returns the CRC-32 of the big-endian fields.
+    fn compute_checksum(&self) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.expiry_height.0.to_be_bytes());
+        hasher.update(&self.from.0.to_be_bytes());
+        hasher.update(&self.hash.0);
+        hasher.finalize()
+    }
+}
+
 impl fmt::Display for TransactionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}{:016x}{}", self.expiry_height.0, self.from.0, self.hash)
+        write!(formatter, "{:016x}{:016x}{}", self.expiry_height.0, self.from.0, self.hash)?;
+        write!(formatter, "{:08x}", self.compute_checksum())
     }
 }
 
@@ -143,13 +159,19 @@ impl FromStr for TransactionId {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let bytes: [u8; 48] = parse_hex(text)?;
-        let (words, _) = bytes.as_chunks::<8>();
-        Ok(Self {
-            expiry_height: Height(u64::from_be_bytes(words[0])),
-            from: AccountId(u64::from_be_bytes(words[1])),
-            hash: Hash(*bytes.last_chunk().expect("48 bytes end with 32 bytes")),
-        })
+        if text.len() == Self::FIELD_DIGIT_COUNT {
+            let bytes: [u8; 48] = parse_hex(text)?;
+            let (words, _) = bytes.as_chunks::<8>();
+            return Ok(Self {
+                expiry_height: Height(u64::from_be_bytes(words[0])),
+                from: AccountId(u64::from_be_bytes(words[1])),
+                hash: Hash(*bytes.last_chunk().expect("48 bytes end with 32 bytes")),
+            });
+        }
+        let bytes: [u8; 52] = parse_hex(text)?;
+        let id: Self = text[..Self::FIELD_DIGIT_COUNT].parse()?;
+        let is_intact = bytes.ends_with(&id.compute_checksum().to_be_bytes());
+        is_intact.then_some(id).ok_or(ParseError::TransactionCheckDigits)
     }
 }
 

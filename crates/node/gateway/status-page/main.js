@@ -171,9 +171,9 @@ async function describeAccount(id) {
 
 async function describeId(id) {
   state.genesis ??= await fetchJson("genesis");
-  if (/^[0-9a-f]{96}$/i.test(id)) return describeTransaction(id);
+  if (/^[0-9a-f]{96}([0-9a-f]{8})?$/i.test(id)) return describeTransaction(id);
   if (/^BP\d\d-\d+$/i.test(id)) return describeAccount(id);
-  throw new Error("Expected a transaction id of 96 hexadecimal digits, or an account such as BP95-1.");
+  throw new Error("Expected a transaction id of 104 hexadecimal digits, or an account such as BP95-1.");
 }
 
 async function showLookup(id) {

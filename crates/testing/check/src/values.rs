@@ -123,7 +123,7 @@ impl ParseText for TransactionId {
         Some(Self {
             expiry_height: u64::from_str_radix(text.get(..16)?, 16).ok()?,
             from: Account(u64::from_str_radix(text.get(16..32)?, 16).ok()?),
-            hash: Hash::parse_text(text.get(32..)?)?,
+            hash: Hash::parse_text(text.get(32..96)?)?,
         })
     }
 }
