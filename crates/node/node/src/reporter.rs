@@ -75,6 +75,9 @@ fn log_event(event: &Event) {
             let cause = <&str>::from(cause);
             info!(shard = shard.0, height = height.0, cause, is_producer, "chunk omitted");
         }
+        Event::ChunkBuildFailed { shard, height, error } => {
+            warn!(shard = shard.0, height = height.0, %error, "chunk not built")
+        }
         Event::RoundEntered { height, round } => {
             info!(height = height.0, round = round.0, "round entered")
         }

@@ -101,7 +101,9 @@ impl ProtocolMetrics {
             Event::RollbackDetected => &self.detected_rollbacks,
             Event::SnapshotInstalled { .. } => &self.installed_snapshots,
             Event::InvalidChunkFinalized { .. } => &self.invalid_chunks,
-            Event::ChunkApplied { .. } | Event::CreditDetailsStored { .. } => return,
+            Event::ChunkApplied { .. }
+            | Event::ChunkBuildFailed { .. }
+            | Event::CreditDetailsStored { .. } => return,
         };
         counter.inc();
     }

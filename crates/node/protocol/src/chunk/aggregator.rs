@@ -9,6 +9,8 @@ use basalt_types::{
 };
 
 use crate::consensus::tally::{Aggregation, Tally};
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::HeightJobResult;
 use crate::{HeightMessage, HeightStep, OmissionCause, driver::context::Context};
 
 struct AnnouncedChunk {
@@ -43,13 +45,13 @@ impl Aggregator {
 
     pub fn handle_announcement(
         &mut self,
-        context: &Context,
+        chain: &HeightContext,
         from: ValidatorId,
         header: ChunkHeader,
         seat_count: u16,
         witness_bytes: u32,
     ) {
-        let duties = context.head.duties();
+        let duties = chain.head.duties();
         if self.announced.is_none()
             && from == duties.get_chunk_producer(self.shard)
             && let Some(committee) = duties.find_committee(self.shard, seat_count).cloned()
@@ -90,7 +92,7 @@ impl Aggregator {
         if let Some(chunk) = &self.certified {
             self.first_unsent_round = self.first_unsent_round.max(round);
             while self.first_unsent_round <= round.next() {
-                let proposer = context.head.duties().get_proposer(self.first_unsent_round);
+                let proposer = context.chain.head.duties().get_proposer(self.first_unsent_round);
                 context.send_at_height(
                     [proposer],
                     HeightMessage::CertifiedChunk(Box::new(chunk.clone())),
@@ -108,15 +110,13 @@ impl Aggregator {
                 }
             }
             let shard = self.shard;
-            announced.tally.start_aggregation(context, move |node, output| {
-                let aggregator =
-                    node.current.aggregators.get_mut(&shard).expect("the height has not changed");
-                aggregator.finish_aggregation(&mut node.context, output);
+            announced.tally.start_aggregation(context, move |output| {
+                HeightJobResult::EndorsementsAggregated(shard, output)
             });
         }
     }
 
-    fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
+    pub fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
         if let Some(announced) = &mut self.announced
             && let Some(verified) = announced.tally.finish_aggregation(context, output)
         {

@@ -29,10 +29,11 @@ const PINGED_RELAY_COUNT: usize = 2 * MAX_UNPROTECTED_PARTS;
 
 /// Measures the relays of `shard` just before they are needed.
 pub(crate) fn ping_relays(context: &mut Context, shard: ShardId) {
-    if context.config.route_by_round_trip && context.height_start > context.now {
+    if context.chain.config.route_by_round_trip && context.chain.height_start > context.timers.now()
+    {
         let mut relays =
-            BTreeSet::from_iter(context.head.duties().get_relays(shard, PINGED_RELAY_COUNT));
-        relays.remove(&context.identity().id);
+            BTreeSet::from_iter(context.chain.head.duties().get_relays(shard, PINGED_RELAY_COUNT));
+        relays.remove(&context.chain.identity().id);
         relays.into_iter().for_each(|relay| context.send_ping(relay));
     }
 }
@@ -54,7 +55,7 @@ pub(crate) struct Distribution {
 impl Distribution {
     pub fn start(context: &mut Context, parts: Vec<Arc<WitnessPart>>, plan: Plan) -> Self {
         let manifest = parts[0].manifest;
-        let duties = context.head.duties();
+        let duties = context.chain.head.duties();
         let committee = duties
             .find_committee(manifest.shard, manifest.seat_count)
             .expect("the plan uses a genesis size");
@@ -67,7 +68,7 @@ impl Distribution {
         unsent_indexes.sort_by_key(|&index| {
             let relay = relays[index];
             Reverse((
-                context.acknowledgement_history.is_unreliable(relay),
+                context.chain.acknowledgement_history.is_unreliable(relay),
                 context.get_latency_class(relay),
             ))
         });
@@ -76,12 +77,16 @@ impl Distribution {
             parts,
             unsent_indexes,
             send_times: Vec::new(),
-            confirmation_timeout: context.scale_ms(min_timeout_ms).max(plan.typical_latency / 2),
+            confirmation_timeout: context
+                .timers
+                .scale_ms(min_timeout_ms)
+                .max(plan.typical_latency / 2),
             confirmation_deadlines: BTreeMap::new(),
             pull_candidates: members.iter().copied().collect(),
             remaining_pull_count: MAX_PULLED_WITNESS_COUNT * data_part_count,
         };
-        if manifest.layout.witness_bytes as usize * members.len() <= context.config.max_direct_bytes
+        if manifest.layout.witness_bytes as usize * members.len()
+            <= context.chain.config.max_direct_bytes
         {
             (0..data_part_count)
                 .for_each(|index| distribution.send_part(context, &members, index, false));
@@ -95,7 +100,7 @@ impl Distribution {
                 as u32;
             // A random phase keeps the parts of different shards from leaving together.
             let interval = plan.pacing_time / part_count;
-            let first_time = context.now + interval.mul_f64(context.rng.random());
+            let first_time = context.timers.now() + interval.mul_f64(context.rng.random());
             let compute_send_time = |index| first_time + interval * index;
             distribution.send_times = (0..part_count).rev().map(compute_send_time).collect();
             distribution.poll(context);
@@ -121,21 +126,25 @@ impl Distribution {
             missing[..part_count]
                 .iter()
                 .for_each(|&index| self.send_part(context, &[from], index, false));
-            context.report_event(Event::PartsResent { part_count, is_pulled: true });
+            context.outbox.report_event(Event::PartsResent { part_count, is_pulled: true });
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        while self.send_times.pop_if(|send_time| context.is_due(*send_time)).is_some() {
+        while self
+            .send_times
+            .pop_if(|send_time| context.timers.poll_deadline(*send_time).is_ready())
+            .is_some()
+        {
             self.relay_parts(context, 1);
         }
         let part_count = self
             .confirmation_deadlines
-            .extract_if(.., |_, deadline| context.is_due(*deadline))
+            .extract_if(.., |_, deadline| context.timers.poll_deadline(*deadline).is_ready())
             .count();
         if part_count > 0 {
             self.relay_parts(context, part_count);
-            context.report_event(Event::PartsResent { part_count, is_pulled: false });
+            context.outbox.report_event(Event::PartsResent { part_count, is_pulled: false });
         }
     }
 
@@ -143,16 +152,16 @@ impl Distribution {
         for _ in 0..part_count {
             let Some(index) = self.unsent_indexes.pop() else { return };
             let relay = self.relays[index];
-            let get_region = |id| context.head.topology().get_region_index(id);
-            let is_local = get_region(relay) == get_region(context.identity().id);
-            let remote_round_trip = context.scale_ms(REMOTE_ROUND_TRIP_MS);
+            let get_region = |id| context.chain.head.topology().get_region_index(id);
+            let is_local = get_region(relay) == get_region(context.chain.identity().id);
+            let remote_round_trip = context.timers.scale_ms(REMOTE_ROUND_TRIP_MS);
             let round_trip = match context.get_round_trip(relay) {
                 Some(measured) => measured.min(remote_round_trip),
                 None if is_local => Duration::ZERO,
                 None => remote_round_trip,
             };
-            let deadline = context.now + self.confirmation_timeout + round_trip;
-            context.is_due(deadline);
+            let deadline = context.timers.now() + self.confirmation_timeout + round_trip;
+            context.timers.arm_timer(deadline);
             self.confirmation_deadlines.insert(index, deadline);
             self.send_part(context, &[relay], index, true);
         }

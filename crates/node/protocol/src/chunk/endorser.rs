@@ -10,7 +10,9 @@ use basalt_types::{
 };
 use bytes::Bytes;
 
-use crate::driver::context::{Context, HeightJob};
+use crate::driver::context::Context;
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::{HeightJob, HeightJobResult, JobResult};
 use crate::{HeightMessage, HeightStep, Lane, Manifest, WitnessPart, decode_witness};
 
 /// Time from a witness's latest part until a member pulls the missing ones.
@@ -33,11 +35,16 @@ struct Slot {
 impl Slot {
     fn new(context: &Context, part: &WitnessPart) -> Option<Self> {
         let (manifest, duties, own_id) =
-            (part.manifest, context.head.duties(), context.identity().id);
+            (part.manifest, context.chain.head.duties(), context.chain.identity().id);
         let committee = duties.find_committee(manifest.shard, manifest.seat_count)?;
-        let is_valid = manifest.height == context.height()
-            && context.head.state().check_replication(&context.spec, manifest.shard).is_ok()
-            && part.verify_manifest(&context.spec, duties.get_chunk_producer(manifest.shard));
+        let is_valid = manifest.height == context.chain.height()
+            && context
+                .chain
+                .head
+                .state()
+                .check_replication(&context.chain.spec, manifest.shard)
+                .is_ok()
+            && part.verify_manifest(&context.chain.spec, duties.get_chunk_producer(manifest.shard));
         let recipients = context.sort_distant_first(committee.iter_validators());
         let parts = (committee.count_seats(own_id) > 0).then(BTreeMap::new);
         is_valid.then_some(Self {
@@ -50,15 +57,15 @@ impl Slot {
     }
 
     /// Returns true once for each index that the duties assign to this node.
-    fn take_relay_duty(&mut self, context: &Context, index: u16) -> bool {
+    fn take_relay_duty(&mut self, chain: &HeightContext, index: u16) -> bool {
         let list_duties = || {
-            let relays = context
+            let relays = chain
                 .head
                 .duties()
                 .get_relays(self.manifest.shard, self.manifest.layout.count_parts());
             (0..)
                 .zip(relays)
-                .filter(|&(_, relay)| relay == context.identity().id)
+                .filter(|&(_, relay)| relay == chain.identity().id)
                 .map(|(index, _)| index)
                 .collect()
         };
@@ -83,7 +90,7 @@ impl Endorser {
         should_relay: bool,
     ) {
         let shard = part.manifest.shard;
-        if context.now >= context.get_witness_expiry() {
+        if context.timers.now() >= context.get_witness_expiry() {
             return;
         }
         let slot = match self.slots.entry(shard) {
@@ -102,19 +109,21 @@ impl Endorser {
             return;
         }
         let should_relay = should_relay
-            && from == context.head.duties().get_chunk_producer(shard)
-            && slot.take_relay_duty(context, part.index);
+            && from == context.chain.head.duties().get_chunk_producer(shard)
+            && slot.take_relay_duty(&context.chain, part.index);
         let is_needed = slot.parts.as_ref().is_some_and(|parts| !parts.contains_key(&part.index));
         if !should_relay && !is_needed {
             return;
         }
         // Members may check the signature of this very copy, so a relay must check it too.
-        if !part.verify_bytes() || (should_relay && !part.verify_manifest(&context.spec, from)) {
+        if !part.verify_bytes()
+            || (should_relay && !part.verify_manifest(&context.chain.spec, from))
+        {
             return context.ban_peer(from, "invalid witness part");
         }
-        self.last_arrival = context.now;
+        self.last_arrival = context.timers.now();
         if is_needed {
-            self.incomplete_witnesses.insert(shard, context.now);
+            self.incomplete_witnesses.insert(shard, context.timers.now());
         }
         if should_relay {
             context.send_at_height([from], HeightMessage::PartRelayed { shard, index: part.index });
@@ -135,19 +144,19 @@ impl Endorser {
 
     pub fn poll(&mut self, context: &mut Context) {
         if self.incomplete_witnesses.is_empty()
-            || !context.has_elapsed(self.last_arrival, PULL_IDLE_MS)
-            || context.now >= context.get_witness_expiry()
+            || context.timers.poll_delay(self.last_arrival, PULL_IDLE_MS).is_pending()
+            || context.timers.now() >= context.get_witness_expiry()
         {
             return;
         }
         self.incomplete_witnesses.retain(|&shard, latest_arrival| {
-            let is_due = context.has_elapsed(*latest_arrival, PULL_DELAY_MS);
+            let is_due = context.timers.poll_delay(*latest_arrival, PULL_DELAY_MS).is_ready();
             if is_due && let Slot { manifest, parts: Some(parts), .. } = &self.slots[&shard] {
                 let held_parts = Bitmap::from_indexes(
                     manifest.layout.count_parts(),
                     parts.keys().map(|&index| index.into()),
                 );
-                let producer = context.head.duties().get_chunk_producer(shard);
+                let producer = context.chain.head.duties().get_chunk_producer(shard);
                 context
                     .send_at_height([producer], HeightMessage::PartRequest { shard, held_parts });
             }
@@ -163,7 +172,8 @@ fn start_validation(context: &mut Context, manifest: Manifest, parts: BTreeMap<u
         input_bytes: manifest.layout.witness_bytes as usize,
         deadline: context.get_witness_expiry(),
     };
-    let (chunk_context, identity) = (context.head.get_chunk_context(), context.identity().clone());
+    let (chunk_context, identity) =
+        (context.chain.head.get_chunk_context(), context.chain.identity().clone());
     let work = move || {
         let witness = decode_witness(manifest.layout, &parts).ok_or("the parts do not decode")?;
         let chunk =
@@ -175,19 +185,15 @@ fn start_validation(context: &mut Context, manifest: Manifest, parts: BTreeMap<u
         let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
         Ok(ValidatedChunk { chunk, pointer, share })
     };
-    context.spawn_height_job(job, work, move |node, result| match result {
-        Ok(validated) => {
-            node.context.report_step(HeightStep::WitnessValidated);
-            node.endorsement_writer.pending.push(validated);
-        }
-        Err(reason) => {
-            let producer = node.context.head.duties().get_chunk_producer(manifest.shard);
-            node.context.ban_peer(producer, format!("invalid witness: {reason}"));
-        }
-    });
+    context
+        .outbox
+        .spawn_height_job(job, move || HeightJobResult::WitnessValidated(manifest.shard, work()));
 }
 
-struct ValidatedChunk {
+/// Endorsements whose chunks are on disk.
+pub(crate) type DurableEndorsements = Vec<(ShardId, ChunkPointer, SignatureShare)>;
+
+pub(crate) struct ValidatedChunk {
     chunk: Chunk,
     pointer: ChunkPointer,
     share: SignatureShare,
@@ -201,8 +207,27 @@ pub(crate) struct EndorsementWriter {
 }
 
 impl EndorsementWriter {
+    /// Queues a valid chunk of `shard` for the next write, or bans the producer of an invalid one.
+    pub fn finish_validation(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        result: Result<ValidatedChunk, String>,
+    ) {
+        match result {
+            Ok(validated) => {
+                context.report_step(HeightStep::WitnessValidated);
+                self.pending.push(validated);
+            }
+            Err(reason) => {
+                let producer = context.chain.head.duties().get_chunk_producer(shard);
+                context.ban_peer(producer, format!("invalid witness: {reason}"));
+            }
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context) {
-        self.pending.retain(|validated| validated.pointer.height == context.height());
+        self.pending.retain(|validated| validated.pointer.height == context.chain.height());
         if self.is_writing || self.pending.is_empty() {
             return;
         }
@@ -214,26 +239,22 @@ impl EndorsementWriter {
                 store.endorsed_chunks().put((chunk.header.shard, pointer), &chunk)?;
                 endorsements.push((chunk.header.shard, pointer, share));
             }
-            store.endorsed_chunks().sync().map(|()| endorsements)
+            store.endorsed_chunks().sync().map(|()| JobResult::EndorsedChunksWritten(endorsements))
         };
-        context.spawn_job(
-            Lane::EndorsementDisk,
-            "write_endorsed_chunks",
-            work,
-            |node, endorsements| {
-                node.endorsement_writer.is_writing = false;
-                let context = &mut node.context;
-                for (shard, ChunkPointer { height, hash: chunk_hash }, share) in endorsements {
-                    if height == context.height() {
-                        let aggregators = context.head.duties().get_aggregators(shard);
-                        context.send_at_height(
-                            aggregators,
-                            HeightMessage::Endorsement { shard, chunk_hash, share },
-                        );
-                        context.report_step(HeightStep::EndorsementSent);
-                    }
-                }
-            },
-        );
+        context.outbox.spawn_job(Lane::EndorsementDisk, "write_endorsed_chunks", work);
+    }
+
+    pub fn finish_write(&mut self, context: &mut Context, endorsements: DurableEndorsements) {
+        self.is_writing = false;
+        for (shard, ChunkPointer { height, hash: chunk_hash }, share) in endorsements {
+            if height == context.chain.height() {
+                let aggregators = context.chain.head.duties().get_aggregators(shard);
+                context.send_at_height(
+                    aggregators,
+                    HeightMessage::Endorsement { shard, chunk_hash, share },
+                );
+                context.report_step(HeightStep::EndorsementSent);
+            }
+        }
     }
 }

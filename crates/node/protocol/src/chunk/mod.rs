@@ -19,6 +19,6 @@ pub use coding::{
     Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
 pub(crate) use distribution::ping_relays;
-pub(crate) use endorser::{EndorsementWriter, Endorser};
+pub(crate) use endorser::{DurableEndorsements, EndorsementWriter, Endorser, ValidatedChunk};
 pub(crate) use planner::Planner;
-pub(crate) use producer::Producer;
+pub(crate) use producer::{PreparedChunk, Producer};

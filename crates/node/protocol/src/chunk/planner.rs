@@ -12,6 +12,8 @@ use super::network_load::NetworkLoad;
 use super::redundancy::{Redundancy, RedundancyEstimator, count_omissions};
 use super::schedule::{LEAD_TARGET_TIME, Schedule};
 use crate::driver::context::Context;
+use crate::driver::height_context::HeightContext;
+use crate::driver::timers::Timers;
 
 /// For this many blocks after congestion, it still explains a few omissions.
 const CONGESTION_MEMORY_BLOCKS: u64 = 8;
@@ -51,14 +53,14 @@ pub(crate) struct Planner {
 }
 
 impl Planner {
-    pub fn new(context: &Context, shard: ShardId) -> Self {
-        let estimator = RedundancyEstimator::new(context, shard);
+    pub fn new(chain: &HeightContext, shard: ShardId) -> Self {
+        let estimator = RedundancyEstimator::new(chain, shard);
         Self {
             shard,
-            timeout_ms: context.spec.parameters().endorsement_timeout_ms.into(),
-            budget: Budget::new(context.config.max_chunk_bytes),
+            timeout_ms: chain.spec.parameters().endorsement_timeout_ms.into(),
+            budget: Budget::new(chain.config.max_chunk_bytes),
             schedule: Schedule::default(),
-            redundancy: estimator.choose_redundancy(context),
+            redundancy: estimator.choose_redundancy(chain),
             estimator,
             typical_time: 0.0,
             congested_until: Height(0),
@@ -68,13 +70,13 @@ impl Planner {
     pub fn get_plan(&self, context: &Context) -> Plan {
         Plan {
             byte_budget: self.byte_budget(),
-            part_bytes: context.config.part_bytes.min(if self.schedule.is_paced() {
+            part_bytes: context.chain.config.part_bytes.min(if self.schedule.is_paced() {
                 self.byte_budget() / PACED_PART_COUNT
             } else {
                 usize::MAX
             }),
             redundancy: self.redundancy,
-            build_time: self.estimate_build_time(context),
+            build_time: self.estimate_build_time(&context.timers),
             pacing_time: self.convert_time(self.schedule.pacing_time),
             lead_time: self.lead_time(),
             typical_latency: self.convert_time(self.typical_time),
@@ -90,9 +92,9 @@ impl Planner {
     }
 
     /// Takes note of the size of the current chunk, which a block that omits it will not show.
-    pub fn observe_announcement(&mut self, context: &Context, witness_bytes: u32) {
+    pub fn observe_announcement(&mut self, chain: &HeightContext, witness_bytes: u32) {
         // After an omission the size includes a backlog.
-        if count_omissions(context, self.shard) == 0 {
+        if count_omissions(chain, self.shard) == 0 {
             self.budget.record_announcement(witness_bytes);
         }
     }
@@ -106,16 +108,17 @@ impl Planner {
             return;
         }
         // Nor does a block whose times a stalling proposer measured, unless most validators are late.
-        if !context.acknowledgement_history.is_unreliable(block.header.proposer)
-            || context.acknowledgement_history.compute_missing_share(&context.spec) >= 0.5
+        if !context.chain.acknowledgement_history.is_unreliable(block.header.proposer)
+            || context.chain.acknowledgement_history.compute_missing_share(&context.chain.spec)
+                >= 0.5
         {
-            let feedback = self.collect_feedback(context, block);
+            let feedback = self.collect_feedback(&context.chain, block);
             self.typical_time = feedback.lead_time + feedback.load.median_time;
             self.update_schedule(context, &feedback);
-            self.update_estimator(context, &feedback.load);
+            self.update_estimator(&context.chain, &feedback.load);
             self.budget.update(&feedback, self.schedule.lead_time);
         }
-        let new = self.estimator.choose_redundancy(context);
+        let new = self.estimator.choose_redundancy(&context.chain);
         let old = std::mem::replace(&mut self.redundancy, new);
         // More redundancy gives smaller chunks rather than more load.
         self.budget.scale((old.count_copies() / new.count_copies()).min(1.0));
@@ -125,13 +128,13 @@ impl Planner {
         Duration::from_millis((time.min(1.0) * self.timeout_ms) as u64)
     }
 
-    fn estimate_build_time(&self, context: &Context) -> Duration {
-        context.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(self.budget.get_used_bytes() / 1e6)
+    fn estimate_build_time(&self, timers: &Timers) -> Duration {
+        timers.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(self.budget.get_used_bytes() / 1e6)
     }
 
-    fn collect_feedback(&mut self, context: &Context, block: &Block) -> Feedback {
-        let is_running = |&shard: &ShardId| !context.head.ledger().is_stalled(shard);
-        let running_count = context.spec.iter_shards().filter(is_running).count();
+    fn collect_feedback(&mut self, chain: &HeightContext, block: &Block) -> Feedback {
+        let is_running = |&shard: &ShardId| !chain.head.ledger().is_stalled(shard);
+        let running_count = chain.spec.iter_shards().filter(is_running).count();
         let load = NetworkLoad::measure(block, running_count, self.timeout_ms);
         let mut own_time = 0.0;
         if let Some(chunk) = block.body.find_chunk(self.shard) {
@@ -143,11 +146,11 @@ impl Planner {
             own_time = own_time.min(LEAD_TARGET_TIME);
         }
         Feedback {
-            omission_count: count_omissions(context, self.shard),
+            omission_count: count_omissions(chain, self.shard),
             slow_time: own_time.max(load.estimate_slow_time()),
             lead_time: self.schedule.lead_time,
             is_near_capacity: load.is_congested() || self.schedule.has_long_lead(),
-            has_missing_stake: context.acknowledgement_history.compute_missing_share(&context.spec)
+            has_missing_stake: chain.acknowledgement_history.compute_missing_share(&chain.spec)
                 > MAX_HARMLESS_MISSING_SHARE,
             load,
         }
@@ -160,9 +163,9 @@ impl Planner {
             _ => true,
         };
         // The head's chunk has to be applied before the next one is built.
-        let ready_at = context.now + 2 * self.estimate_build_time(context);
-        let max_lead = context.scale_ms(context.config.max_lead_ms.into());
-        let max_lead = max_lead.min(context.height_start.saturating_sub(ready_at));
+        let ready_at = context.timers.now() + 2 * self.estimate_build_time(&context.timers);
+        let max_lead = context.timers.scale_ms(context.chain.config.max_lead_ms.into());
+        let max_lead = max_lead.min(context.chain.height_start.saturating_sub(ready_at));
         self.schedule.update_lead(
             // A shard with a backlog takes all the lead that it can get.
             feedback.slow_time.max(f64::from(has_backlog)),
@@ -171,8 +174,8 @@ impl Planner {
         self.schedule.update_pacing(&feedback.load);
     }
 
-    fn update_estimator(&mut self, context: &Context, load: &NetworkLoad) {
-        let height = context.head.height();
+    fn update_estimator(&mut self, chain: &HeightContext, load: &NetworkLoad) {
+        let height = chain.head.height();
         if load.is_congested() {
             self.congested_until = height.saturating_add(CONGESTION_MEMORY_BLOCKS);
         }
@@ -182,6 +185,6 @@ impl Planner {
         } else {
             height <= self.congested_until
         };
-        self.estimator.observe_block(context, (!may_be_overloaded).then_some(load.omitted_share));
+        self.estimator.observe_block(chain, (!may_be_overloaded).then_some(load.omitted_share));
     }
 }

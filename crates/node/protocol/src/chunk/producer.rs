@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::{BuiltChunk, build_chunk};
+use basalt_runtime::{BuildError, BuiltChunk, build_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
-use crate::driver::context::{Context, HeightJob};
+use crate::driver::context::Context;
+use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::driver::timers::Timers;
 use crate::replica::Replica;
 use crate::{
     Event, HeightMessage, HeightStep, Manifest, Message, OmissionCause, PartLayout, WitnessPart,
@@ -17,6 +19,9 @@ const REBUILD_DELAY_MS: u32 = 40;
 /// Time from the start of the height at which results are sent even without a certificate.
 const RESULT_DELAY_MS: u32 = 450;
 
+/// A chunk with the parts of its witness.
+pub(crate) type PreparedChunk = (BuiltChunk, Vec<Arc<WitnessPart>>);
+
 /// This validator's turn as the chunk producer of one shard.
 pub(crate) struct Producer {
     shard: ShardId,
@@ -24,19 +29,22 @@ pub(crate) struct Producer {
     next_attempt: Option<std::time::Duration>,
     /// Why no chunk has been built so far.
     pub omission_cause: Option<OmissionCause>,
+    /// The error of the latest attempt to build, if that failed.
+    pub build_error: Option<BuildError>,
     /// A chunk that waits for its send time.
-    prepared: Option<(BuiltChunk, Vec<Arc<WitnessPart>>)>,
+    prepared: Option<PreparedChunk>,
     pub distribution: Option<Distribution>,
     /// The body and the receipts. They wait so that they do not compete with witness parts.
     results: Vec<(Vec<ValidatorId>, Message)>,
 }
 
 impl Producer {
-    pub fn new(context: &Context, shard: ShardId) -> Self {
+    pub fn new(timers: &Timers, shard: ShardId) -> Self {
         Self {
             shard,
-            next_attempt: Some(context.now),
+            next_attempt: Some(timers.now()),
             omission_cause: Some(OmissionCause::ProducerRecovering),
+            build_error: None,
             prepared: None,
             distribution: None,
             results: Vec::new(),
@@ -50,11 +58,15 @@ impl Producer {
 
     pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
         let plan = replica.planner.get_plan(context);
-        let send_time = context.height_start.saturating_sub(plan.lead_time);
-        if let Some((built, parts)) = self.prepared.take_if(|_| context.is_due(send_time)) {
+        let send_time = context.chain.height_start.saturating_sub(plan.lead_time);
+        if let Some((built, parts)) =
+            self.prepared.take_if(|_| context.timers.poll_deadline(send_time).is_ready())
+        {
             self.send_chunk(context, replica, built, parts);
         }
-        if !self.results.is_empty() && context.has_elapsed(context.height_start, RESULT_DELAY_MS) {
+        if !self.results.is_empty()
+            && context.timers.poll_delay(context.chain.height_start, RESULT_DELAY_MS).is_ready()
+        {
             self.send_results(context);
         }
         if let Some(distribution) = &mut self.distribution {
@@ -62,24 +74,25 @@ impl Producer {
         }
         let Some(next_attempt) = self.next_attempt else { return };
         // A chunk that starts in the second half of the window would only delay the others.
-        let latest_start = (context.height_start + context.get_endorsement_deadline()) / 2;
+        let latest_start =
+            (context.chain.height_start + context.chain.get_endorsement_deadline()) / 2;
         // Building ends at the send time, which leaves the whole window to the committee.
         let earliest_start = send_time.saturating_sub(plan.build_time);
-        if !context.is_due(next_attempt.max(earliest_start)) {
+        if context.timers.poll_deadline(next_attempt.max(earliest_start)).is_pending() {
             return;
         }
-        if context.now > latest_start {
+        if context.timers.now() > latest_start {
             if self.omission_cause == Some(OmissionCause::ProducerRecovering) {
                 self.omission_cause = Some(OmissionCause::ProducerBehind);
             }
             return;
         }
-        if context.head.state().check_replication(&context.spec, self.shard).is_err() {
+        if context.chain.head.state().check_replication(&context.chain.spec, self.shard).is_err() {
             (self.omission_cause, self.next_attempt) = (Some(OmissionCause::UnderReplicated), None);
             return;
         }
         self.omission_cause = Some(OmissionCause::ProducerBehind);
-        if replica.follower.is_current(context) {
+        if replica.follower.is_current(&context.chain) {
             self.next_attempt = None;
             self.start_build(context, replica);
         }
@@ -87,63 +100,64 @@ impl Producer {
 
     fn start_build(&self, context: &mut Context, replica: &mut Replica) {
         let (shard, height, plan) =
-            (self.shard, context.height(), replica.planner.get_plan(context));
+            (self.shard, context.chain.height(), replica.planner.get_plan(context));
         let batches = replica.receipts.list_inbox_batches();
         let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
         let (view, chunk_context) =
-            (replica.follower.view.clone(), context.head.get_chunk_context());
-        let (identity, has_hints) = (context.identity().clone(), context.config.signature_hints);
+            (replica.follower.view.clone(), context.chain.head.get_chunk_context());
+        let (identity, has_hints) =
+            (context.chain.identity().clone(), context.chain.config.signature_hints);
         let work = move || {
             let guard = view.read();
-            let state = &guard.as_ref()?.state;
             // The state moves on if the height is finalized while the job waits for the lock.
-            let is_current = state.summary() == chunk_context.ledger.shards()[shard.as_index()];
-            let build = || {
-                build_chunk(
-                    &chunk_context,
-                    state,
-                    &batches,
-                    &candidates,
-                    plan.byte_budget,
-                    has_hints,
-                )
-                .ok()
+            let parent_summary = chunk_context.ledger.shards()[shard.as_index()];
+            let Some(view) = guard.as_ref().filter(|view| view.state.summary() == parent_summary)
+            else {
+                return HeightJobResult::Expired;
             };
-            let mut built = is_current.then(build)??;
+            let result = build_chunk(
+                &chunk_context,
+                &view.state,
+                &batches,
+                &candidates,
+                plan.byte_budget,
+                has_hints,
+            );
             drop(guard);
-            let layout = PartLayout::new(built.witness.len(), plan.part_bytes);
-            let manifest =
-                Manifest { height, shard, seat_count: plan.redundancy.seat_count, layout };
-            let witness = std::mem::take(&mut built.witness);
-            Some((
-                built,
-                encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness),
-            ))
+            let encode_parts = |mut built: BuiltChunk| {
+                let layout = PartLayout::new(built.witness.len(), plan.part_bytes);
+                let manifest =
+                    Manifest { height, shard, seat_count: plan.redundancy.seat_count, layout };
+                let witness = std::mem::take(&mut built.witness);
+                let parts =
+                    encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness);
+                (built, parts)
+            };
+            HeightJobResult::ChunkBuilt(shard, result.map(encode_parts))
         };
-        context.spawn_height_job(
-            HeightJob::new_urgent("build_chunk"),
-            work,
-            move |node, output| {
-                let producer =
-                    node.current.producers.get_mut(&shard).expect("the height has not changed");
-                let context = &node.context;
-                match output {
-                    Some(prepared) => producer.prepared = Some(prepared),
-                    None => {
-                        producer.omission_cause = Some(OmissionCause::MissingReceipts);
-                        producer.next_attempt =
-                            Some(context.now + context.scale_ms(REBUILD_DELAY_MS));
+        context.outbox.spawn_height_job(HeightJob::new_urgent("build_chunk"), work);
+    }
+
+    pub fn finish_build(&mut self, timers: &Timers, result: Result<PreparedChunk, BuildError>) {
+        match result {
+            Ok(prepared) => (self.prepared, self.build_error) = (Some(prepared), None),
+            Err(error) => {
+                self.omission_cause = Some(match error {
+                    BuildError::MissingBatch(_) => OmissionCause::MissingReceipts,
+                    BuildError::StateMismatch(_) | BuildError::Execution(_) => {
+                        OmissionCause::BuildFailed
                     }
-                }
-            },
-        );
+                });
+                self.build_error = Some(error);
+                self.next_attempt = Some(timers.compute_deadline(REBUILD_DELAY_MS));
+            }
+        }
     }
 
     fn send_chunk(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-
         built: BuiltChunk,
         parts: Vec<Arc<WitnessPart>>,
     ) {
@@ -153,12 +167,12 @@ impl Producer {
         self.distribution =
             Some(Distribution::start(context, parts, replica.planner.get_plan(context)));
         let header = Box::new(built.chunk.header.clone());
-        let aggregators = context.head.duties().get_aggregators(shard);
+        let aggregators = context.chain.head.duties().get_aggregators(shard);
         let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
         context.send_at_height(aggregators, announcement.clone());
         context.report_step(HeightStep::ChunkBuilt);
         let transaction_count = built.chunk.body.transactions.len();
-        context.report_event(Event::ChunkProduced {
+        context.outbox.report_event(Event::ChunkProduced {
             shard,
             witness_bytes: witness_bytes as usize,
             transaction_count,
@@ -169,19 +183,20 @@ impl Producer {
             // The second producer needs the batch at once if the first one's chunk is omitted.
             let predict = |offset| {
                 context
+                    .chain
                     .head
                     .predict_chunk_producer(delivery.id.destination, height.saturating_add(offset))
             };
             self.results.push(([1, 2].map(predict).to_vec(), Message::Receipts(vec![delivery])));
         }
         let mut replicas =
-            context.sort_distant_first(context.spec.get_replicas(shard).iter().copied());
+            context.sort_distant_first(context.chain.spec.get_replicas(shard).iter().copied());
         self.results.push((replicas.clone(), Message::AtHeight(height, announcement)));
         let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
         if !applied.is_empty() {
             self.results.push((replicas.clone(), Message::Receipts(applied)));
         }
-        replicas.push(context.identity().id);
+        replicas.push(context.chain.identity().id);
         self.results.push((replicas, Message::Chunks(vec![Arc::new(built.chunk)])));
     }
 }

@@ -7,7 +7,7 @@
 use basalt_chain::CommitteeProfile;
 use basalt_types::{SeatDraw, ShardId};
 
-use crate::driver::context::Context;
+use crate::driver::height_context::HeightContext;
 
 /// The share of seats assumed to be late although their validators acknowledge on time.
 const BASE_LATE_SHARE: f64 = 0.04;
@@ -37,9 +37,9 @@ impl Redundancy {
 }
 
 /// Returns the number of blocks since the last chunk of `shard`.
-pub(super) fn count_omissions(context: &Context, shard: ShardId) -> u64 {
-    let last_chunk = context.head.ledger().shards()[shard.as_index()].last_chunk;
-    context.head.height().count_blocks_since(last_chunk.height)
+pub(super) fn count_omissions(chain: &HeightContext, shard: ShardId) -> u64 {
+    let last_chunk = chain.head.ledger().shards()[shard.as_index()].last_chunk;
+    chain.head.height().count_blocks_since(last_chunk.height)
 }
 
 pub(super) struct RedundancyEstimator {
@@ -51,10 +51,10 @@ pub(super) struct RedundancyEstimator {
 }
 
 impl RedundancyEstimator {
-    pub fn new(context: &Context, shard: ShardId) -> Self {
-        let genesis = context.spec.genesis();
+    pub fn new(chain: &HeightContext, shard: ShardId) -> Self {
+        let genesis = chain.spec.genesis();
         let mut sizes = &genesis.committee_sizes[..];
-        if let Some(seat_count) = context.config.fixed_seat_count {
+        if let Some(seat_count) = chain.config.fixed_seat_count {
             let index = sizes.partition_point(|size| size.seat_count < seat_count);
             sizes = &sizes[index.min(sizes.len() - 1)..][..1];
         }
@@ -65,13 +65,13 @@ impl RedundancyEstimator {
     }
 
     /// `omitted_share` is `None` if overload may explain the omissions of the head.
-    pub fn observe_block(&mut self, context: &Context, omitted_share: Option<f64>) {
+    pub fn observe_block(&mut self, chain: &HeightContext, omitted_share: Option<f64>) {
         self.unexplained_share =
             (UNEXPLAINED_DECAY * self.unexplained_share - UNEXPLAINED_DECREMENT).max(0.0);
         if let Some(omitted_share) = omitted_share {
             let tolerated_share =
-                TOLERATED_OMITTED_SHARE.max(1.0 / f64::from(context.spec.shard_count()));
-            let is_failing = count_omissions(context, self.shard) > 1;
+                TOLERATED_OMITTED_SHARE.max(1.0 / f64::from(chain.spec.shard_count()));
+            let is_failing = count_omissions(chain, self.shard) > 1;
             let excess_share =
                 if is_failing { 1.0 } else { (omitted_share - tolerated_share).max(0.0) };
             self.unexplained_share =
@@ -79,10 +79,10 @@ impl RedundancyEstimator {
         }
     }
 
-    pub fn choose_redundancy(&self, context: &Context) -> Redundancy {
-        let missing_share = context
+    pub fn choose_redundancy(&self, chain: &HeightContext) -> Redundancy {
+        let missing_share = chain
             .acknowledgement_history
-            .compute_missing_share(&context.spec)
+            .compute_missing_share(&chain.spec)
             .max(self.unexplained_share);
         let is_sufficient = |profile: &&CommitteeProfile| {
             profile.estimate_omission_risk(missing_share + BASE_LATE_SHARE) <= MAX_OMISSION_RISK
@@ -96,7 +96,7 @@ impl RedundancyEstimator {
         Redundancy {
             seat_count: profile.size.seat_count,
             member_count: profile.member_count,
-            spare_part_percent: context
+            spare_part_percent: chain
                 .config
                 .spare_part_percent
                 .max((SPARE_PERCENT_PER_SHARE * self.unexplained_share) as usize),

@@ -6,6 +6,8 @@ use basalt_types::{Acknowledgements, Bitmap, SignatureShare, SigningPayload, Val
 
 use crate::consensus::tally::{Aggregation, Tally};
 use crate::driver::context::Context;
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::HeightJobResult;
 
 /// An acknowledgement that arrives this long after the quorum is late.
 const LATE_AFTER_MS: u32 = 180;
@@ -28,14 +30,14 @@ impl AcknowledgementPool {
     pub fn new(context: &Context) -> Self {
         Self {
             tally: Tally::new(
-                SigningPayload::Acknowledgement { block_hash: context.head.hash() },
+                SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() },
                 1,
             ),
             first_arrival: None,
             late_after: None,
             late_signers: Vec::new(),
             stalling_signers: Vec::new(),
-            next_aggregation: context.now,
+            next_aggregation: context.timers.now(),
             latest: None,
         }
     }
@@ -45,10 +47,10 @@ impl AcknowledgementPool {
     }
 
     /// Returns whether a quorum has arrived but is not aggregated yet.
-    pub fn is_quorum_pending(&self, context: &Context) -> bool {
-        let quorum_stake = context.spec.quorum_stake();
+    pub fn is_quorum_pending(&self, chain: &HeightContext) -> bool {
+        let quorum_stake = chain.spec.quorum_stake();
         let lacks_quorum =
-            |latest: &Acknowledgements| latest.sum_timely_stake(&context.spec) < quorum_stake;
+            |latest: &Acknowledgements| latest.sum_timely_stake(&chain.spec) < quorum_stake;
         self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
     }
 
@@ -63,14 +65,14 @@ impl AcknowledgementPool {
         share: SignatureShare,
         is_stalling: bool,
     ) {
-        if !self.tally.add_share(from, share, context.spec.get_validator(from).stake) {
+        if !self.tally.add_share(from, share, context.chain.spec.get_validator(from).stake) {
             return;
         }
         self.stalling_signers.extend(is_stalling.then_some(from));
-        self.first_arrival.get_or_insert(context.now);
-        if self.tally.weight() >= context.spec.quorum_stake()
-            && context.now
-                > *self.late_after.get_or_insert(context.now + context.scale_ms(LATE_AFTER_MS))
+        self.first_arrival.get_or_insert(context.timers.now());
+        if self.tally.weight() >= context.chain.spec.quorum_stake()
+            && context.timers.now()
+                > *self.late_after.get_or_insert(context.timers.compute_deadline(LATE_AFTER_MS))
         {
             self.late_signers.push(from);
         }
@@ -80,20 +82,18 @@ impl AcknowledgementPool {
         let Some(first_arrival) = self.first_arrival else { return };
         // An earlier aggregate would count a miss against validators that are still on time.
         let earliest =
-            self.late_after.unwrap_or(first_arrival + context.scale_ms(PARTIAL_AFTER_MS));
-        if self.tally.weight() == context.spec.total_stake()
-            || context.is_due(earliest.max(self.next_aggregation))
+            self.late_after.unwrap_or(first_arrival + context.timers.scale_ms(PARTIAL_AFTER_MS));
+        if self.tally.weight() == context.chain.spec.total_stake()
+            || context.timers.poll_deadline(earliest.max(self.next_aggregation)).is_ready()
         {
-            self.tally.start_aggregation(context, |node, output| {
-                node.current.acknowledgements.finish_aggregation(&mut node.context, output);
-            });
+            self.tally.start_aggregation(context, HeightJobResult::AcknowledgementsAggregated);
         }
     }
 
-    fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
-        self.next_aggregation = context.now + context.scale_ms(AGGREGATION_INTERVAL_MS);
+    pub fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
+        self.next_aggregation = context.timers.compute_deadline(AGGREGATION_INTERVAL_MS);
         if let Some(verified) = self.tally.finish_aggregation(context, output) {
-            let validator_count = context.spec.validator_count();
+            let validator_count = context.chain.spec.validator_count();
             let build_record = |late: &[ValidatorId]| Acknowledgements {
                 aggregate: verified.to_aggregate_signature(validator_count),
                 late: Bitmap::from_indexes(validator_count, late.iter().map(|id| id.as_index())),
@@ -101,7 +101,8 @@ impl AcknowledgementPool {
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
             let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
-            let has_quorum = record.sum_timely_stake(&context.spec) >= context.spec.quorum_stake();
+            let has_quorum =
+                record.sum_timely_stake(&context.chain.spec) >= context.chain.spec.quorum_stake();
             self.latest = Some(if has_quorum { record } else { build_record(&self.late_signers) });
         }
     }

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use basalt_types::ed25519::find_invalid_indexes;
 use basalt_types::{IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
 
-use crate::driver::context::{Context, HeightJob};
+use crate::driver::context::Context;
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::{HeightJob, HeightJobResult};
 
 /// Larger batches save little, and smaller ones spread over more threads.
 const MAX_BATCH_CERTIFICATES: usize = 8;
 const MAX_CONCURRENT_JOBS: usize = 4;
 
-struct Offer {
+pub(crate) struct Offer {
     aggregator: ValidatorId,
     chunk: IncludedChunk,
     claim: AggregateClaim,
@@ -39,23 +41,23 @@ impl Assembler {
     ) {
         let shard = chunk.header.shard;
         if self.is_closed
-            || shard.0 >= context.spec.shard_count()
+            || shard.0 >= context.chain.spec.shard_count()
             || self.verified.contains_key(&shard)
-            || !context.head.duties().get_aggregators(shard).contains(&from)
+            || !context.chain.head.duties().get_aggregators(shard).contains(&from)
             || !self.received.insert((shard, from))
         {
             return;
         }
         let elapsed_ms = context.get_time_since_height_start().as_millis();
         chunk.certified_after_ms = elapsed_ms.try_into().unwrap_or(u16::MAX);
-        match context.head.validate_chunk(&chunk) {
+        match context.chain.head.validate_chunk(&chunk) {
             Ok(claim) => self.unverified.push(Offer { aggregator: from, chunk, claim }),
             Err(error) => context.ban_peer(from, error),
         }
     }
 
-    pub fn is_complete(&self, context: &Context) -> bool {
-        self.verified.len() == usize::from(context.spec.shard_count())
+    pub fn is_complete(&self, chain: &HeightContext) -> bool {
+        self.verified.len() == usize::from(chain.spec.shard_count())
     }
 
     pub fn is_verifying(&self) -> bool {
@@ -77,26 +79,18 @@ impl Assembler {
                 return;
             }
             self.job_count += 1;
-            let spec = context.spec.clone();
+            let spec = context.chain.spec.clone();
             let claims: Vec<_> = offers.iter().map(|offer| offer.claim.clone()).collect();
             let work = move || {
-                find_invalid_indexes(&claims, &|subset| spec.scheme().verify_claims(subset))
+                let invalid_indexes =
+                    find_invalid_indexes(&claims, &|subset| spec.scheme().verify_claims(subset));
+                HeightJobResult::CertificatesVerified { offers, invalid_indexes }
             };
-            context.spawn_height_job(
-                HeightJob::new_urgent("verify_certificates"),
-                work,
-                |node, invalid_indexes| {
-                    node.current.assembler.finish_verification(
-                        &mut node.context,
-                        offers,
-                        &invalid_indexes,
-                    );
-                },
-            );
+            context.outbox.spawn_height_job(HeightJob::new_urgent("verify_certificates"), work);
         }
     }
 
-    fn finish_verification(
+    pub fn finish_verification(
         &mut self,
         context: &mut Context,
         offers: Vec<Offer>,

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_chain::ChainHead;
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
-use crate::driver::context::{Context, HeightJob};
+use crate::driver::context::Context;
+use crate::driver::job::{HeightJob, HeightJobResult};
 use crate::{HeightMessage, HeightStep, peer::retry::Retry};
 
 /// A certificate often overtakes the proposal, which takes two hops.
@@ -13,7 +14,7 @@ const FETCH_DELAY_MS: u32 = 30;
 const FETCH_TIMEOUT_MS: u32 = 150;
 
 /// A block that extends the head.
-pub(super) struct Candidate {
+pub(crate) struct Candidate {
     pub block: Arc<Block>,
     pub head: Arc<ChainHead>,
     /// `None` while the signatures are being verified.
@@ -22,7 +23,7 @@ pub(super) struct Candidate {
 
 /// Holds at most two blocks per round: its proposal and the block with its prevote certificate.
 #[derive(Default)]
-pub(super) struct Candidates {
+pub(crate) struct Candidates {
     /// `None` marks a block that does not extend the head.
     blocks: BTreeMap<Hash, Option<Candidate>>,
     fetches: BTreeMap<Hash, Retry>,
@@ -52,27 +53,26 @@ impl Candidates {
         {
             return;
         }
-        let Ok(head) = context.head.apply_block(&block) else {
+        let Ok(head) = context.chain.head.apply_block(&block) else {
             self.blocks.insert(block_hash, None);
             return;
         };
         let candidate =
             Candidate { block: block.clone(), head: Arc::new(head), has_valid_signatures: None };
         self.blocks.insert(block_hash, Some(candidate));
-        let parent = context.head.clone();
-        let work = move || parent.verify_signatures(&block).is_ok();
-        context.spawn_height_job(
-            HeightJob::new_urgent("verify_block"),
-            work,
-            move |node, is_valid| {
-                if let Some(Some(candidate)) =
-                    node.current.consensus.candidates.blocks.get_mut(&block_hash)
-                {
-                    candidate.has_valid_signatures = Some(is_valid);
-                    node.context.report_step(HeightStep::BlockVerified);
-                }
-            },
-        );
+        let parent = context.chain.head.clone();
+        let work = move || {
+            let is_valid = parent.verify_signatures(&block).is_ok();
+            HeightJobResult::BlockVerified { block_hash, is_valid }
+        };
+        context.outbox.spawn_height_job(HeightJob::new_urgent("verify_block"), work);
+    }
+
+    pub fn finish_verification(&mut self, context: &mut Context, block_hash: Hash, is_valid: bool) {
+        if let Some(Some(candidate)) = self.blocks.get_mut(&block_hash) {
+            candidate.has_valid_signatures = Some(is_valid);
+            context.report_step(HeightStep::BlockVerified);
+        }
     }
 
     pub fn handle_fetched_block(&mut self, context: &mut Context, block: Arc<Block>) {
@@ -91,7 +91,7 @@ impl Candidates {
         if let Some(block_hash) = certificate.vote.kind.get_block_hash()
             && !self.blocks.contains_key(&block_hash)
             && let Some(attempt_index) = self.fetches.entry(block_hash).or_default().poll(
-                context,
+                &mut context.timers,
                 FETCH_DELAY_MS,
                 FETCH_TIMEOUT_MS,
             )

@@ -6,7 +6,7 @@ use std::mem::{Discriminant, discriminant};
 use basalt_types::{Round, SigningPayload, ValidatorId, Vote, VoteCertificate, VoteKind};
 
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::{Node, SignedVote, driver::context::Context};
+use crate::{SignedVote, driver::context::Context, driver::job::HeightJobResult};
 
 /// Holds one vote of each kind per voter and round.
 #[derive(Default)]
@@ -25,25 +25,30 @@ impl Collector {
         if !self.counted.insert((vote.round, discriminant(&vote.kind), voter)) {
             return;
         }
-        let build_tally = || Tally::new(SigningPayload::Vote(vote), context.spec.quorum_stake());
+        let build_tally =
+            || Tally::new(SigningPayload::Vote(vote), context.chain.spec.quorum_stake());
         let tally = self.tallies.entry(vote).or_insert_with(build_tally);
-        tally.add_share(voter, share, context.spec.get_validator(voter).stake);
+        tally.add_share(voter, share, context.chain.spec.get_validator(voter).stake);
         start_aggregation(context, tally, vote);
+    }
+
+    /// Returns the certificate, unless invalid shares leave less than a quorum.
+    pub fn finish_aggregation(
+        &mut self,
+        context: &mut Context,
+        vote: Vote,
+        output: Aggregation,
+    ) -> Option<VoteCertificate> {
+        let tally = self.tallies.get_mut(&vote)?;
+        let Some(verified) = tally.finish_aggregation(context, output) else {
+            start_aggregation(context, tally, vote);
+            return None;
+        };
+        let aggregate = verified.to_aggregate_signature(context.chain.spec.validator_count());
+        Some(VoteCertificate { vote, aggregate })
     }
 }
 
 fn start_aggregation(context: &mut Context, tally: &mut Tally, vote: Vote) {
-    tally.start_aggregation(context, move |node, output| finish_aggregation(node, vote, output));
-}
-
-fn finish_aggregation(node: &mut Node, vote: Vote, output: Aggregation) {
-    let (context, consensus) = (&mut node.context, &mut node.current.consensus);
-    let Some(tally) = consensus.collector.tallies.get_mut(&vote) else { return };
-    match tally.finish_aggregation(context, output) {
-        Some(verified) => {
-            let aggregate = verified.to_aggregate_signature(context.spec.validator_count());
-            consensus.accept_certificate(context, VoteCertificate { vote, aggregate });
-        }
-        None => start_aggregation(context, tally, vote),
-    }
+    tally.start_aggregation(context, move |output| HeightJobResult::VotesAggregated(vote, output));
 }

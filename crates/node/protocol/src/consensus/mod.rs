@@ -41,9 +41,14 @@ use basalt_types::{
     VoteKind,
 };
 
-pub(crate) use self::{acknowledgements::AcknowledgementPool, assembler::Assembler};
+pub(crate) use self::{
+    acknowledgements::AcknowledgementPool,
+    assembler::{Assembler, Offer},
+};
 use self::{candidates::Candidates, collector::Collector, monitor::ProposerMonitor};
+use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
+use crate::driver::height_context::HeightContext;
 use crate::{
     Event, HeightMessage, HeightStep, SignedVote, driver::context::Context, peer::retry::Retry,
 };
@@ -82,8 +87,8 @@ struct RoundState {
 impl RoundState {
     fn new(context: &Context, round: Round, entry_certificate: Option<VoteCertificate>) -> Self {
         Self {
-            proposer: context.head.duties().get_proposer(round),
-            entered_at: context.now,
+            proposer: context.chain.head.duties().get_proposer(round),
+            entered_at: context.timers.now(),
             entry_certificate,
             proposal: None,
             has_relayed: false,
@@ -103,23 +108,26 @@ pub(crate) struct Consensus {
     proposed_rounds: BTreeSet<Round>,
     prevote_certificates: BTreeMap<Round, VoteCertificate>,
     commit_certificate: Option<VoteCertificate>,
-    candidates: Candidates,
+    pub candidates: Candidates,
     collector: Collector,
     pub monitor: ProposerMonitor,
     /// When the latest justified proposal arrived.
     pub proposal_received_at: Option<Duration>,
 }
 
-fn get_collectors(context: &Context, vote: Vote) -> Vec<ValidatorId> {
+fn get_collectors(chain: &HeightContext, vote: Vote) -> Vec<ValidatorId> {
     let round = if vote.kind == VoteKind::Timeout { vote.round.next() } else { vote.round };
-    context.head.duties().get_collectors(round)
+    chain.head.duties().get_collectors(round)
 }
 
 impl Consensus {
     /// Starts the height after the head, continuing from `record` if that belongs to it.
     pub fn new(context: &mut Context, record: &VoteRecord) -> Self {
-        let record =
-            if record.height == context.height() { record.clone() } else { VoteRecord::default() };
+        let record = if record.height == context.chain.height() {
+            record.clone()
+        } else {
+            VoteRecord::default()
+        };
         let mut consensus = Self {
             voter: record.voter,
             round_state: RoundState::new(context, record.voter.round(), record.entry_certificate),
@@ -166,12 +174,12 @@ impl Consensus {
 
     pub fn handle_vote(&mut self, context: &mut Context, from: ValidatorId, signed: SignedVote) {
         let vote = signed.vote;
-        if vote.height != context.height() || vote.round > self.round().next() {
+        if vote.height != context.chain.height() || vote.round > self.round().next() {
             return;
         }
         if vote.kind == VoteKind::Timeout
             && vote.round.0 > 0
-            && from == context.head.duties().get_proposer(vote.round)
+            && from == context.chain.head.duties().get_proposer(vote.round)
         {
             self.declined_rounds.insert(vote.round);
         }
@@ -190,11 +198,12 @@ impl Consensus {
         from: ValidatorId,
         certificate: VoteCertificate,
     ) {
-        if certificate.vote.height != context.height() || !self.needs_certificate(certificate.vote)
+        if certificate.vote.height != context.chain.height()
+            || !self.needs_certificate(certificate.vote)
         {
             return;
         }
-        match context.spec.verify_certificate(&certificate) {
+        match context.chain.spec.verify_certificate(&certificate) {
             Ok(()) => {
                 if certificate.vote.round < self.round() || self.count_timeout_votes() > 0 {
                     self.candidates.record_holder(&certificate, from);
@@ -202,6 +211,12 @@ impl Consensus {
                 self.accept_certificate(context, certificate)
             }
             Err(error) => context.ban_peer(from, error),
+        }
+    }
+
+    pub fn finish_aggregation(&mut self, context: &mut Context, vote: Vote, output: Aggregation) {
+        if let Some(certificate) = self.collector.finish_aggregation(context, vote, output) {
+            self.accept_certificate(context, certificate);
         }
     }
 
@@ -222,14 +237,14 @@ impl Consensus {
             && self.candidates.get(&block_hash).is_some()
             && let Some(kind) = self.voter.cast_prevote(block_hash, prevoted_round)
         {
-            self.send_vote(context, write_ahead, kind);
+            self.send_vote(&context.chain, write_ahead, kind);
         }
         if let Some(certificate) = self.prevote_certificates.get(&self.round())
             && let Some(block_hash) = certificate.vote.kind.get_block_hash()
             && self.candidates.get_validity(&block_hash) == Some(true)
             && let Some(kind) = self.voter.cast_precommit(block_hash)
         {
-            self.send_vote(context, write_ahead, kind);
+            self.send_vote(&context.chain, write_ahead, kind);
         }
         self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time());
     }
@@ -238,11 +253,12 @@ impl Consensus {
     /// Round 0 is left to its timeout, because the chunks are certified meanwhile.
     pub fn decline_round(&mut self, context: &mut Context) {
         if self.round().0 > 0
-            && self.round_state.proposer == context.identity().id
+            && self.round_state.proposer == context.chain.identity().id
             && self.declined_rounds.insert(self.round())
         {
-            let signed = self.sign_vote(context, VoteKind::Timeout);
-            context.send_at_height(context.spec.iter_validators(), HeightMessage::Vote(signed));
+            let signed = self.sign_vote(&context.chain, VoteKind::Timeout);
+            context
+                .send_at_height(context.chain.spec.iter_validators(), HeightMessage::Vote(signed));
         }
     }
 
@@ -262,8 +278,8 @@ impl Consensus {
         }
         // A collector also passes on another collector's certificate, which a faulty one may have
         // sent to only a few validators.
-        if get_collectors(context, vote).contains(&context.identity().id) {
-            let recipients = context.sort_distant_first(context.spec.iter_validators());
+        if get_collectors(&context.chain, vote).contains(&context.chain.identity().id) {
+            let recipients = context.sort_distant_first(context.chain.spec.iter_validators());
             context.send_at_height(recipients, HeightMessage::Certificate(certificate.clone()));
         }
         match vote.kind {
@@ -281,7 +297,7 @@ impl Consensus {
         if !self.voter.enter_round(round) {
             return;
         }
-        context.report_event(Event::RoundEntered { height: context.height(), round });
+        context.outbox.report_event(Event::RoundEntered { height: context.chain.height(), round });
         self.round_state = RoundState::new(context, round, Some(certificate.clone()));
         self.send_lock(context, round);
         context
@@ -290,7 +306,7 @@ impl Consensus {
 
     fn send_lock(&self, context: &mut Context, round: Round) {
         if let Some((certificate, _)) = self.get_lock() {
-            let proposer = context.head.duties().get_proposer(round);
+            let proposer = context.chain.head.duties().get_proposer(round);
             context.send_at_height([proposer], HeightMessage::Certificate(certificate));
         }
     }
@@ -300,26 +316,26 @@ impl Consensus {
         Some((self.prevote_certificates.get(&round)?.clone(), self.find_block(&block_hash)?))
     }
 
-    fn store_record(&self, context: &Context, write_ahead: &mut WriteAhead) {
+    fn store_record(&self, chain: &HeightContext, write_ahead: &mut WriteAhead) {
         write_ahead.store_record(VoteRecord {
-            height: context.height(),
+            height: chain.height(),
             voter: self.voter,
             entry_certificate: self.round_state.entry_certificate.clone(),
             lock: self.get_lock(),
         });
     }
 
-    fn sign_vote(&self, context: &Context, kind: VoteKind) -> SignedVote {
-        let vote = Vote { height: context.height(), round: self.round(), kind };
-        SignedVote { vote, share: context.identity().sign_payload(SigningPayload::Vote(vote)) }
+    fn sign_vote(&self, chain: &HeightContext, kind: VoteKind) -> SignedVote {
+        let vote = Vote { height: chain.height(), round: self.round(), kind };
+        SignedVote { vote, share: chain.identity().sign_payload(SigningPayload::Vote(vote)) }
     }
 
-    fn send_vote(&self, context: &Context, write_ahead: &mut WriteAhead, kind: VoteKind) {
-        let signed = self.sign_vote(context, kind);
-        self.store_record(context, write_ahead);
+    fn send_vote(&self, chain: &HeightContext, write_ahead: &mut WriteAhead, kind: VoteKind) {
+        let signed = self.sign_vote(chain, kind);
+        self.store_record(chain, write_ahead);
         write_ahead.send_after_sync(
-            context,
-            get_collectors(context, signed.vote),
+            chain,
+            get_collectors(chain, signed.vote),
             HeightMessage::Vote(signed),
         );
     }
@@ -335,17 +351,21 @@ impl Consensus {
     /// because most locks arrive with the timeout votes.
     fn get_proposal_deadline(&self, context: &Context) -> Duration {
         if self.round().0 == 0 {
-            return context.get_endorsement_deadline();
+            return context.chain.get_endorsement_deadline();
         }
         let step_count = MAX_TIMEOUT_STEPS.min(self.round().0 / ROUNDS_PER_TIMEOUT_STEP);
-        self.round_state.entered_at + context.scale_ms(step_count * TIMEOUT_STEP_MS)
+        self.round_state.entered_at + context.timers.scale_ms(step_count * TIMEOUT_STEP_MS)
     }
 
     /// Round 0 lasts at least until the endorsement deadline, because round 1 needs its chunks.
     fn is_proposer_unavailable(&self, context: &mut Context) -> bool {
         self.declined_rounds.contains(&self.round())
-            || (self.monitor.is_unresponsive(context, self.round_state.proposer)
-                && (self.round().0 > 0 || context.is_due(context.get_endorsement_deadline())))
+            || (self.monitor.is_unresponsive(&mut context.timers, self.round_state.proposer)
+                && (self.round().0 > 0
+                    || context
+                        .timers
+                        .poll_deadline(context.chain.get_endorsement_deadline())
+                        .is_ready()))
     }
 
     fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool, write_time: Duration) {
@@ -356,21 +376,25 @@ impl Consensus {
         let is_skipped = !has_proposal && self.is_proposer_unavailable(context);
         // The proposal and each vote wait for a write, and other disks may be as slow as this one.
         let write_count = if has_proposal { WRITES_PER_ROUND } else { WRITES_BEFORE_PROPOSAL };
-        let disk_time = write_count * write_time.min(context.scale_ms(MAX_WRITE_ALLOWANCE_MS));
+        let disk_time =
+            write_count * write_time.min(context.timers.scale_ms(MAX_WRITE_ALLOWANCE_MS));
         if (is_skipped
-            || context.has_elapsed(self.get_proposal_deadline(context) + disk_time, timeout_ms))
+            || context
+                .timers
+                .poll_delay(self.get_proposal_deadline(context) + disk_time, timeout_ms)
+                .is_ready())
             && let Some(attempt_index) =
-                self.round_state.timeout_retry.poll(context, 0, TIMEOUT_REPEAT_MS)
+                self.round_state.timeout_retry.poll(&mut context.timers, 0, TIMEOUT_REPEAT_MS)
         {
             if attempt_index > 0 {
                 self.monitor.cancel_queries();
             }
             self.monitor.query_proposers(context, self.round().next());
             self.send_lock(context, self.round().next());
-            let signed = self.sign_vote(context, VoteKind::Timeout);
+            let signed = self.sign_vote(&context.chain, VoteKind::Timeout);
             let recipients = match attempt_index {
-                0 => get_collectors(context, signed.vote),
-                _ => context.spec.iter_validators().collect(),
+                0 => get_collectors(&context.chain, signed.vote),
+                _ => context.chain.spec.iter_validators().collect(),
             };
             context.send_at_height(recipients, HeightMessage::Vote(signed));
         }

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::{Round, ValidatorId};
 
+use crate::driver::timers::Timers;
 use crate::{Message, driver::context::Context};
 
 /// Number of consecutive rounds whose proposers are queried at once.
@@ -26,7 +27,7 @@ pub(crate) struct ProposerMonitor {
 impl ProposerMonitor {
     /// Sends the first queries of the height, if stopped validators may still have duties.
     pub(super) fn poll(&mut self, context: &mut Context, round: Round) {
-        let recent = context.recent_blocks.iter().rev();
+        let recent = context.chain.recent_blocks.iter().rev();
         let successes = recent.take_while(|recent| recent.finalized.commit.round == Round(0));
         if self.query_times.is_empty() && successes.count() < MONITORED_HEIGHT_COUNT {
             self.query_proposers(context, round);
@@ -36,8 +37,8 @@ impl ProposerMonitor {
     /// Queries the proposers from `first_round` on that have not replied.
     pub(super) fn query_proposers(&mut self, context: &mut Context, first_round: Round) {
         for offset in 0..QUERIED_ROUND_COUNT {
-            let proposer = context.head.duties().get_proposer(Round(first_round.0 + offset));
-            if self.query_times.entry(proposer).or_insert(Some(context.now)).is_some() {
+            let proposer = context.chain.head.duties().get_proposer(Round(first_round.0 + offset));
+            if self.query_times.entry(proposer).or_insert(Some(context.timers.now())).is_some() {
                 context.send([proposer], Message::HeadQuery { nonce: 0 });
             }
         }
@@ -52,8 +53,8 @@ impl ProposerMonitor {
         self.query_times.entry(from).and_modify(|query_time| *query_time = None);
     }
 
-    pub(super) fn is_unresponsive(&self, context: &mut Context, proposer: ValidatorId) -> bool {
+    pub(super) fn is_unresponsive(&self, timers: &mut Timers, proposer: ValidatorId) -> bool {
         let query_time = self.query_times.get(&proposer).copied().flatten();
-        query_time.is_some_and(|time| context.has_elapsed(time, REPLY_TIMEOUT_MS))
+        query_time.is_some_and(|time| timers.poll_delay(time, REPLY_TIMEOUT_MS).is_ready())
     }
 }

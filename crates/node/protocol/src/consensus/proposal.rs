@@ -42,15 +42,15 @@ impl Consensus {
         }
         // Relays multiply a proposal before they validate its block.
         let (byte_count, limit) =
-            (count_encoded_bytes(&*proposal), compute_max_bytes(&context.spec));
+            (count_encoded_bytes(&*proposal), compute_max_bytes(&context.chain.spec));
         if byte_count > limit {
             return context
                 .ban_peer(from, format!("proposal of {byte_count} bytes, limit {limit}"));
         }
-        let proposer = context.head.duties().get_proposer(round);
-        let digest = proposal.compute_digest(context.spec.chain_id());
-        if proposal.block.header.height != context.height()
-            || !context.spec.get_validator(proposer).network_key.verify(&digest, &signature)
+        let proposer = context.chain.head.duties().get_proposer(round);
+        let digest = proposal.compute_digest(context.chain.spec.chain_id());
+        if proposal.block.header.height != context.chain.height()
+            || !context.chain.spec.get_validator(proposer).network_key.verify(&digest, &signature)
         {
             return context.ban_peer(from, "proposal with an invalid signature or height");
         }
@@ -59,7 +59,7 @@ impl Consensus {
         {
             // Otherwise any peer could replay a faulty proposer's invalid certificate, at the
             // cost of a pairing on the event loop each time.
-            if !context.is_banned(proposer.into()) {
+            if !context.peers.is_banned(&context.timers, proposer.into()) {
                 self.handle_certificate(context, proposer, certificate.clone());
             }
         }
@@ -70,9 +70,14 @@ impl Consensus {
             return;
         }
         if should_relay && !std::mem::replace(&mut self.round_state.has_relayed, true) {
-            let own_id = context.identity().id;
-            let groups =
-                context.head.topology().groups().iter().filter(|group| group.contains(&own_id));
+            let own_id = context.chain.identity().id;
+            let groups = context
+                .chain
+                .head
+                .topology()
+                .groups()
+                .iter()
+                .filter(|group| group.contains(&own_id));
             let recipients: Vec<_> = groups.flatten().copied().filter(|&id| id != own_id).collect();
             let proposal = proposal.clone();
             context.send_at_height(
@@ -82,7 +87,7 @@ impl Consensus {
         }
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
-            self.proposal_received_at = Some(context.now);
+            self.proposal_received_at = Some(context.timers.now());
             let prevoted_round =
                 proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
             self.round_state.proposal =
@@ -107,7 +112,7 @@ impl Consensus {
                     && header.timestamp_ms
                         <= context
                             .estimate_network_time_ms()
-                            .max(context.head.get_next_timestamp_ms())
+                            .max(context.chain.head.get_next_timestamp_ms())
             }
         }
     }
@@ -120,7 +125,7 @@ impl Consensus {
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
     ) {
-        if self.round_state.proposer != context.identity().id
+        if self.round_state.proposer != context.chain.identity().id
             || self.prevote_certificates.contains_key(&self.round())
         {
             return;
@@ -138,31 +143,32 @@ impl Consensus {
                 earlier_prevotes,
             });
             let signature = context
+                .chain
                 .identity()
                 .network_key
-                .sign(&proposal.compute_digest(context.spec.chain_id()));
-            let should_relay = context.spec.validator_count() > MAX_DIRECT_RECIPIENTS;
+                .sign(&proposal.compute_digest(context.chain.spec.chain_id()));
+            let should_relay = context.chain.spec.validator_count() > MAX_DIRECT_RECIPIENTS;
             let message = HeightMessage::Proposal { proposal, signature, should_relay };
             self.round_state.own_proposal = Some((message, Retry::default()));
             self.voter.record_proposal();
-            self.store_record(context, write_ahead);
+            self.store_record(&context.chain, write_ahead);
         }
         if let Some((message, retry)) = &mut self.round_state.own_proposal
             && retry.attempt_count < MAX_SEND_COUNT
-            && retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some()
+            && retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_some()
         {
             let recipients = choose_recipients(context, acknowledgements);
-            write_ahead.send_after_sync(context, recipients, message.clone());
+            write_ahead.send_after_sync(&context.chain, recipients, message.clone());
         }
     }
 
     /// Returns whether certificates that met the deadline may still be unverified or, if the
     /// process was stalled at the deadline, unread.
     fn is_draining(&mut self, context: &mut Context, assembler: &mut Assembler) -> bool {
-        let noticed_at = *self.round_state.overdue_since.get_or_insert(context.now);
-        let was_stalled =
-            noticed_at > self.get_proposal_deadline(context) + context.scale_ms(READ_GRACE_MS);
-        if was_stalled && !context.has_elapsed(noticed_at, READ_GRACE_MS) {
+        let noticed_at = *self.round_state.overdue_since.get_or_insert(context.timers.now());
+        let was_stalled = noticed_at
+            > self.get_proposal_deadline(context) + context.timers.scale_ms(READ_GRACE_MS);
+        if was_stalled && context.timers.poll_delay(noticed_at, READ_GRACE_MS).is_pending() {
             return true;
         }
         assembler.is_closed = self.round().0 == 0;
@@ -183,12 +189,18 @@ impl Consensus {
         }
         let deadline = self.get_proposal_deadline(context);
         let is_complete = self.round().0 == 0
-            && assembler.is_complete(context)
-            && context.is_due(context.height_start);
-        if !is_complete && (!context.is_due(deadline) || self.is_draining(context, assembler)) {
+            && assembler.is_complete(&context.chain)
+            && context.timers.poll_deadline(context.chain.height_start).is_ready();
+        if !is_complete
+            && (context.timers.poll_deadline(deadline).is_pending()
+                || self.is_draining(context, assembler))
+        {
             return None;
         }
-        let may_wait = !context.has_elapsed(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS);
+        let may_wait = context
+            .timers
+            .poll_delay(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS)
+            .is_pending();
         for certificate in self.prevote_certificates.values().rev() {
             let block_hash = certificate.vote.kind.get_block_hash()?;
             match self.candidates.get_validity(&block_hash) {
@@ -201,7 +213,7 @@ impl Consensus {
         }
         // Stopped validators keep their duties until blocks with acknowledgements record them.
         let awaits_acknowledgements =
-            self.round().0 > 0 && acknowledgements.is_quorum_pending(context);
+            self.round().0 > 0 && acknowledgements.is_quorum_pending(&context.chain);
         if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
@@ -228,20 +240,22 @@ fn build_block(
     assembler: &Assembler,
     acknowledgements: &AcknowledgementPool,
 ) -> Block {
-    let identity = context.identity();
+    let identity = context.chain.identity();
     let mut body = BlockBody {
         chunks: assembler.list_chunks(),
         acknowledgements: acknowledgements.get_latest(),
         ..BlockBody::default()
     };
-    if context.head.duties().get_base_proposer() == identity.id {
-        let share = identity.sign_payload(SigningPayload::SeedReveal { height: context.height() });
-        body.seed_reveal = context.spec.scheme().aggregate_shares(&[share]);
+    if context.chain.head.duties().get_base_proposer() == identity.id {
+        let share =
+            identity.sign_payload(SigningPayload::SeedReveal { height: context.chain.height() });
+        body.seed_reveal = context.chain.spec.scheme().aggregate_shares(&[share]);
     }
-    let max_lag_ms = context.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
+    let max_lag_ms = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
     let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);
-    let timestamp_ms = context.head.get_next_timestamp_ms().max(lagging_ms);
+    let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
     context
+        .chain
         .head
         .build_block(identity.id, timestamp_ms, body)
         .expect("the assembler holds only valid chunks")
@@ -252,15 +266,15 @@ fn choose_recipients(
     context: &mut Context,
     acknowledgements: &AcknowledgementPool,
 ) -> Vec<ValidatorId> {
-    if context.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
-        return context.spec.iter_validators().collect();
+    if context.chain.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
+        return context.chain.spec.iter_validators().collect();
     }
-    let own_id = context.identity().id;
-    let mut groups = context.head.topology().groups().to_vec();
+    let own_id = context.chain.identity().id;
+    let mut groups = context.chain.head.topology().groups().to_vec();
     for group in &mut groups {
         group.shuffle(&mut context.rng);
         group.sort_by_key(|&id| {
-            let is_present = context.head.duties().is_present(id);
+            let is_present = context.chain.head.duties().is_present(id);
             (
                 id != own_id,
                 !acknowledgements.has_share(id),

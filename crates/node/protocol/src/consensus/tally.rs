@@ -8,8 +8,8 @@ use basalt_types::{
     AggregateSignature, Bitmap, BlsSignature, Hash, SignatureShare, SigningPayload, ValidatorId,
 };
 
-use crate::Node;
-use crate::driver::context::{Context, HeightJob};
+use crate::driver::context::Context;
+use crate::driver::job::{HeightJob, HeightJobResult};
 
 #[derive(Clone, Copy)]
 struct WeightedShare {
@@ -81,22 +81,23 @@ impl Tally {
         is_new
     }
 
-    /// Starts a job if new shares reach the minimum weight. `finish` must pass the job's output to
-    /// [`Self::finish_aggregation`].
+    /// Starts a job if new shares reach the minimum weight. The handler of the result that
+    /// `build_result` returns must call [`Self::finish_aggregation`].
     pub fn start_aggregation(
         &mut self,
         context: &mut Context,
-        finish: impl FnOnce(&mut Node, Aggregation) + Send + 'static,
+        build_result: impl FnOnce(Aggregation) -> HeightJobResult + Send + 'static,
     ) {
         if self.is_aggregating || !self.has_new_shares || self.weight < self.min_weight {
             return;
         }
         (self.is_aggregating, self.has_new_shares) = (true, false);
-        let (spec, min_weight) = (context.spec.clone(), self.min_weight);
+        let (spec, min_weight) = (context.chain.spec.clone(), self.min_weight);
         let digest = self.payload.compute_digest(spec.chain_id());
         let shares = self.shares.values().copied().collect();
-        let work = move || aggregate_valid_shares(spec.scheme(), digest, shares, min_weight);
-        context.spawn_height_job(HeightJob::new_urgent("aggregate_shares"), work, finish);
+        let work =
+            move || build_result(aggregate_valid_shares(spec.scheme(), digest, shares, min_weight));
+        context.outbox.spawn_height_job(HeightJob::new_urgent("aggregate_shares"), work);
     }
 
     /// Bans the signers of invalid shares. Returns the aggregate if the rest has enough weight.

@@ -11,6 +11,8 @@ use basalt_types::encoding::{decode, encode};
 use basalt_types::{Block, ChainSpec, FinalizedBlock, Height, ValidatorId, VoteCertificate};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::JobResult;
 use crate::{HeightMessage, Lane, Message, Voter, driver::context::Context};
 
 /// With this many unwritten blocks, the node stops advancing its head.
@@ -74,13 +76,16 @@ pub(crate) fn load_head(
     Ok(latest)
 }
 
+/// Messages that wait for a write, each with its recipients.
+pub(crate) type DeferredMessages = Vec<(Vec<ValidatorId>, Message)>;
+
 #[derive(Default)]
 struct Batch {
     blocks: Vec<FinalizedBlock>,
     checkpoints: Vec<Arc<ChainHead>>,
     invalidates_log: bool,
     record: Option<VoteRecord>,
-    messages: Vec<(Vec<ValidatorId>, Message)>,
+    messages: DeferredMessages,
 }
 
 impl Batch {
@@ -109,7 +114,8 @@ impl Batch {
 pub(crate) struct WriteAhead {
     record: VoteRecord,
     pending: Batch,
-    is_writing: bool,
+    /// When the running write started.
+    write_started_at: Option<Duration>,
     /// Durations of the last two writes.
     write_times: [Duration; 2],
 }
@@ -119,7 +125,7 @@ impl WriteAhead {
         Self {
             record,
             pending: Batch::default(),
-            is_writing: false,
+            write_started_at: None,
             write_times: Default::default(),
         }
     }
@@ -158,28 +164,30 @@ impl WriteAhead {
     /// Sends `message` once everything stored so far is on disk.
     pub fn send_after_sync(
         &mut self,
-        context: &Context,
+        chain: &HeightContext,
         recipients: Vec<ValidatorId>,
         message: HeightMessage,
     ) {
-        self.pending.messages.push((recipients, Message::AtHeight(context.height(), message)));
+        self.pending.messages.push((recipients, Message::AtHeight(chain.height(), message)));
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.is_writing || self.pending.is_empty() {
+        if self.write_started_at.is_some() || self.pending.is_empty() {
             return;
         }
-        self.is_writing = true;
+        self.write_started_at = Some(context.timers.now());
         let batch = std::mem::take(&mut self.pending);
-        let work = move |store: &Store| batch.write_synced(store).map(|()| batch.messages);
-        let started_at = context.now;
-        context.spawn_job(Lane::ConsensusDisk, "write_votes", work, move |node, messages| {
-            node.write_ahead.write_times =
-                [node.write_ahead.write_times[1], node.context.now - started_at];
-            node.write_ahead.is_writing = false;
-            for (recipients, message) in messages {
-                node.context.send(recipients, message);
-            }
+        context.outbox.spawn_job(Lane::ConsensusDisk, "write_votes", move |store| {
+            batch.write_synced(store)?;
+            Ok(JobResult::VotesWritten(batch.messages))
         });
+    }
+
+    pub fn finish_write(&mut self, context: &mut Context, messages: DeferredMessages) {
+        let started_at = self.write_started_at.take().expect("a write is running");
+        self.write_times = [self.write_times[1], context.timers.now() - started_at];
+        for (recipients, message) in messages {
+            context.send(recipients, message);
+        }
     }
 }

@@ -16,10 +16,10 @@ impl Node {
         match input {
             Input::Message { from, message } => self.dispatch_message(from, message),
             Input::Timeout => {}
-            Input::JobFinished(completion) => (completion.0)(self),
+            Input::JobFinished(completion) => self.dispatch_job_result(*completion.0),
             Input::Submit { request, shard, transactions } => {
-                let is_ready =
-                    context.validator_id().is_some() && self.recovery.is_caught_up(context);
+                let is_ready = context.chain.validator_id().is_some()
+                    && self.recovery.is_caught_up(&context.chain);
                 match self.replicas.get_mut(&shard).filter(|_| is_ready) {
                     Some(replica) => replica.ingress.handle_submission(
                         context,
@@ -29,12 +29,12 @@ impl Node {
                     ),
                     None => {
                         let results = vec![Err(AdmissionError::Unavailable); transactions.len()];
-                        context.actions.push(Action::Submitted { request, results });
+                        context.outbox.push_action(Action::Submitted { request, results });
                     }
                 }
             }
             Input::ReadBarrier { request } => {
-                let signed_height = context.head.height().max(self.recovery.logged_height);
+                let signed_height = context.chain.head.height().max(self.recovery.logged_height);
                 let is_voting = self.recovery.voting_state == VotingState::Voting;
                 self.read_barrier.add_read(context, request, is_voting.then_some(signed_height));
             }
@@ -43,10 +43,10 @@ impl Node {
 
     pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
         let context = &mut self.context;
-        if context.is_ignored(peer, &message) {
+        if context.peers.is_ignored(&context.timers, peer, &message) {
             return;
         }
-        match (message, context.spec.find_validator(peer)) {
+        match (message, context.chain.spec.find_validator(peer)) {
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::HeadQuery { nonce }, _) => {
                 self.recovery.handle_query(context, self.write_ahead.record(), peer, nonce)
@@ -61,18 +61,18 @@ impl Node {
                 if reply.voting_state == VotingState::Voting {
                     self.current.consensus.monitor.record_voting_reply(from);
                 }
-                self.block_sync.record_claim(context, from, reply.height);
+                self.block_sync.record_claim(&context.chain, from, reply.height);
                 self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
-                self.read_barrier.handle_reply(context, from, &reply);
+                self.read_barrier.handle_reply(&context.chain, from, &reply);
             }
             (Message::Ping { nonce }, Some(from)) => {
-                context.send([from], Message::Pong { nonce, unix_ms: context.unix_ms })
+                context.send([from], Message::Pong { nonce, unix_ms: context.timers.unix_ms() })
             }
             (Message::Pong { nonce, unix_ms }, Some(from)) => {
                 context.handle_pong(from, nonce, unix_ms)
             }
             (Message::Head(height), Some(from)) => {
-                self.block_sync.record_claim(context, from, height)
+                self.block_sync.record_claim(&context.chain, from, height)
             }
             (Message::Blocks(blocks), Some(from)) => {
                 self.block_sync.handle_blocks(context, from, blocks)
@@ -107,20 +107,20 @@ impl Node {
             (Message::ChunkHeaders(headers), _) => {
                 for header in headers {
                     self.visit_replica(header.shard, |context, replica| {
-                        replica.follower.headers.handle_header(context, &header)
+                        replica.follower.headers.handle_header(&context.chain, &header)
                     });
                 }
             }
             (Message::SnapshotOffer { shard, summary }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
-                    if context.spec.get_replicas(shard).contains(&from) {
+                    if context.chain.spec.get_replicas(shard).contains(&from) {
                         replica.snapshots.handle_offer(from, summary);
                     }
                 })
             }
             (Message::SnapshotPart { shard, height, index, bytes }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
-                    replica.snapshots.handle_part(context, from, height, index, bytes)
+                    replica.snapshots.handle_part(&mut context.outbox, from, height, index, bytes)
                 });
             }
         }
@@ -134,18 +134,18 @@ impl Node {
 
     fn dispatch_by_height(&mut self, from: ValidatorId, height: Height, message: HeightMessage) {
         let context = &mut self.context;
-        if context.validator_id().is_none() {
+        if context.chain.validator_id().is_none() {
             return;
         }
         if let HeightMessage::Vote(signed) = message {
             self.recovery.record_vote(from, signed);
         }
-        self.block_sync.record_claim(context, from, height.saturating_sub(1));
-        if height == context.height() {
+        self.block_sync.record_claim(&context.chain, from, height.saturating_sub(1));
+        if height == context.chain.height() {
             self.dispatch_current(from, message);
-        } else if height == context.height().next() {
+        } else if height == context.chain.height().next() {
             self.early_messages.push(from.into(), height, message);
-        } else if height < context.height() {
+        } else if height < context.chain.height() {
             answer_lagging_peer(context, from, height, &message);
         }
     }
@@ -176,13 +176,13 @@ impl Node {
             }
             HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
                 if let Some(replica) = self.replicas.get_mut(&header.shard)
-                    && from == context.head.duties().get_chunk_producer(header.shard)
+                    && from == context.chain.head.duties().get_chunk_producer(header.shard)
                 {
-                    replica.planner.observe_announcement(context, witness_bytes);
+                    replica.planner.observe_announcement(&context.chain, witness_bytes);
                 }
                 if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {
                     aggregator.handle_announcement(
-                        context,
+                        &context.chain,
                         from,
                         *header,
                         seat_count,
@@ -230,20 +230,20 @@ fn answer_lagging_peer(
     height: Height,
     message: &HeightMessage,
 ) {
-    let recent = context.recent_blocks.iter().find(|recent| recent.duties.height() == height);
+    let recent = context.chain.recent_blocks.iter().find(|recent| recent.duties.height() == height);
     match (message, recent) {
         (HeightMessage::CandidateRequest { .. }, Some(recent)) => {
             send_candidate(context, from, recent.finalized.block.clone())
         }
         (HeightMessage::Vote(signed), _) if signed.vote.kind == basalt_types::VoteKind::Timeout => {
-            context.send([from], Message::Head(context.head.height()))
+            context.send([from], Message::Head(context.chain.head.height()))
         }
         _ => {}
     }
 }
 
 fn send_candidate(context: &mut Context, requester: ValidatorId, block: Arc<Block>) {
-    if context.admit_request(requester.into(), 1) {
+    if context.peers.quotas.admit_request(&context.timers, requester.into(), 1) {
         let answer = Message::AtHeight(block.header.height, HeightMessage::Candidate(block));
         context.send_answer(requester.into(), answer);
     }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_runtime::BuildError;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId};
 
 use crate::VotingState;
@@ -28,6 +29,8 @@ pub enum Event {
     PartsResent { part_count: usize, is_pulled: bool },
     /// The block at `height` lacks a chunk. Both aggregators of the chunk report it.
     ChunkOmitted { shard: ShardId, height: Height, cause: OmissionCause, is_producer: bool },
+    /// This node's last attempt to build the chunk of `shard` at `height` failed.
+    ChunkBuildFailed { shard: ShardId, height: Height, error: BuildError },
     /// Consensus left round 0.
     RoundEntered { height: Height, round: Round },
     /// `peer` sent something that no honest node sends, and is ignored for a while.
@@ -72,6 +75,8 @@ pub enum OmissionCause {
     ProducerBehind,
     /// The producer lacked a receipt batch that the chunk had to apply.
     MissingReceipts,
+    /// The producer's state or a certified batch did not permit a valid chunk.
+    BuildFailed,
     /// Too few replicas have confirmed the shard's recent chunks.
     UnderReplicated,
     /// Too few seats endorsed the chunk.

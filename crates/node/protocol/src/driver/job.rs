@@ -2,9 +2,16 @@
 
 use std::time::Duration;
 
+use basalt_chain::BlockError;
+use basalt_runtime::BuildError;
 use basalt_store::{Store, StoreError};
+use basalt_types::{Hash, Height, PeerId, ShardId, ValidatorId, Vote};
 
-use crate::Node;
+use crate::Message;
+use crate::chunk::{DurableEndorsements, PreparedChunk, ValidatedChunk};
+use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
+use crate::replica::job::ReplicaJobResult;
+use crate::sync::block_sync::VerifiedBlocks;
 
 /// Where a job runs.
 ///
@@ -63,5 +70,57 @@ impl Job {
     }
 }
 
-/// The result of a [`Job`].
-pub struct Completion(pub(crate) Box<dyn FnOnce(&mut Node) + Send>);
+/// Describes a computation that is useless after `deadline` or once the current height is final.
+pub(crate) struct HeightJob {
+    pub lane: Lane,
+    pub name: &'static str,
+    pub input_bytes: usize,
+    pub deadline: Duration,
+}
+
+impl HeightJob {
+    pub fn new_urgent(name: &'static str) -> Self {
+        Self { lane: Lane::Urgent, name, input_bytes: 0, deadline: Duration::MAX }
+    }
+}
+
+/// The result of a [`Job`], which is opaque to the driver.
+pub struct Completion(pub(crate) Box<JobResult>);
+
+/// What a job returns to the event loop.
+#[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
+pub(crate) enum JobResult {
+    /// It is dropped unless the height is still being decided.
+    AtHeight(Height, HeightJobResult),
+    Replica(ShardId, ReplicaJobResult),
+    VotesWritten(DeferredMessages),
+    EndorsedChunksWritten(DurableEndorsements),
+    BlocksVerified {
+        from: ValidatorId,
+        result: Result<VerifiedBlocks, BlockError>,
+    },
+    RequestServed {
+        peer: PeerId,
+        answer: Option<Message>,
+    },
+    StorePruned,
+}
+
+/// The result of a [`HeightJob`].
+pub(crate) enum HeightJobResult {
+    /// The job was useless by the time that it ran.
+    Expired,
+    ChunkBuilt(ShardId, Result<PreparedChunk, BuildError>),
+    WitnessValidated(ShardId, Result<ValidatedChunk, String>),
+    EndorsementsAggregated(ShardId, Aggregation),
+    AcknowledgementsAggregated(Aggregation),
+    CertificatesVerified {
+        offers: Vec<Offer>,
+        invalid_indexes: Vec<usize>,
+    },
+    BlockVerified {
+        block_hash: Hash,
+        is_valid: bool,
+    },
+    VotesAggregated(Vote, Aggregation),
+}

@@ -9,6 +9,7 @@ use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare
 use crate::chunk::{Aggregator, EndorsementWriter, Endorser, Producer, ping_relays};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
+use crate::driver::outbox::Outbox;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
@@ -37,13 +38,16 @@ pub(crate) struct CurrentHeight {
 impl CurrentHeight {
     fn new(context: &mut Context, record: &VoteRecord) -> Self {
         let (mut producers, mut aggregators) = (BTreeMap::new(), BTreeMap::new());
-        for (shard, own_id) in
-            context.spec.iter_shards().filter_map(|shard| Some((shard, context.validator_id()?)))
+        for (shard, own_id) in context
+            .chain
+            .spec
+            .iter_shards()
+            .filter_map(|shard| Some((shard, context.chain.validator_id()?)))
         {
-            if context.head.duties().get_chunk_producer(shard) == own_id {
-                producers.insert(shard, Producer::new(context, shard));
+            if context.chain.head.duties().get_chunk_producer(shard) == own_id {
+                producers.insert(shard, Producer::new(&context.timers, shard));
             }
-            if context.head.duties().get_aggregators(shard).contains(&own_id) {
+            if context.chain.head.duties().get_aggregators(shard).contains(&own_id) {
                 aggregators.insert(shard, Aggregator::new(shard));
             }
         }
@@ -60,7 +64,7 @@ impl CurrentHeight {
         }
     }
 
-    fn report_omissions(&self, context: &mut Context, block: &Block) {
+    fn report_omissions(&self, outbox: &mut Outbox, block: &Block) {
         for (&shard, aggregator) in
             self.aggregators.iter().filter(|(shard, _)| block.body.find_chunk(**shard).is_none())
         {
@@ -69,7 +73,10 @@ impl CurrentHeight {
                 .and_then(|producer| producer.omission_cause)
                 .unwrap_or(aggregator.get_omission_cause());
             let height = block.header.height;
-            context.report_event(Event::ChunkOmitted {
+            if let Some(error) = producer.and_then(|producer| producer.build_error.clone()) {
+                outbox.report_event(Event::ChunkBuildFailed { shard, height, error });
+            }
+            outbox.report_event(Event::ChunkOmitted {
                 shard,
                 height,
                 cause,
@@ -106,12 +113,14 @@ impl Node {
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
         if let Some(block) = head_block {
-            context.report_event(Event::BlockFinalized { block, head: context.head.clone() });
+            context
+                .outbox
+                .report_event(Event::BlockFinalized { block, head: context.chain.head.clone() });
         }
         let mut replicas = BTreeMap::new();
         for shard in shards {
             let stored = store.get_shard(shard).expect("the store is open for the role's shards");
-            let state = stored.load_state(&context.spec, Height(u64::MAX))?;
+            let state = stored.load_state(&context.chain.spec, Height(u64::MAX))?;
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
         let record = VoteRecord::load(store)?;
@@ -137,37 +146,37 @@ impl Node {
     /// Handles `input`. Afterwards the driver must call [`Self::take_actions`] and
     /// [`Self::get_next_deadline`], although it may first handle further inputs.
     pub fn handle(&mut self, now: Now, input: Input) {
-        (self.context.now, self.context.unix_ms) = (now.monotonic, now.unix_ms);
+        self.context.timers.set_time(now);
         self.dispatch_input(input);
         loop {
             if let Some((finalized, head)) =
                 self.current.consensus.get_decision().filter(|_| !self.write_ahead.is_full())
             {
                 self.context.report_step(HeightStep::Finalized);
-                self.current.report_omissions(&mut self.context, &finalized.block);
+                self.current.report_omissions(&mut self.context.outbox, &finalized.block);
                 self.advance_head(finalized, head);
             }
-            if self.context.local_messages.is_empty() {
+            if !self.context.outbox.has_local_messages() {
                 self.poll();
             }
-            let Some((from, message)) = self.context.local_messages.pop_front() else { return };
+            let Some((from, message)) = self.context.outbox.pop_local_message() else { return };
             self.dispatch_message(from, message);
         }
     }
 
     /// Returns the actions that have accumulated.
     pub fn take_actions(&mut self) -> Vec<Action> {
-        std::mem::take(&mut self.context.actions)
+        self.context.outbox.take_actions()
     }
 
     /// Returns the monotonic time at which the driver must pass [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Duration {
-        self.context.next_deadline
+        self.context.timers.next_deadline()
     }
 
     /// Returns the monotonic time at which the height after the head starts.
     pub fn get_height_start(&self) -> Duration {
-        self.context.height_start
+        self.context.chain.height_start
     }
 
     /// Returns the views of the stored shards.
@@ -180,50 +189,42 @@ impl Node {
 
     /// The latest finalized block.
     pub fn head(&self) -> &Arc<ChainHead> {
-        &self.context.head
-    }
-
-    pub(crate) fn split_replica(&mut self, shard: ShardId) -> (&mut Context, &mut Replica) {
-        (
-            &mut self.context,
-            self.replicas.get_mut(&shard).expect("jobs refer only to stored shards"),
-        )
+        &self.context.chain.head
     }
 
     /// Makes `finalized` the head, unless the head is already there, and starts the next height.
     pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         let context = &mut self.context;
-        if head.height() < context.height() {
+        if head.height() < context.chain.height() {
             return;
         }
-        let is_checkpoint = head.height() > context.height()
-            || head.height().0 % context.config.snapshot_interval_blocks == 0;
+        let is_checkpoint = head.height() > context.chain.height()
+            || head.height().0 % context.chain.config.snapshot_interval_blocks == 0;
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
         self.server.publish_block(context, &finalized);
         self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
         context.advance_head(finalized.clone(), head.clone());
-        context.height_start = context
+        context.chain.height_start = context
             .compute_height_start(&finalized.block, self.current.consensus.proposal_received_at);
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
-        self.block_sync.observe_head(context);
+        self.block_sync.observe_head(&context.chain);
         self.current = CurrentHeight::new(context, self.write_ahead.record());
-        context.local_messages.extend(self.early_messages.drain());
-        context.report_event(Event::BlockFinalized { block: finalized, head });
+        context.outbox.push_local_messages(self.early_messages.drain());
+        context.outbox.report_event(Event::BlockFinalized { block: finalized, head });
     }
 
     fn poll(&mut self) {
         let context = &mut self.context;
-        let timer_deadline = context.next_deadline;
-        context.next_deadline = context.now + context.scale_ms(MAX_POLL_INTERVAL_MS);
-        self.stall_detector.poll(context, timer_deadline);
+        let timer_deadline = context.timers.reset_deadline(MAX_POLL_INTERVAL_MS);
+        self.stall_detector.poll(&mut context.timers, timer_deadline);
         self.recovery.poll(context, self.write_ahead.record());
         if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
             self.write_ahead.invalidate_log();
         }
         self.replicas.values_mut().for_each(|replica| replica.poll(context));
-        if context.validator_id().is_some() {
+        if context.chain.validator_id().is_some() {
             self.poll_duties();
         }
         let context = &mut self.context;
@@ -249,11 +250,11 @@ impl Node {
             current.consensus.decline_round(context);
         }
         if self.recovery.voting_state != VotingState::Voting
-            || context.height() < self.write_ahead.record().height
+            || context.chain.height() < self.write_ahead.record().height
         {
             return;
         }
-        if context.height() >= self.recovery.first_chunk_height {
+        if context.chain.height() >= self.recovery.first_chunk_height {
             for (shard, producer) in &mut current.producers {
                 if current.aggregators[shard].is_certified() {
                     producer.send_results(context);
@@ -279,7 +280,7 @@ impl Node {
     fn acknowledge_head(&mut self) {
         let round = self.current.consensus.round();
         let position = Some((round, self.current.consensus.count_timeout_votes()));
-        let (context, height) = (&self.context, self.context.head.height());
+        let (context, height) = (&self.context, self.context.chain.head.height());
         let is_durable =
             |replica: &Replica| replica.follower.durable_height >= Some(height.saturating_sub(1));
         if self.current.acknowledged_at == position || !self.replicas.values().all(is_durable) {
@@ -290,24 +291,24 @@ impl Node {
         if self.write_ahead.record().height < height {
             self.write_ahead.store_record(VoteRecord { height, ..VoteRecord::default() });
         }
-        let payload = SigningPayload::Acknowledgement { block_hash: context.head.hash() };
-        let sign = || context.identity().sign_payload(payload);
+        let payload = SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() };
+        let sign = || context.chain.identity().sign_payload(payload);
         let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
         let proposers =
-            [round, round.next()].map(|round| context.head.duties().get_proposer(round));
+            [round, round.next()].map(|round| context.chain.head.duties().get_proposer(round));
         self.write_ahead.send_after_sync(
-            context,
+            &context.chain,
             proposers.to_vec(),
             HeightMessage::Acknowledgement {
                 share,
-                is_stalling: self.stall_detector.is_stalling(context),
+                is_stalling: self.stall_detector.is_stalling(&context.timers),
             },
         );
     }
 
     fn report_status(&mut self) {
-        let (height, voting_state) = (self.context.head.height(), self.recovery.voting_state);
-        let is_caught_up = self.recovery.is_caught_up(&self.context);
+        let (height, voting_state) = (self.context.chain.head.height(), self.recovery.voting_state);
+        let is_caught_up = self.recovery.is_caught_up(&self.context.chain);
         let view_heights =
             self.replicas.values().filter_map(|replica| replica.follower.get_view_height());
         let summary = Some((
@@ -318,11 +319,11 @@ impl Node {
         ));
         if std::mem::replace(&mut self.reported_status, summary) != summary {
             let shards = self.replicas.values().map(Replica::get_status).collect();
-            self.context.report_event(Event::Status(NodeStatus {
+            self.context.outbox.report_event(Event::Status(NodeStatus {
                 height,
                 voting_state,
                 is_caught_up,
-                is_stalling: self.stall_detector.is_stalling(&self.context),
+                is_stalling: self.stall_detector.is_stalling(&self.context.timers),
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));

@@ -29,28 +29,31 @@ fn find_weighted_median(mut weighted_values: Vec<(u64, u64)>) -> u64 {
 impl Context {
     /// Returns the network time, in milliseconds since the Unix epoch.
     pub fn estimate_network_time_ms(&self) -> u64 {
-        let get_stake = |id| self.spec.get_validator(id).stake;
-        let own_clock = self.validator_id().map(|id| (id, self.unix_ms));
+        let get_stake = |id| self.chain.spec.get_validator(id).stake;
+        let own_clock = self.chain.validator_id().map(|id| (id, self.timers.unix_ms()));
         let known_clocks = self.iter_peer_clocks().chain(own_clock);
         let mut clocks: Vec<_> =
             known_clocks.map(|(id, time_ms)| (time_ms, get_stake(id))).collect();
         // Faulty validators hold less than half of a quorum, so the median of one is within the
         // range of the honest clocks. The local clock stands in for the stake that is missing.
         let known_stake: u64 = clocks.iter().map(|&(_, stake)| stake).sum();
-        clocks.push((self.unix_ms, self.spec.quorum_stake().saturating_sub(known_stake)));
+        clocks.push((
+            self.timers.unix_ms(),
+            self.chain.spec.quorum_stake().saturating_sub(known_stake),
+        ));
         find_weighted_median(clocks)
     }
 
     /// Returns by how much the local wall clock is ahead of the network time.
     pub fn estimate_clock_offset_ms(&self) -> i64 {
-        self.unix_ms.wrapping_sub(self.estimate_network_time_ms()) as i64
+        self.timers.unix_ms().wrapping_sub(self.estimate_network_time_ms()) as i64
     }
 
     /// Returns a lower bound on the time from the start of the height of `block` to its proposal.
     fn estimate_proposal_delay(&self, block: &Block) -> Duration {
         let (chunks, timeout_ms) =
-            (&block.body.chunks, self.spec.parameters().endorsement_timeout_ms);
-        let is_complete = chunks.len() == usize::from(self.spec.shard_count());
+            (&block.body.chunks, self.chain.spec.parameters().endorsement_timeout_ms);
+        let is_complete = chunks.len() == usize::from(self.chain.spec.shard_count());
         let certified_ms = chunks.iter().map(|chunk| u32::from(chunk.certified_after_ms)).max();
         let delay_ms = certified_ms.filter(|_| is_complete).unwrap_or(timeout_ms).min(timeout_ms);
         Duration::from_millis(delay_ms.into())
@@ -64,21 +67,21 @@ impl Context {
         proposal_received_at: Option<Duration>,
     ) -> Duration {
         let network_time_ms = self.estimate_network_time_ms();
-        let delay_ms = self.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
+        let delay_ms = self.chain.head.get_next_timestamp_ms().saturating_sub(network_time_ms);
         let delay = Duration::from_millis(delay_ms);
-        let interval = Duration::from_millis(self.spec.parameters().block_interval_ms.into());
+        let interval = Duration::from_millis(self.chain.spec.parameters().block_interval_ms.into());
         // Both bounds refer to the proposer's start of the height. With `height_start` in its place,
         // a node that left its peers' schedule would stay off it.
-        let voting_time = self.now - proposal_received_at.unwrap_or(self.now);
+        let voting_time = self.timers.now() - proposal_received_at.unwrap_or(self.timers.now());
         let min_elapsed = self.estimate_proposal_delay(head_block) + voting_time;
         let min_lead = min_elapsed.saturating_add(delay).saturating_sub(interval);
         if min_lead.is_zero() {
-            return self.now + delay;
+            return self.timers.now() + delay;
         }
-        let max_error = self.scale_ms(MAX_ESTIMATE_ERROR_MS);
-        let slewed_interval = self.scale_ms(SLEWED_INTERVAL_MS);
+        let max_error = self.timers.scale_ms(MAX_ESTIMATE_ERROR_MS);
+        let slewed_interval = self.timers.scale_ms(SLEWED_INTERVAL_MS);
         let slewed_delay = if min_lead <= max_error {
-            (self.height_start + slewed_interval).saturating_sub(self.now)
+            (self.chain.height_start + slewed_interval).saturating_sub(self.timers.now())
         } else {
             // The timestamps are unusable, so heights start at multiples of the slewed interval.
             let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
@@ -87,7 +90,7 @@ impl Context {
             let is_overdue = min_elapsed.min(own_elapsed) > phase + max_error;
             if is_overdue { Duration::ZERO } else { slewed_interval - phase }
         };
-        self.now + delay.min(slewed_delay)
+        self.timers.now() + delay.min(slewed_delay)
     }
 }
 

@@ -3,22 +3,50 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, time::Duration};
 
-use basalt_types::{Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, Height, PeerId, ShardId, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
 
+use super::{pings::Pings, quota::Quotas};
+use crate::driver::timers::Timers;
 use crate::{Event, HeightMessage, Message, driver::context::Context};
 
 const BAN_MS: u32 = 600_000;
 /// Number of random validators asked at once for a chunk whose endorsers are unknown.
 const SEARCH_WIDTH: usize = 3;
 
-#[derive(Default)]
-pub(crate) struct PeerRecords {
+/// What this node has observed of its peers itself.
+pub(crate) struct PeerTable {
+    pub(super) pings: Pings,
+    pub quotas: Quotas,
     banned_until: BTreeMap<PeerId, Duration>,
     /// Validators that have sent an invalid signature share.
     pub invalid_signers: BTreeSet<PeerId>,
     /// Validators that have answered a head query. An observer may be refused by all others.
     pub responders: BTreeSet<ValidatorId>,
+}
+
+impl PeerTable {
+    pub fn new(spec: &ChainSpec) -> Self {
+        Self {
+            pings: Pings::new(spec),
+            quotas: Quotas::default(),
+            banned_until: BTreeMap::new(),
+            invalid_signers: BTreeSet::new(),
+            responders: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_banned(&self, timers: &Timers, peer: PeerId) -> bool {
+        self.banned_until.get(&peer).is_some_and(|&until| until > timers.now())
+    }
+
+    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
+    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
+    pub fn is_ignored(&self, timers: &Timers, peer: PeerId, message: &Message) -> bool {
+        let is_endorsement =
+            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
+        self.is_banned(timers, peer) && (!is_endorsement || self.invalid_signers.contains(&peer))
+    }
 }
 
 fn prefer_candidates(
@@ -34,34 +62,12 @@ impl Context {
     /// Ignores `peer` for a while. `reason` must be impossible for an honest node.
     pub fn ban_peer(&mut self, peer: impl Into<PeerId>, reason: impl ToString) {
         let peer = peer.into();
-        if !self.is_banned(peer) && self.validator_id().map(PeerId::from) != Some(peer) {
-            self.peers.banned_until.insert(peer, self.now + self.scale_ms(BAN_MS));
-            self.report_event(Event::PeerBanned { peer, reason: reason.to_string() });
+        if !self.peers.is_banned(&self.timers, peer)
+            && self.chain.validator_id().map(PeerId::from) != Some(peer)
+        {
+            self.peers.banned_until.insert(peer, self.timers.compute_deadline(BAN_MS));
+            self.outbox.report_event(Event::PeerBanned { peer, reason: reason.to_string() });
         }
-    }
-
-    pub fn is_banned(&self, peer: PeerId) -> bool {
-        self.peers.banned_until.get(&peer).is_some_and(|&until| until > self.now)
-    }
-
-    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
-    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
-    pub fn is_ignored(&self, peer: PeerId, message: &Message) -> bool {
-        let is_endorsement =
-            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
-        self.is_banned(peer) && (!is_endorsement || self.peers.invalid_signers.contains(&peer))
-    }
-
-    /// Returns whether `validator` produces the chunk of `shard` at one of the next two heights.
-    pub fn is_upcoming_producer(
-        &self,
-        validator: ValidatorId,
-        shard: ShardId,
-        height: Height,
-    ) -> bool {
-        shard.0 < self.spec.shard_count()
-            && (self.height()..=self.height().next()).contains(&height)
-            && self.head.predict_chunk_producer(shard, height) == validator
     }
 
     /// Returns the other validators among `recipients`, the distant ones first, because the
@@ -70,7 +76,7 @@ impl Context {
         &self,
         recipients: impl Iterator<Item = ValidatorId>,
     ) -> Vec<ValidatorId> {
-        let (own_id, topology) = (self.identity().id, self.head.topology());
+        let (own_id, topology) = (self.chain.identity().id, self.chain.head.topology());
         let mut recipients: Vec<_> = recipients.filter(|&id| id != own_id).collect();
         recipients.sort_by_cached_key(|&id| {
             let is_local = topology.get_region_index(id) == topology.get_region_index(own_id);
@@ -86,24 +92,26 @@ impl Context {
         candidates: impl IntoIterator<Item = ValidatorId>,
         attempt_index: u32,
     ) -> Option<ValidatorId> {
-        let own_id = self.validator_id();
-        let is_usable = |&id: &ValidatorId| Some(id) != own_id && !self.is_banned(id.into());
+        let own_id = self.chain.validator_id();
+        let is_usable = |&id: &ValidatorId| {
+            Some(id) != own_id && !self.peers.is_banned(&self.timers, id.into())
+        };
         let mut candidates: Vec<_> = candidates.into_iter().filter(is_usable).collect();
         if attempt_index % 8 != 7 {
             prefer_candidates(&mut candidates, |id| {
                 own_id.is_some() || self.peers.responders.contains(&id)
             });
-            prefer_candidates(&mut candidates, |id| self.head.duties().is_present(id));
+            prefer_candidates(&mut candidates, |id| self.chain.head.duties().is_present(id));
         }
         if let Some(own_id) = own_id.filter(|_| attempt_index == 0) {
-            let get_region = |id| self.head.topology().get_region_index(id);
+            let get_region = |id| self.chain.head.topology().get_region_index(id);
             prefer_candidates(&mut candidates, |id| get_region(id) == get_region(own_id));
         }
         candidates.choose(&mut self.rng).copied()
     }
 
     pub fn choose_replica(&mut self, shard: ShardId, attempt_index: u32) -> Option<ValidatorId> {
-        self.choose_peer(self.spec.get_replicas(shard).to_vec(), attempt_index)
+        self.choose_peer(self.chain.spec.get_replicas(shard).to_vec(), attempt_index)
     }
 
     /// Chooses whom to ask for the finalized chunk of `shard` at `height`, alternating between
@@ -122,12 +130,13 @@ impl Context {
             _ => self.choose_replica(shard, attempt_index),
         };
         let guesses =
-            (0..search_width).map(|_| self.head.duties().select_present(self.rng.random()));
+            (0..search_width).map(|_| self.chain.head.duties().select_present(self.rng.random()));
         known_holder.into_iter().chain(guesses).collect()
     }
 
     fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {
-        let recent = self.recent_blocks.iter().find(|recent| recent.duties.height() == height)?;
+        let recent =
+            self.chain.recent_blocks.iter().find(|recent| recent.duties.height() == height)?;
         let chunk = recent.finalized.block.body.find_chunk(shard)?;
         let committee = recent.duties.find_committee(shard, chunk.seat_count)?;
         Some(

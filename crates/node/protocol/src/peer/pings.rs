@@ -76,43 +76,46 @@ impl Pings {
 impl Context {
     /// Sends the pings of this interval, if they are due. They continue while the chain is halted.
     pub fn poll_pings(&mut self) {
-        if !self.is_due(self.pings.next_send_time) {
+        if self.timers.poll_deadline(self.peers.pings.next_send_time).is_pending() {
             return;
         }
-        let (interval, phase) = (self.scale_ms(INTERVAL_MS), self.scale_ms(PHASE_MS));
-        let elapsed = (self.now + interval / 2).saturating_sub(self.height_start + phase);
-        self.pings.next_send_time =
-            self.height_start + phase + interval.mul_f64(elapsed.div_duration_f64(interval).ceil());
-        self.is_due(self.pings.next_send_time);
+        let (interval, phase) = (self.timers.scale_ms(INTERVAL_MS), self.timers.scale_ms(PHASE_MS));
+        let elapsed =
+            (self.timers.now() + interval / 2).saturating_sub(self.chain.height_start + phase);
+        self.peers.pings.next_send_time = self.chain.height_start
+            + phase
+            + interval.mul_f64(elapsed.div_duration_f64(interval).ceil());
+        self.timers.arm_timer(self.peers.pings.next_send_time);
 
-        let (own_id, peer_count) = (self.identity().id, self.spec.validator_count() - 1);
+        let (own_id, peer_count) =
+            (self.chain.identity().id, self.chain.spec.validator_count() - 1);
         let known = self.iter_peer_clocks().map(|(peer, _)| peer).chain([own_id]);
-        if self.spec.sum_stake(known) < self.spec.quorum_stake() {
-            self.pings.initial_rate_end = self.pings.sent_count + peer_count;
+        if self.chain.spec.sum_stake(known) < self.chain.spec.quorum_stake() {
+            self.peers.pings.initial_rate_end = self.peers.pings.sent_count + peer_count;
         }
-        let is_initial = self.pings.sent_count < self.pings.initial_rate_end;
+        let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end;
         let ping_count = if is_initial { INITIAL_PINGS_PER_INTERVAL } else { PINGS_PER_INTERVAL };
         for _ in 0..ping_count.min(peer_count) {
-            let index = own_id.as_index() + 1 + self.pings.sent_count % peer_count;
-            self.send_ping(ValidatorId((index % self.spec.validator_count()) as u16));
-            self.pings.sent_count += 1;
+            let index = own_id.as_index() + 1 + self.peers.pings.sent_count % peer_count;
+            self.send_ping(ValidatorId((index % self.chain.spec.validator_count()) as u16));
+            self.peers.pings.sent_count += 1;
         }
     }
 
     pub fn send_ping(&mut self, peer: ValidatorId) {
         // A peer that could predict the nonce could reply early and appear nearer than it is.
-        let (nonce, timing) = (self.rng.random(), &mut self.pings.peers[peer.as_index()]);
-        timing.pending_ping = Some((nonce, self.now));
-        timing.unanswered_since.get_or_insert(self.now);
+        let (nonce, timing) = (self.rng.random(), &mut self.peers.pings.peers[peer.as_index()]);
+        timing.pending_ping = Some((nonce, self.timers.now()));
+        timing.unanswered_since.get_or_insert(self.timers.now());
         self.send([peer], Message::Ping { nonce });
     }
 
     pub fn handle_pong(&mut self, from: ValidatorId, nonce: u64, unix_ms: u64) {
-        let timing = &mut self.pings.peers[from.as_index()];
+        let timing = &mut self.peers.pings.peers[from.as_index()];
         let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
             return;
         };
-        let round_trip = self.now - sent_at;
+        let round_trip = self.timers.now() - sent_at;
         let origin_ms = unix_ms.saturating_sub((sent_at + round_trip / 2).as_millis() as u64);
         let sample = Sample { sent_at, round_trip, origin_ms };
         timing.sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).or(Some(sample));
@@ -121,29 +124,33 @@ impl Context {
 
     /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
     pub fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
-        let sample = self.pings.peers[peer.as_index()].sample?;
-        self.config.route_by_round_trip.then_some(sample.round_trip)
+        let sample = self.peers.pings.peers[peer.as_index()].sample?;
+        self.chain.config.route_by_round_trip.then_some(sample.round_trip)
     }
 
     /// Returns a sort key that is lower for peers that reply sooner. It follows the latest round
     /// trip, or the age of an unanswered ping if that is longer.
     pub fn get_latency_class(&self, peer: ValidatorId) -> u32 {
-        if !self.config.route_by_round_trip {
+        if !self.chain.config.route_by_round_trip {
             return 0;
         }
-        let timing = &self.pings.peers[peer.as_index()];
-        let latency =
-            timing.latest_round_trip.max(self.now - timing.unanswered_since.unwrap_or(self.now));
-        latency.div_duration_f64(self.scale_ms(LATENCY_CLASS_MS)) as u32
+        let timing = &self.peers.pings.peers[peer.as_index()];
+        let latency = timing
+            .latest_round_trip
+            .max(self.timers.now() - timing.unanswered_since.unwrap_or(self.timers.now()));
+        latency.div_duration_f64(self.timers.scale_ms(LATENCY_CLASS_MS)) as u32
     }
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.
     pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
-        let is_recent = |since| self.now < since + self.scale_ms(REPLY_TIMEOUT_MS);
-        self.spec.iter_validators().zip(&self.pings.peers).filter_map(move |(peer, timing)| {
-            let sample = timing.sample.filter(|_| timing.unanswered_since.is_none_or(is_recent))?;
-            Some((peer, sample.origin_ms.saturating_add(self.now.as_millis() as u64)))
-        })
+        let is_recent = |since| self.timers.now() < since + self.timers.scale_ms(REPLY_TIMEOUT_MS);
+        self.chain.spec.iter_validators().zip(&self.peers.pings.peers).filter_map(
+            move |(peer, timing)| {
+                let sample =
+                    timing.sample.filter(|_| timing.unanswered_since.is_none_or(is_recent))?;
+                Some((peer, sample.origin_ms.saturating_add(self.timers.now().as_millis() as u64)))
+            },
+        )
     }
 }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::{PeerId, encoding::count_encoded_bytes};
 
+use crate::driver::timers::Timers;
 use crate::{Message, driver::context::Context};
 
 /// Once a peer has been charged this much within one block interval, its requests are dropped.
@@ -26,22 +27,22 @@ impl Quotas {
         *total = total.saturating_add(byte_count);
         *total
     }
+
+    /// Returns whether a request of `peer` for `item_count` items may be served, and charges for it.
+    pub fn admit_request(&mut self, timers: &Timers, peer: PeerId, item_count: usize) -> bool {
+        if timers.has_passed(self.interval_end) {
+            self.interval_end = timers.compute_deadline(INTERVAL_MS);
+            self.charged_bytes.clear();
+        }
+        self.charge_bytes(peer, item_count.max(1) * ITEM_COST_BYTES)
+            <= MAX_SERVED_BYTES_PER_INTERVAL
+    }
 }
 
 impl Context {
-    /// Returns whether a request of `peer` for `item_count` items may be served, and charges for it.
-    pub fn admit_request(&mut self, peer: PeerId, item_count: usize) -> bool {
-        if self.now >= self.quotas.interval_end {
-            self.quotas.interval_end = self.now + self.scale_ms(INTERVAL_MS);
-            self.quotas.charged_bytes.clear();
-        }
-        self.quotas.charge_bytes(peer, item_count.max(1) * ITEM_COST_BYTES)
-            <= MAX_SERVED_BYTES_PER_INTERVAL
-    }
-
     /// Sends `answer` and charges its size to `peer`.
     pub fn send_answer(&mut self, peer: PeerId, answer: Message) {
-        self.quotas.charge_bytes(peer, count_encoded_bytes(&answer));
+        self.peers.quotas.charge_bytes(peer, count_encoded_bytes(&answer));
         self.send([peer], answer);
     }
 }

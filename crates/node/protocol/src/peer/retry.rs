@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::driver::context::Context;
+use crate::driver::timers::Timers;
 
 /// The timeout grows by half of its first value per attempt, for this many attempts.
 const MAX_BACKOFF_STEPS: u32 = 4;
@@ -19,19 +19,19 @@ impl Retry {
     /// `first_delay_ms` after the first call.
     pub fn poll(
         &mut self,
-        context: &mut Context,
+        timers: &mut Timers,
         first_delay_ms: u32,
         timeout_ms: u32,
     ) -> Option<u32> {
-        let due_at = *self.due_at.get_or_insert(context.now + context.scale_ms(first_delay_ms));
-        if !context.is_due(due_at) {
+        let due_at = *self.due_at.get_or_insert(timers.compute_deadline(first_delay_ms));
+        if timers.poll_deadline(due_at).is_pending() {
             return None;
         }
         let attempt_index = self.attempt_count;
         let backoff_ms = timeout_ms / 2 * attempt_index.min(MAX_BACKOFF_STEPS);
-        let due_at = context.now + context.scale_ms(timeout_ms + backoff_ms);
+        let due_at = timers.compute_deadline(timeout_ms + backoff_ms);
         *self = Self { attempt_count: attempt_index.wrapping_add(1), due_at: Some(due_at) };
-        context.is_due(due_at);
+        timers.arm_timer(due_at);
         Some(attempt_index)
     }
 }

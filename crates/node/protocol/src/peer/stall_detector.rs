@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::driver::context::Context;
+use crate::driver::timers::Timers;
 
 /// A timer that fires this late is a stall. Contention for CPU time causes shorter delays.
 const MIN_STALL_MS: u32 = 150;
@@ -28,23 +28,23 @@ pub(crate) struct StallDetector {
 
 impl StallDetector {
     /// Records a stall if the node is polled long after `deadline`, for which its timer was set.
-    pub fn poll(&mut self, context: &mut Context, deadline: Duration) {
-        self.stalls.retain(|&(end, _)| context.now < end + context.scale_ms(WINDOW_MS));
-        if context.now >= deadline + context.scale_ms(MIN_STALL_MS) {
-            self.stalls.push((context.now, context.now - deadline));
+    pub fn poll(&mut self, timers: &mut Timers, deadline: Duration) {
+        self.stalls.retain(|&(end, _)| timers.now() < end + timers.scale_ms(WINDOW_MS));
+        if timers.now() >= deadline + timers.scale_ms(MIN_STALL_MS) {
+            self.stalls.push((timers.now(), timers.now() - deadline));
             let stalled_time: Duration = self.stalls.iter().map(|&(_, duration)| duration).sum();
             if self.stalls.len() >= MIN_STALL_COUNT
-                && stalled_time >= context.scale_ms(MIN_STALLED_MS)
+                && stalled_time >= timers.scale_ms(MIN_STALLED_MS)
             {
-                self.stalling_until = context.now + context.scale_ms(DECLINE_MS);
+                self.stalling_until = timers.compute_deadline(DECLINE_MS);
             }
         }
         if !self.stalls.is_empty() {
-            context.has_elapsed(context.now, PROBE_INTERVAL_MS);
+            timers.arm_timer(timers.compute_deadline(PROBE_INTERVAL_MS));
         }
     }
 
-    pub fn is_stalling(&self, context: &Context) -> bool {
-        context.now < self.stalling_until
+    pub fn is_stalling(&self, timers: &Timers) -> bool {
+        timers.now() < self.stalling_until
     }
 }

@@ -10,6 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use basalt_types::{Height, ValidatorId};
 
 use super::probe::Probe;
+use crate::driver::height_context::HeightContext;
 use crate::{Action, HeadReply, RequestId, driver::context::Context};
 
 /// Further reads are answered with `None` at once.
@@ -52,32 +53,32 @@ impl ReadBarrier {
         signed_height: Option<Height>,
     ) {
         if self.reads.len() == MAX_WAITING_READS {
-            return context.actions.push(Action::ReadBarrier { request, height: None });
+            return context.outbox.push_action(Action::ReadBarrier { request, height: None });
         }
         self.reads.push_back(WaitingRead {
             request,
-            arrived_at: context.now,
-            head_at_arrival: context.head.height(),
+            arrived_at: context.timers.now(),
+            head_at_arrival: context.chain.head.height(),
             min_fresh_height: signed_height.map_or(Height(u64::MAX), Height::next),
             earlier_probe_count: self.probe_count,
         });
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, from: ValidatorId, reply: &HeadReply) {
+    pub fn handle_reply(&mut self, chain: &HeightContext, from: ValidatorId, reply: &HeadReply) {
         if let Some(probe) = &mut self.probe {
-            probe.handle_reply(context, from, reply);
+            probe.handle_reply(chain, from, reply);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if let Some(own_id) = context.validator_id() {
-            let height = context.head.state().get_acknowledged_height(own_id);
+        if let Some(own_id) = context.chain.validator_id() {
+            let height = context.chain.head.state().get_acknowledged_height(own_id);
             self.answer_reads(context, Some(height), |_, read| read.min_fresh_height <= height);
         }
         // Waiting for the head to reach the bound gives honest replies time to displace false ones.
         if let Some(height) =
-            self.probe.as_ref().and_then(|probe| probe.find_voting_height(context))
-            && height <= context.head.height()
+            self.probe.as_ref().and_then(|probe| probe.find_voting_height(&context.chain))
+            && height <= context.chain.head.height()
         {
             let probe_count = self.probe_count;
             self.answer_reads(context, Some(height.next()), |_, read| {
@@ -85,7 +86,7 @@ impl ReadBarrier {
             });
         }
         self.answer_reads(context, None, |context, read| {
-            context.has_elapsed(read.arrived_at, READ_TIMEOUT_MS)
+            context.timers.poll_delay(read.arrived_at, READ_TIMEOUT_MS).is_ready()
         });
         if self.reads.front().is_none_or(|read| read.earlier_probe_count == self.probe_count) {
             self.probe = None;
@@ -96,13 +97,17 @@ impl ReadBarrier {
     fn poll_probe(&mut self, context: &mut Context) {
         let Some(oldest) = self.reads.front() else { return };
         let needs_probe = oldest.min_fresh_height == Height(u64::MAX)
-            || context.head.height().count_blocks_since(oldest.head_at_arrival)
+            || context.chain.head.height().count_blocks_since(oldest.head_at_arrival)
                 >= MAX_UNACKNOWLEDGED_BLOCKS;
-        if self.probe.is_none() && needs_probe && context.is_due(self.next_probe_at) {
+        if self.probe.is_none()
+            && needs_probe
+            && context.timers.poll_deadline(self.next_probe_at).is_ready()
+        {
             let interval_ms = context
+                .chain
                 .validator_id()
                 .map_or(OBSERVER_PROBE_INTERVAL_MS, |_| VALIDATOR_PROBE_INTERVAL_MS);
-            self.next_probe_at = context.now + context.scale_ms(interval_ms);
+            self.next_probe_at = context.timers.compute_deadline(interval_ms);
             self.probe = Some(Probe::new(context));
             self.probe_count += 1;
         }
@@ -118,7 +123,7 @@ impl ReadBarrier {
         is_answered: impl Fn(&mut Context, &WaitingRead) -> bool,
     ) {
         while let Some(read) = self.reads.pop_front_if(|read| is_answered(context, read)) {
-            context.actions.push(Action::ReadBarrier { request: read.request, height });
+            context.outbox.push_action(Action::ReadBarrier { request: read.request, height });
         }
     }
 }

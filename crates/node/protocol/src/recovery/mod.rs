@@ -17,6 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(crate) use self::barrier::ReadBarrier;
 use self::probe::Probe;
+use crate::driver::height_context::HeightContext;
+use crate::driver::outbox::Outbox;
 use crate::{
     Event, HeadReply, Message, SignedVote, consensus::write_ahead::VoteRecord,
     driver::context::Context,
@@ -76,7 +78,7 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub fn new(context: &mut Context, record: Option<&VoteRecord>) -> Self {
-        let voting_state = match context.validator_id() {
+        let voting_state = match context.chain.validator_id() {
             None => VotingState::Observing,
             Some(_) if record.is_some() => VotingState::Resumable,
             Some(_) => VotingState::Rejoining,
@@ -93,9 +95,9 @@ impl Recovery {
         }
     }
 
-    pub fn is_caught_up(&self, context: &Context) -> bool {
+    pub fn is_caught_up(&self, chain: &HeightContext) -> bool {
         let has_reached = |probe: &Probe| {
-            probe.find_voting_height(context).is_some_and(|height| height <= context.head.height())
+            probe.find_voting_height(chain).is_some_and(|height| height <= chain.head.height())
         };
         self.probe.as_ref().is_none_or(has_reached)
     }
@@ -115,9 +117,13 @@ impl Recovery {
         from: PeerId,
         nonce: u64,
     ) {
-        let latest_vote =
-            context.spec.find_validator(from).and_then(|id| self.latest_votes.get(&id)).copied();
-        let height = context.head.height().max(record.height.saturating_sub(1));
+        let latest_vote = context
+            .chain
+            .spec
+            .find_validator(from)
+            .and_then(|id| self.latest_votes.get(&id))
+            .copied();
+        let height = context.chain.head.height().max(record.height.saturating_sub(1));
         context.send(
             [from],
             Message::HeadReply(HeadReply {
@@ -136,7 +142,7 @@ impl Recovery {
         from: ValidatorId,
         reply: &HeadReply,
     ) {
-        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(context, from, reply))
+        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(&context.chain, from, reply))
             && self.voting_state == VotingState::Resumable
             && let Some(signed @ SignedVote { vote, .. }) = reply.latest_vote
             && vote.height >= record.height
@@ -145,18 +151,18 @@ impl Recovery {
             && vote.kind != VoteKind::Timeout
             && is_own_vote(context, signed)
         {
-            self.report_rollback(context);
+            self.report_rollback(&mut context.outbox);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context, record: &VoteRecord) {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
-        let head_height = context.head.height();
+        let head_height = context.chain.head.height();
         let silent_block_count =
             if self.voting_state == VotingState::Observing { 0 } else { SILENT_BLOCK_COUNT };
         if probe
-            .find_voting_height(context)
+            .find_voting_height(&context.chain)
             .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)
         {
             return self.finish_recovery();
@@ -164,37 +170,45 @@ impl Recovery {
         if self.voting_state != VotingState::Resumable {
             return;
         }
-        if context.head.state().get_acknowledged_height(context.identity().id) > record.height {
-            return self.report_rollback(context);
+        if context.chain.head.state().get_acknowledged_height(context.chain.identity().id)
+            > record.height
+        {
+            return self.report_rollback(&mut context.outbox);
         }
         let is_new_network = head_height == Height(0) && record.height == Height(0);
         if is_new_network {
             // The first height starts when validators begin to vote, and some begin before this
             // one. Their witnesses must not count as expired.
-            context.height_start = context.now;
+            context.chain.height_start = context.timers.now();
         }
-        let Some(reported_height) = probe.find_resumable_height(context) else { return };
+        let Some(reported_height) = probe.find_resumable_height(&context.chain) else { return };
         if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
             return self.finish_recovery();
         }
         self.halt = self.halt.filter(|&(height, _)| height == head_height);
-        let (_, halted_since) = *self.halt.get_or_insert((head_height, context.now));
+        let (_, halted_since) = *self.halt.get_or_insert((head_height, context.timers.now()));
         if reported_height > head_height {
             // A validator reports its head before that block is on disk. After a power loss the
             // block may exist nowhere, and finalizing it again may need this node's vote.
-            if context.has_elapsed(halted_since.max(probe.started_at), SUSPECTED_HALT_MS) {
+            if context
+                .timers
+                .poll_delay(halted_since.max(probe.started_at), SUSPECTED_HALT_MS)
+                .is_ready()
+            {
                 self.probe = Some(Probe::new(context));
                 self.poll(context, record);
             }
             return;
         }
-        let is_proven =
-            context.spec.total_stake() - probe.recovering_stake < context.spec.quorum_stake();
+        let is_proven = context.chain.spec.total_stake() - probe.recovering_stake
+            < context.chain.spec.quorum_stake();
         if context
-            .has_elapsed(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
+            .timers
+            .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
+            .is_ready()
         {
             if !is_new_network {
-                self.first_chunk_height = context.height().next();
+                self.first_chunk_height = context.chain.height().next();
             }
             self.finish_recovery();
         }
@@ -207,16 +221,16 @@ impl Recovery {
         }
     }
 
-    fn report_rollback(&mut self, context: &mut Context) {
+    fn report_rollback(&mut self, outbox: &mut Outbox) {
         (self.voting_state, self.has_unrecorded_rollback) = (VotingState::Rejoining, true);
-        context.report_event(Event::RollbackDetected);
+        outbox.report_event(Event::RollbackDetected);
     }
 }
 
 fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
-    let scheme = context.spec.scheme();
-    let digest = SigningPayload::Vote(vote).compute_digest(context.spec.chain_id());
-    let signers = vec![context.identity().id];
+    let scheme = context.chain.spec.scheme();
+    let digest = SigningPayload::Vote(vote).compute_digest(context.chain.spec.chain_id());
+    let signers = vec![context.chain.identity().id];
     scheme.aggregate_shares(&[share]).is_some_and(|signature| {
         scheme.verify_claims(&[AggregateClaim { digest, signers, signature }])
     })

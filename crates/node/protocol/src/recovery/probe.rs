@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
 
+use crate::driver::height_context::HeightContext;
 use crate::{HeadReply, Message, VotingState, driver::context::Context, peer::retry::Retry};
 
 const RESEND_TIMEOUT_MS: u32 = 500;
@@ -20,11 +21,11 @@ struct HeightStakes(BTreeMap<Height, u64>);
 
 impl HeightStakes {
     /// Returns the lowest height that bounds the reports of a quorum.
-    fn find_quorum_height(&self, context: &Context) -> Option<Height> {
+    fn find_quorum_height(&self, chain: &HeightContext) -> Option<Height> {
         let mut stake = 0;
         self.0.iter().find_map(|(&height, &height_stake)| {
             stake += height_stake;
-            (stake >= context.spec.quorum_stake()).then_some(height)
+            (stake >= chain.spec.quorum_stake()).then_some(height)
         })
     }
 }
@@ -45,7 +46,7 @@ impl Probe {
     pub fn new(context: &mut Context) -> Self {
         Self {
             nonce: context.rng.random(),
-            started_at: context.now,
+            started_at: context.timers.now(),
             retry: Retry::default(),
             voting_states: BTreeMap::new(),
             voting: HeightStakes::default(),
@@ -57,7 +58,7 @@ impl Probe {
     /// Returns whether the reply is fresh and the first with its voting state from `from`.
     pub fn handle_reply(
         &mut self,
-        context: &Context,
+        chain: &HeightContext,
         from: ValidatorId,
         reply: &HeadReply,
     ) -> bool {
@@ -66,7 +67,7 @@ impl Probe {
             return false;
         }
         self.voting_states.insert(from, reply.voting_state);
-        let stake = context.spec.get_validator(from).stake;
+        let stake = chain.spec.get_validator(from).stake;
         for (minimum, stakes) in [
             (VotingState::Voting, &mut self.voting),
             (VotingState::Resumable, &mut self.voting_or_resumable),
@@ -82,18 +83,18 @@ impl Probe {
     }
 
     /// Returns the bound `h` of the module documentation. It can only fall with further replies.
-    pub fn find_voting_height(&self, context: &Context) -> Option<Height> {
-        self.voting.find_quorum_height(context)
+    pub fn find_voting_height(&self, chain: &HeightContext) -> Option<Height> {
+        self.voting.find_quorum_height(chain)
     }
 
     /// Like [`Self::find_voting_height`], but also trusts the logs of recovering validators.
-    pub fn find_resumable_height(&self, context: &Context) -> Option<Height> {
-        self.voting_or_resumable.find_quorum_height(context)
+    pub fn find_resumable_height(&self, chain: &HeightContext) -> Option<Height> {
+        self.voting_or_resumable.find_quorum_height(chain)
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.retry.poll(context, 0, RESEND_TIMEOUT_MS).is_some() {
-            let validators = context.spec.iter_validators();
+        if self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_some() {
+            let validators = context.chain.spec.iter_validators();
             let recipients =
                 validators.filter(|id| self.voting_states.get(id) != Some(&VotingState::Voting));
             context.send(recipients, Message::HeadQuery { nonce: self.nonce });

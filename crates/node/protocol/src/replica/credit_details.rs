@@ -10,9 +10,11 @@ use basalt_types::{
     BatchId, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, Transaction,
 };
 
+use super::job::{ReplicaJobResult, spawn_replica_job};
 use super::{follower::get_shard_store, receipts::request_batches};
+use crate::driver::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Event, Lane, Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
 
 /// Beyond this many incomplete chunks, the oldest is given up.
 const MAX_INCOMPLETE_CHUNKS: usize = 2048;
@@ -58,7 +60,7 @@ impl DetailsCollector {
 
     /// Periodically looks for stored chunks through `applied_height` that lack their details,
     /// because an earlier process did not complete them or a read has found them corrupt.
-    pub(super) fn scan_store(&mut self, context: &mut Context, applied_height: Height) {
+    pub(super) fn scan_store(&mut self, outbox: &mut Outbox, applied_height: Height) {
         if applied_height < self.next_scan_height || !self.incomplete.is_empty() {
             return;
         }
@@ -77,12 +79,9 @@ impl DetailsCollector {
                     chunks.push(chunk);
                 }
             }
-            Ok(chunks)
+            Ok(ReplicaJobResult::MissingDetailsFound(chunks))
         };
-        context.spawn_job(Lane::ShardDisk, "find_missing_details", work, move |node, chunks| {
-            let (context, replica) = node.split_replica(shard);
-            chunks.iter().for_each(|chunk| replica.details.add_chunk(context, chunk, |_| None));
-        });
+        spawn_replica_job(outbox, shard, Lane::ShardDisk, "find_missing_details", work);
     }
 
     pub(super) fn is_missing(&self, id: BatchId) -> bool {
@@ -91,7 +90,7 @@ impl DetailsCollector {
 
     pub(super) fn add_chunk(
         &mut self,
-        context: &mut Context,
+        outbox: &mut Outbox,
         chunk: &Chunk,
         mut take_transfers: impl FnMut(BatchId) -> Option<Vec<Transaction>>,
     ) {
@@ -110,14 +109,14 @@ impl DetailsCollector {
                 Vec::new()
             }));
         }
-        self.store_if_complete(context, applied_height, entry);
+        self.store_if_complete(outbox, applied_height, entry);
         if self.incomplete.len() > MAX_INCOMPLETE_CHUNKS {
             self.abandon_oldest();
         }
     }
 
     pub(super) fn handle_delivery(&mut self, context: &mut Context, delivery: ReceiptDelivery) {
-        let details_hash = compute_details_hash(&context.spec, &delivery.transfers);
+        let details_hash = compute_details_hash(&context.chain.spec, &delivery.transfers);
         if self.missing.get(&delivery.id).is_some_and(|batch| batch.details_hash == details_hash)
             && let Some(batch) = self.missing.remove(&delivery.id)
             && let Some(mut entry) = self.incomplete.remove(&batch.applied_height)
@@ -125,7 +124,7 @@ impl DetailsCollector {
             entry.details.batches[batch.batch_index] = delivery.transfers;
             entry.missing_count -= 1;
             self.retry = Retry::default();
-            self.store_if_complete(context, batch.applied_height, entry);
+            self.store_if_complete(&mut context.outbox, batch.applied_height, entry);
         }
     }
 
@@ -134,7 +133,8 @@ impl DetailsCollector {
             return;
         }
         let first_delay_ms = if self.incomplete.len() == 1 { FIRST_DELAY_MS } else { 0 };
-        let Some(attempt_index) = self.retry.poll(context, first_delay_ms, REQUEST_TIMEOUT_MS)
+        let Some(attempt_index) =
+            self.retry.poll(&mut context.timers, first_delay_ms, REQUEST_TIMEOUT_MS)
         else {
             return;
         };
@@ -143,10 +143,11 @@ impl DetailsCollector {
             self.incomplete.keys().rev().take(MAX_REQUEST_ITEMS).copied().collect();
         // Unanswered requests may only mean a partition, so details within retention are kept.
         let is_expired = |height: &Height| {
-            context.head.height().count_blocks_since(*height) > context.config.retention_blocks
+            context.chain.head.height().count_blocks_since(*height)
+                > context.chain.config.retention_blocks
         };
         if attempt_index >= MAX_ATTEMPT_COUNT
-            && !context.config.archive
+            && !context.chain.config.archive
             && heights.iter().all(is_expired)
         {
             self.retry = Retry::default();
@@ -174,17 +175,16 @@ impl DetailsCollector {
         self.missing.retain(|_, batch| self.incomplete.contains_key(&batch.applied_height));
     }
 
-    fn store_if_complete(&mut self, context: &mut Context, height: Height, entry: IncompleteChunk) {
+    fn store_if_complete(&mut self, outbox: &mut Outbox, height: Height, entry: IncompleteChunk) {
         if entry.missing_count > 0 {
             self.incomplete.insert(height, entry);
             return;
         }
         let (shard, details) = (self.shard, Arc::new(entry.details));
         let work = move |store: &Store| {
-            get_shard_store(store, shard).credit_details().put(height, &details).map(|()| details)
+            get_shard_store(store, shard).credit_details().put(height, &details)?;
+            Ok(ReplicaJobResult::DetailsWritten { height, details })
         };
-        context.spawn_job(Lane::ShardDisk, "write_credit_details", work, move |node, details| {
-            node.context.report_event(Event::CreditDetailsStored { shard, height, details });
-        });
+        spawn_replica_job(outbox, shard, Lane::ShardDisk, "write_credit_details", work);
     }
 }

@@ -10,9 +10,12 @@ use basalt_types::{
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::header_chain::HeaderChain;
+use super::job::{ReplicaJobResult, spawn_replica_job};
+use crate::driver::height_context::HeightContext;
+use crate::driver::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{
-    Event, Lane, Message, Node, Request, ShardView, SharedShardView, driver::context::Context,
+    Event, Lane, Message, Request, ShardView, SharedShardView, driver::context::Context,
     peer::retry::Retry,
 };
 
@@ -22,9 +25,18 @@ const MAX_REPLAY_ATTEMPTS: u32 = 6;
 
 /// The latest applied chunk, and the block height of the view.
 #[derive(Clone, Copy)]
-struct Position {
+pub(crate) struct Position {
     chunk: ChunkPointer,
     view_height: Height,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FollowerState {
+    Idle,
+    /// A job is applying chunks.
+    Applying,
+    /// A finalized chunk did not execute. No further chunk is applied.
+    Halted,
 }
 
 pub(crate) struct Follower {
@@ -39,14 +51,16 @@ pub(crate) struct Follower {
     /// Chunks whose bodies match their headers, with their hashes. They may not be finalized yet.
     chunks: BTreeMap<Height, (Hash, Arc<Chunk>)>,
     retry: Retry,
-    is_applying: bool,
+    state: FollowerState,
 }
 
 #[derive(Default)]
-struct AppliedChunks {
-    chunks: Vec<(Arc<Chunk>, Arc<[Hash]>)>,
-    snapshot: Option<FrozenState>,
-    failure: Option<(Height, String)>,
+pub(crate) struct AppliedChunks {
+    /// Each with the hashes of its transactions.
+    pub chunks: Vec<(Arc<Chunk>, Arc<[Hash]>)>,
+    pub snapshot: Option<FrozenState>,
+    /// The height and error of a chunk that did not execute.
+    pub failure: Option<(Height, String)>,
 }
 
 pub(super) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
@@ -64,7 +78,7 @@ impl Follower {
             headers: HeaderChain::new(shard),
             chunks: BTreeMap::new(),
             retry: Retry::default(),
-            is_applying: false,
+            state: FollowerState::Idle,
         }
     }
 
@@ -77,28 +91,28 @@ impl Follower {
     }
 
     /// Returns whether the state is the shard's state at the head.
-    pub fn is_current(&self, context: &Context) -> bool {
+    pub fn is_current(&self, chain: &HeightContext) -> bool {
         self.position.is_some_and(|position| {
-            position.chunk == self.headers.get_head_summary(context).last_chunk
+            position.chunk == self.headers.get_head_summary(chain).last_chunk
         })
     }
 
     /// Returns whether replaying chunks is impossible, failing or too slow.
-    pub(super) fn needs_snapshot(&self, context: &Context) -> bool {
-        let target_height = self.headers.get_head_summary(context).last_chunk.height;
+    pub(super) fn needs_snapshot(&self, chain: &HeightContext) -> bool {
+        let target_height = self.headers.get_head_summary(chain).last_chunk.height;
         self.get_applied_height().is_none_or(|height| {
             let is_failing = self.retry.attempt_count.max(self.headers.retry.attempt_count)
                 > MAX_REPLAY_ATTEMPTS;
             let block_count = target_height.count_blocks_since(height);
-            block_count > context.config.get_max_replay_blocks() || (block_count > 0 && is_failing)
+            block_count > chain.config.get_max_replay_blocks() || (block_count > 0 && is_failing)
         })
     }
 
-    pub(super) fn observe_chunk(&mut self, context: &Context, header: Option<&ChunkHeader>) {
-        self.headers.extend(context, header);
+    pub(super) fn observe_chunk(&mut self, chain: &HeightContext, header: Option<&ChunkHeader>) {
+        self.headers.extend(chain, header);
         let links = &self.headers.links;
         self.chunks.retain(|height, (hash, _)| {
-            *height > context.head.height()
+            *height > chain.head.height()
                 || links.get(height).is_some_and(|link| link.summary.last_chunk.hash == *hash)
         });
     }
@@ -109,7 +123,7 @@ impl Follower {
         let is_finalized =
             self.headers.links.get(&height).is_some_and(|link| link.summary.last_chunk == pointer);
         if self.chunks.contains_key(&height)
-            || !(is_finalized || context.is_upcoming_producer(from, self.shard, height))
+            || !(is_finalized || context.chain.is_upcoming_producer(from, self.shard, height))
         {
             return;
         }
@@ -123,9 +137,11 @@ impl Follower {
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
-        let Some(position) = self.position.filter(|_| !self.is_applying) else { return };
+        let Some(position) = self.position.filter(|_| self.state == FollowerState::Idle) else {
+            return;
+        };
         self.headers.trim(position.chunk.height);
-        if position.view_height >= context.head.height()
+        if position.view_height >= context.chain.head.height()
             || !self.headers.fetch_above(context, position.chunk.height)
         {
             return;
@@ -138,12 +154,12 @@ impl Follower {
             .collect();
         let first_missing = links.keys().nth(ready.len()).copied();
         let view_height =
-            first_missing.map_or(context.head.height(), |height| height.saturating_sub(1));
+            first_missing.map_or(context.chain.head.height(), |height| height.saturating_sub(1));
         if view_height > position.view_height {
             return self.start_applying(context, ready, view_height);
         }
         if let Some(first_missing) = first_missing
-            && let Some(attempt_index) = self.retry.poll(context, 0, REQUEST_TIMEOUT_MS)
+            && let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS)
         {
             let pointers =
                 links.values().take(MAX_REQUEST_ITEMS).map(|link| link.summary.last_chunk);
@@ -155,24 +171,24 @@ impl Follower {
     }
 
     /// Replaces the state by `state` if that is newer.
-    pub(super) fn install_state(&mut self, context: &mut Context, state: ShardState) {
+    pub(super) fn install_state(&mut self, outbox: &mut Outbox, state: ShardState) {
         let (shard, view, position) = (self.shard, self.view.clone(), get_position(&state));
         let work = move |_: &Store| {
             let is_newer =
                 view.read().as_ref().is_none_or(|view| view.height < position.view_height);
             // The old state is freed after the lock is released.
             let _old_view = is_newer.then(|| view.write().replace(build_view(state)));
-            Ok(is_newer)
+            Ok(ReplicaJobResult::SnapshotInstalled(is_newer.then_some(position)))
         };
-        context.spawn_job(Lane::ShardDisk, "install_snapshot", work, move |node, is_installed| {
-            let (context, replica) = node.split_replica(shard);
-            replica.snapshots.is_busy = false;
-            if is_installed {
-                replica.follower.position = Some(position);
-                (replica.follower.retry, replica.follower.headers.retry) = Default::default();
-                context
-                    .report_event(Event::SnapshotInstalled { shard, height: position.view_height });
-            }
+        spawn_replica_job(outbox, shard, Lane::ShardDisk, "install_snapshot", work);
+    }
+
+    pub(super) fn finish_install(&mut self, outbox: &mut Outbox, position: Position) {
+        self.position = Some(position);
+        (self.retry, self.headers.retry) = Default::default();
+        outbox.report_event(Event::SnapshotInstalled {
+            shard: self.shard,
+            height: position.view_height,
         });
     }
 
@@ -182,22 +198,43 @@ impl Follower {
         chunks: Vec<Arc<Chunk>>,
         view_height: Height,
     ) {
-        (self.is_applying, self.retry) = (true, Retry::default());
-        let (shard, view, spec) = (self.shard, self.view.clone(), context.spec.clone());
-        let snapshot_interval = context.config.snapshot_interval_blocks.get();
+        (self.state, self.retry) = (FollowerState::Applying, Retry::default());
+        let (shard, view, spec) = (self.shard, self.view.clone(), context.chain.spec.clone());
+        let snapshot_interval = context.chain.config.snapshot_interval_blocks.get();
         let work = move |store: &Store| {
-            apply_chunks(
-                &spec,
-                get_shard_store(store, shard),
-                &view,
-                chunks,
-                view_height,
-                snapshot_interval,
-            )
+            let stored = get_shard_store(store, shard);
+            let applied =
+                apply_chunks(&spec, stored, &view, chunks, view_height, snapshot_interval)?;
+            Ok(ReplicaJobResult::ChunksApplied { view_height, applied })
         };
-        let finish =
-            move |node: &mut Node, applied| finish_applying(node, shard, view_height, applied);
-        context.spawn_job(Lane::ShardDisk, "apply_chunks", work, finish);
+        spawn_replica_job(&mut context.outbox, shard, Lane::ShardDisk, "apply_chunks", work);
+    }
+
+    /// Advances to `view_height` and syncs the applied chunks, or halts at an invalid one.
+    pub(super) fn finish_applying(
+        &mut self,
+        outbox: &mut Outbox,
+        view_height: Height,
+        applied: &AppliedChunks,
+    ) {
+        let shard = self.shard;
+        let position = self.position.as_mut().expect("a state is never removed");
+        if let Some((chunk, _)) = applied.chunks.last() {
+            *position = Position {
+                chunk: chunk.header.compute_pointer(),
+                view_height: chunk.header.height,
+            };
+        }
+        if let Some((height, reason)) = applied.failure.clone() {
+            self.state = FollowerState::Halted;
+            return outbox.report_event(Event::InvalidChunkFinalized { shard, height, reason });
+        }
+        position.view_height = position.view_height.max(view_height);
+        self.state = FollowerState::Idle;
+        spawn_replica_job(outbox, shard, Lane::ShardDisk, "sync_chunks", move |store| {
+            get_shard_store(store, shard).chunks().sync()?;
+            Ok(ReplicaJobResult::ChunksSynced { view_height })
+        });
     }
 }
 
@@ -257,29 +294,4 @@ fn apply_chunks(
     }
     view.write().as_mut().expect(HAS_STATE).height = view_height.max(start_height);
     Ok(applied)
-}
-
-fn finish_applying(node: &mut Node, shard: ShardId, view_height: Height, applied: AppliedChunks) {
-    let (context, replica) = node.split_replica(shard);
-    for (chunk, transaction_hashes) in applied.chunks {
-        let pointer = chunk.header.compute_pointer();
-        replica.follower.position = Some(Position { chunk: pointer, view_height: pointer.height });
-        replica.ingress.remove_executed(&chunk, transaction_hashes.clone());
-        context.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
-        replica.collect_credits(context, &chunk);
-    }
-    if let Some((height, reason)) = applied.failure {
-        // `is_applying` stays set, so the state never advances past the invalid chunk.
-        return context.report_event(Event::InvalidChunkFinalized { shard, height, reason });
-    }
-    let position = replica.follower.position.as_mut().expect("a state is never removed");
-    position.view_height = position.view_height.max(view_height);
-    replica.follower.is_applying = false;
-    if let Some(frozen) = applied.snapshot {
-        replica.snapshots.write_snapshot(context, frozen);
-    }
-    let work = move |store: &Store| get_shard_store(store, shard).chunks().sync();
-    context.spawn_job(Lane::ShardDisk, "sync_chunks", work, move |node, ()| {
-        node.split_replica(shard).1.follower.durable_height = Some(view_height);
-    });
 }

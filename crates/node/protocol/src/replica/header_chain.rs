@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use basalt_types::{ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
 
+use crate::driver::height_context::HeightContext;
 use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
 
 /// A replica that is further behind than this needs a snapshot.
@@ -28,22 +29,22 @@ impl HeaderChain {
         Self { shard, links: BTreeMap::new(), retry: Retry::default() }
     }
 
-    pub(super) fn get_head_summary(&self, context: &Context) -> ShardSummary {
-        context.head.ledger().shards()[self.shard.as_index()]
+    pub(super) fn get_head_summary(&self, chain: &HeightContext) -> ShardSummary {
+        chain.head.ledger().shards()[self.shard.as_index()]
     }
 
     /// Returns the newest finalized chunk that is not in the chain.
-    pub(super) fn get_base(&self, context: &Context) -> ChunkPointer {
+    pub(super) fn get_base(&self, chain: &HeightContext) -> ChunkPointer {
         self.links
             .values()
             .next()
-            .map_or(self.get_head_summary(context).last_chunk, |link| link.previous)
+            .map_or(self.get_head_summary(chain).last_chunk, |link| link.previous)
     }
 
     /// Follows the head, whose block includes the chunk with `header`, if any.
-    pub(super) fn extend(&mut self, context: &Context, header: Option<&ChunkHeader>) {
+    pub(super) fn extend(&mut self, chain: &HeightContext, header: Option<&ChunkHeader>) {
         let expected_last =
-            header.map_or(self.get_head_summary(context).last_chunk, |header| header.previous);
+            header.map_or(self.get_head_summary(chain).last_chunk, |header| header.previous);
         // The head skipped chunks if it came from a checkpoint.
         if self
             .links
@@ -59,8 +60,8 @@ impl HeaderChain {
     }
 
     /// Prepends `header` if it is the base of the chain.
-    pub fn handle_header(&mut self, context: &Context, header: &ChunkHeader) {
-        if self.links.len() < MAX_LINK_COUNT && header.compute_pointer() == self.get_base(context) {
+    pub fn handle_header(&mut self, chain: &HeightContext, header: &ChunkHeader) {
+        if self.links.len() < MAX_LINK_COUNT && header.compute_pointer() == self.get_base(chain) {
             self.insert(header);
             self.retry = Retry::default();
         }
@@ -79,11 +80,11 @@ impl HeaderChain {
 
     /// Fetches the missing headers above `floor`, and returns whether the chain has them all.
     pub(super) fn fetch_above(&mut self, context: &mut Context, floor: Height) -> bool {
-        let (shard, newest) = (self.shard, self.get_base(context));
+        let (shard, newest) = (self.shard, self.get_base(&context.chain));
         if newest.height <= floor {
             return true;
         }
-        if let Some(attempt_index) = self.retry.poll(context, 0, REQUEST_TIMEOUT_MS) {
+        if let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS) {
             let peers = context.choose_chunk_holders(shard, newest.height, attempt_index);
             context.send(peers, Message::Request(Request::ChunkHeaders { shard, newest, floor }));
         }

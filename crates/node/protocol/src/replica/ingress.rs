@@ -13,6 +13,9 @@ use basalt_store::Store;
 use basalt_types::{Chunk, Hash, Height, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
+use super::job::{ReplicaJobResult, spawn_replica_job};
+use crate::driver::height_context::HeightContext;
+use crate::driver::timers::Timers;
 use crate::{Action, Lane, Message, RequestId, driver::context::Context};
 
 /// Limit of the transactions under verification, for clients together and for each replica.
@@ -36,6 +39,30 @@ enum Source {
     Replica(ValidatorId),
 }
 
+/// Who sent a list of transactions.
+#[derive(Clone, Copy)]
+enum Sender {
+    Client(RequestId),
+    Replica(ValidatorId),
+}
+
+impl Sender {
+    fn get_source(self) -> Source {
+        match self {
+            Self::Client(_) => Source::Clients,
+            Self::Replica(id) => Source::Replica(id),
+        }
+    }
+}
+
+/// The output of a verification job.
+pub(crate) struct Verification {
+    sender: Sender,
+    verdicts: Verdicts,
+    /// Number of chunks that had been applied when the job was queued.
+    start_chunk_count: usize,
+}
+
 pub(crate) struct Ingress {
     shard: ShardId,
     pub mempool: Mempool,
@@ -52,12 +79,12 @@ impl Ingress {
     pub(super) fn new(context: &Context, shard: ShardId) -> Self {
         Self {
             shard,
-            mempool: Mempool::new(context.spec.clone(), shard),
+            mempool: Mempool::new(context.chain.spec.clone(), shard),
             verifying_counts: BTreeMap::new(),
             recent_hashes: VecDeque::new(),
             applied_chunk_count: 0,
             unsent: Vec::new(),
-            unsent_since: context.now,
+            unsent_since: context.timers.now(),
             watched: BTreeMap::new(),
         }
     }
@@ -71,24 +98,13 @@ impl Ingress {
     ) {
         // Under overload most submissions are retries, whose signatures would add to the load.
         if let Err(error) = self.mempool.check_shard_backlog() {
-            let check_pooled =
-                |signed| if self.is_pooled(context, signed) { Ok(()) } else { Err(error.clone()) };
+            let check_pooled = |signed| {
+                if self.is_pooled(&context.chain, signed) { Ok(()) } else { Err(error.clone()) }
+            };
             let results = transactions.iter().map(check_pooled).collect();
-            return context.actions.push(Action::Submitted { request, results });
+            return context.outbox.push_action(Action::Submitted { request, results });
         }
-        self.verify_transactions(
-            context,
-            follower,
-            Source::Clients,
-            transactions,
-            move |ingress, context, verdicts| {
-                let results = verdicts
-                    .into_iter()
-                    .map(|verdict| ingress.accept_transaction(context, verdict?))
-                    .collect();
-                context.actions.push(Action::Submitted { request, results });
-            },
-        );
+        self.verify_transactions(context, follower, Sender::Client(request), transactions);
     }
 
     pub fn handle_forwarded(
@@ -98,25 +114,13 @@ impl Ingress {
         from: ValidatorId,
         mut transactions: Vec<SignedTransaction>,
     ) {
-        if !context.spec.get_replicas(self.shard).contains(&from)
+        if !context.chain.spec.get_replicas(self.shard).contains(&from)
             || transactions.len() > MAX_MESSAGE_TRANSACTIONS
         {
             return;
         }
-        transactions.retain(|signed| !self.is_pooled(context, signed));
-        self.verify_transactions(
-            context,
-            follower,
-            Source::Replica(from),
-            transactions,
-            |ingress, _, verdicts| {
-                // The accepting replica keeps its copy, so a full pool loses nothing.
-                verdicts
-                    .into_iter()
-                    .flatten()
-                    .for_each(|verified| _ = ingress.mempool.insert(verified, Origin::Replica));
-            },
-        );
+        transactions.retain(|signed| !self.is_pooled(&context.chain, signed));
+        self.verify_transactions(context, follower, Sender::Replica(from), transactions);
     }
 
     pub(super) fn remove_executed(&mut self, chunk: &Chunk, transaction_hashes: Arc<[Hash]>) {
@@ -130,7 +134,7 @@ impl Ingress {
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
         if !self.unsent.is_empty() {
-            self.forward_unsent(context, context.height_start.saturating_sub(lead_time));
+            self.forward_unsent(context, context.chain.height_start.saturating_sub(lead_time));
         }
         while let Some(entry) = self.watched.first_entry()
             && let Some(view_height) =
@@ -138,7 +142,7 @@ impl Ingress {
         {
             let mut pending = entry.remove();
             pending.retain(|verified| self.mempool.contains(&verified.hash));
-            let replicas = context.spec.get_replicas(self.shard).to_vec();
+            let replicas = context.chain.spec.get_replicas(self.shard).to_vec();
             self.send_transactions(
                 context,
                 &replicas,
@@ -148,67 +152,97 @@ impl Ingress {
         }
     }
 
-    fn is_pooled(&self, context: &Context, signed: &SignedTransaction) -> bool {
-        self.mempool.contains(&signed.transaction.compute_hash(context.spec.chain_id()))
+    fn is_pooled(&self, chain: &HeightContext, signed: &SignedTransaction) -> bool {
+        self.mempool.contains(&signed.transaction.compute_hash(chain.spec.chain_id()))
     }
 
     fn verify_transactions(
         &mut self,
         context: &mut Context,
         follower: &Follower,
-        source: Source,
+        sender: Sender,
         transactions: Vec<SignedTransaction>,
-        finish: impl FnOnce(&mut Self, &mut Context, Verdicts) + Send + 'static,
     ) {
         let transaction_count = transactions.len();
-        let head_height = context.head.height();
-        let verifying_count = self.verifying_counts.entry(source).or_default();
+        let head_height = context.chain.head.height();
+        let verifying_count = self.verifying_counts.entry(sender.get_source()).or_default();
         if follower
             .get_view_height()
             .is_none_or(|height| head_height.count_blocks_since(height) > MAX_LAG_BLOCKS)
         {
-            return finish(
-                self,
+            return self.apply_verdicts(
                 context,
+                sender,
                 vec![Err(AdmissionError::Unavailable); transaction_count],
             );
         }
         if transaction_count == 0 || *verifying_count + transaction_count > MAX_VERIFYING_COUNT {
-            return finish(self, context, vec![Err(AdmissionError::Overloaded); transaction_count]);
+            return self.apply_verdicts(
+                context,
+                sender,
+                vec![Err(AdmissionError::Overloaded); transaction_count],
+            );
         }
         *verifying_count += transaction_count;
-        let (shard, spec, view) = (self.shard, context.spec.clone(), follower.view.clone());
+        let (shard, spec, view) = (self.shard, context.chain.spec.clone(), follower.view.clone());
+        let start_chunk_count = self.applied_chunk_count;
         let work = move |_: &Store| {
             let guard = view.read();
             let state = &guard.as_ref().expect("a state is never removed").state;
             let checked = check_transactions(&spec, state, head_height, transactions);
             drop(guard);
-            Ok(checked.verify_signatures())
+            let verdicts = checked.verify_signatures();
+            let verification = Verification { sender, verdicts, start_chunk_count };
+            Ok(ReplicaJobResult::TransactionsVerified(verification))
         };
-        let start_chunk_count = self.applied_chunk_count;
-        context.spawn_job(Lane::Background, "verify_transactions", work, move |node, verdicts| {
-            let (context, replica) = node.split_replica(shard);
-            let ingress = &mut replica.ingress;
-            ingress.verifying_counts.entry(source).and_modify(|count| *count -= transaction_count);
-            finish(ingress, context, verdicts);
-            for hashes in
-                ingress.recent_hashes.iter().take(ingress.applied_chunk_count - start_chunk_count)
-            {
-                ingress.mempool.remove(hashes);
+        spawn_replica_job(
+            &mut context.outbox,
+            shard,
+            Lane::Background,
+            "verify_transactions",
+            work,
+        );
+    }
+
+    pub(super) fn finish_verification(&mut self, context: &mut Context, output: Verification) {
+        let Verification { sender, verdicts, start_chunk_count } = output;
+        self.verifying_counts
+            .entry(sender.get_source())
+            .and_modify(|count| *count -= verdicts.len());
+        self.apply_verdicts(context, sender, verdicts);
+        for hashes in self.recent_hashes.iter().take(self.applied_chunk_count - start_chunk_count) {
+            self.mempool.remove(hashes);
+        }
+    }
+
+    fn apply_verdicts(&mut self, context: &mut Context, sender: Sender, verdicts: Verdicts) {
+        match sender {
+            Sender::Client(request) => {
+                let results = verdicts
+                    .into_iter()
+                    .map(|verdict| self.accept_transaction(&context.timers, verdict?))
+                    .collect();
+                context.outbox.push_action(Action::Submitted { request, results });
             }
-        });
+            // The accepting replica keeps its copy, so a full pool loses nothing.
+            Sender::Replica(_) => {
+                for verified in verdicts.into_iter().flatten() {
+                    _ = self.mempool.insert(verified, Origin::Replica);
+                }
+            }
+        }
     }
 
     fn accept_transaction(
         &mut self,
-        context: &Context,
+        timers: &Timers,
         verified: Arc<VerifiedTransaction>,
     ) -> Result<(), AdmissionError> {
         let is_new = !self.mempool.contains(&verified.hash);
         self.mempool.insert(verified.clone(), Origin::Client)?;
         if is_new {
             if self.unsent.is_empty() {
-                self.unsent_since = context.now;
+                self.unsent_since = timers.now();
             }
             self.unsent.push(verified);
         }
@@ -216,17 +250,17 @@ impl Ingress {
     }
 
     fn forward_unsent(&mut self, context: &mut Context, chunk_time: Duration) {
-        let (open_height, build_time) = if context.now < chunk_time {
-            (context.height(), chunk_time)
+        let (open_height, build_time) = if context.timers.now() < chunk_time {
+            (context.chain.height(), chunk_time)
         } else {
-            (context.height().next(), chunk_time + context.scale_ms(1000))
+            (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
         };
-        let urgent_from = build_time.saturating_sub(context.scale_ms(URGENT_WINDOW_MS));
+        let urgent_from = build_time.saturating_sub(context.timers.scale_ms(URGENT_WINDOW_MS));
         let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]
-            .map(|delay_ms| self.unsent_since + context.scale_ms(delay_ms));
-        if context.is_due(urgent_from.clamp(earliest, latest)) {
+            .map(|delay_ms| self.unsent_since + context.timers.scale_ms(delay_ms));
+        if context.timers.poll_deadline(urgent_from.clamp(earliest, latest)).is_ready() {
             let producers = [open_height, open_height.next()]
-                .map(|height| context.head.predict_chunk_producer(self.shard, height));
+                .map(|height| context.chain.head.predict_chunk_producer(self.shard, height));
             let transactions = std::mem::take(&mut self.unsent);
             self.send_transactions(context, &producers, transactions, open_height);
         }
@@ -239,7 +273,7 @@ impl Ingress {
         pending: Vec<Arc<VerifiedTransaction>>,
         next_check_height: Height,
     ) {
-        let own_id = context.validator_id();
+        let own_id = context.chain.validator_id();
         for batch in pending.chunks(MAX_MESSAGE_TRANSACTIONS) {
             let transactions = batch.iter().map(|verified| verified.signed.clone()).collect();
             let others = recipients.iter().copied().filter(|&id| Some(id) != own_id);

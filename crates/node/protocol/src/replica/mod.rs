@@ -5,6 +5,7 @@ mod credit_details;
 mod follower;
 mod header_chain;
 mod ingress;
+pub(crate) mod job;
 mod receipts;
 mod snapshots;
 
@@ -19,6 +20,8 @@ use self::{
     receipts::ReceiptPool,
     snapshots::Snapshots,
 };
+use crate::driver::height_context::HeightContext;
+use crate::driver::outbox::Outbox;
 use crate::{Event, ShardStatus, chunk::Planner, driver::context::Context};
 
 pub(crate) struct Replica {
@@ -41,25 +44,27 @@ impl Replica {
             receipts: ReceiptPool::new(shard),
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
-            planner: Planner::new(context, shard),
+            planner: Planner::new(&context.chain, shard),
             credit_checker: CreditChecker::default(),
         };
-        replica.observe_head(context);
+        replica.observe_head(&context.chain);
         replica
     }
 
     /// Takes note of `block`, which has just become the head.
     pub fn observe_block(&mut self, context: &Context, block: &Block) {
-        self.follower
-            .observe_chunk(context, block.body.find_chunk(self.shard).map(|chunk| &chunk.header));
+        self.follower.observe_chunk(
+            &context.chain,
+            block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
+        );
         self.planner.observe_block(context, block);
-        self.observe_head(context);
+        self.observe_head(&context.chain);
     }
 
-    fn observe_head(&mut self, context: &Context) {
-        self.receipts.observe_head(context);
-        self.credit_checker.observe_ledger(context.head.ledger(), self.shard);
-        self.ingress.mempool.advance(context.head.ledger(), self.planner.byte_budget());
+    fn observe_head(&mut self, chain: &HeightContext) {
+        self.receipts.observe_head(chain);
+        self.credit_checker.observe_ledger(chain.head.ledger(), self.shard);
+        self.ingress.mempool.advance(chain.head.ledger(), self.planner.byte_budget());
     }
 
     pub fn handle_delivery(
@@ -69,27 +74,23 @@ impl Replica {
         delivery: ReceiptDelivery,
     ) {
         if self.details.is_missing(delivery.id) {
-            let result = self.credit_checker.check_delivery(&context.spec, &delivery);
-            self.report_false_credit(context, result);
+            let result = self.credit_checker.check_delivery(&context.chain.spec, &delivery);
+            self.report_false_credit(&mut context.outbox, result);
             self.details.handle_delivery(context, delivery);
         } else {
-            self.receipts.handle_delivery(context, from, delivery);
+            self.receipts.handle_delivery(&context.chain, from, delivery);
         }
     }
 
-    fn collect_credits(&mut self, context: &mut Context, chunk: &Chunk) {
+    fn collect_credits(&mut self, outbox: &mut Outbox, chunk: &Chunk) {
         let result = self.credit_checker.check_chunk(chunk, |id| self.receipts.find_verified(id));
-        self.report_false_credit(context, result);
-        self.details.add_chunk(context, chunk, |id| self.receipts.take_transfers(id));
+        self.report_false_credit(outbox, result);
+        self.details.add_chunk(outbox, chunk, |id| self.receipts.take_transfers(id));
     }
 
-    fn report_false_credit(&self, context: &mut Context, result: Result<(), FalseCredit>) {
+    fn report_false_credit(&self, outbox: &mut Outbox, result: Result<(), FalseCredit>) {
         if let Err(FalseCredit { height, reason }) = result {
-            context.report_event(Event::InvalidChunkFinalized {
-                shard: self.shard,
-                height,
-                reason,
-            });
+            outbox.report_event(Event::InvalidChunkFinalized { shard: self.shard, height, reason });
         }
     }
 
@@ -108,7 +109,7 @@ impl Replica {
         self.snapshots.poll(context, &mut self.follower);
         self.receipts.poll(context);
         if let Some(applied_height) = self.follower.get_applied_height() {
-            self.details.scan_store(context, applied_height);
+            self.details.scan_store(&mut context.outbox, applied_height);
         }
         self.details.poll(context);
         self.ingress.poll(context, &self.follower, self.planner.lead_time());

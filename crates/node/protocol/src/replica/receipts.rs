@@ -8,6 +8,7 @@ use basalt_types::{
     BatchId, Hash, ReceiptBatch, ReceiptDelivery, ShardId, Transaction, ValidatorId,
 };
 
+use crate::driver::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
 
@@ -77,21 +78,21 @@ impl ReceiptPool {
 
     pub(super) fn handle_delivery(
         &mut self,
-        context: &Context,
+        chain: &HeightContext,
         from: ValidatorId,
         delivery: ReceiptDelivery,
     ) {
         let id = delivery.id;
-        if !context.is_upcoming_producer(from, id.source, id.height) {
-            self.verify_delivery(context, delivery);
+        if !chain.is_upcoming_producer(from, id.source, id.height) {
+            self.verify_delivery(chain, delivery);
         } else if count_encoded_bytes(&delivery) <= MAX_UNVERIFIED_BYTES {
             self.unverified.insert(id, delivery);
         }
     }
 
-    pub(super) fn observe_head(&mut self, context: &Context) {
-        let head_height = context.head.height();
-        self.inbox = context
+    pub(super) fn observe_head(&mut self, chain: &HeightContext) {
+        let head_height = chain.head.height();
+        self.inbox = chain
             .head
             .ledger()
             .get_inbox(self.shard)
@@ -104,18 +105,19 @@ impl ReceiptPool {
         });
         let finalized: Vec<_> =
             self.unverified.extract_if(.., |id, _| id.height <= head_height).collect();
-        finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(context, delivery));
+        finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(chain, delivery));
         let is_producer = |offset| {
-            Some(
-                context.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)),
-            ) == context.validator_id()
+            Some(chain.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)))
+                == chain.validator_id()
         };
         self.retry = (is_producer(1) || is_producer(2)).then(Retry::default);
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
-        let Some(attempt_index) =
-            self.retry.as_mut().and_then(|retry| retry.poll(context, 0, REQUEST_TIMEOUT_MS))
+        let Some(attempt_index) = self
+            .retry
+            .as_mut()
+            .and_then(|retry| retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS))
         else {
             return;
         };
@@ -128,11 +130,11 @@ impl ReceiptPool {
     }
 
     /// A batch that fails is not proof of a fault: its sender may hold a rival of the finalized chunk.
-    fn verify_delivery(&mut self, context: &Context, delivery: ReceiptDelivery) {
+    fn verify_delivery(&mut self, chain: &HeightContext, delivery: ReceiptDelivery) {
         let id = delivery.id;
         if !self.verified.contains_key(&id)
             && let Some(receipts_root) = self.inbox.get(&id)
-            && let Ok(batch) = VerifiedBatch::new(&context.spec, delivery, receipts_root)
+            && let Ok(batch) = VerifiedBatch::new(&chain.spec, delivery, receipts_root)
         {
             self.verified.insert(id, Arc::new(batch));
         }

@@ -10,7 +10,10 @@ use basalt_store::Store;
 use basalt_types::{ChunkPointer, Height, ShardId, ShardSummary, ValidatorId};
 
 use super::follower::{Follower, get_shard_store};
-use crate::{Lane, Message, Node, Request, driver::context::Context, peer::retry::Retry};
+use super::job::{ReplicaJobResult, spawn_replica_job};
+use crate::driver::outbox::Outbox;
+use crate::driver::timers::Timers;
+use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
 
 const OFFER_TIMEOUT_MS: u32 = 400;
 const MAX_PARTS_IN_FLIGHT: usize = 8;
@@ -51,10 +54,6 @@ pub(crate) struct Snapshots {
     pub(super) is_busy: bool,
 }
 
-fn find_download(node: &mut Node, shard: ShardId, id: u64) -> Option<&mut Download> {
-    node.split_replica(shard).1.snapshots.download.as_mut().filter(|download| download.id == id)
-}
-
 impl Snapshots {
     pub(super) fn new(shard: ShardId) -> Self {
         Self {
@@ -69,29 +68,29 @@ impl Snapshots {
         }
     }
 
-    pub(super) fn write_snapshot(&mut self, context: &mut Context, frozen: FrozenState) {
+    pub(super) fn write_snapshot(&mut self, outbox: &mut Outbox, frozen: FrozenState) {
         if self.download.is_some() || std::mem::replace(&mut self.is_busy, true) {
             return;
         }
         self.written_height = frozen.summary().last_chunk.height;
         let shard = self.shard;
-        let work = move |store: &Store| get_shard_store(store, shard).snapshots().write(&frozen);
-        context.spawn_job(Lane::Maintenance, "write_snapshot", work, move |node, ()| {
-            node.split_replica(shard).1.snapshots.is_busy = false;
+        spawn_replica_job(outbox, shard, Lane::Maintenance, "write_snapshot", move |store| {
+            get_shard_store(store, shard).snapshots().write(&frozen)?;
+            Ok(ReplicaJobResult::SnapshotWritten)
         });
     }
 
     /// A stopped shard reaches no further snapshot interval, and the chunks that link its latest
     /// snapshot to the head may be pruned or corrupt. The head alone authenticates this snapshot.
     fn snapshot_stopped_shard(&mut self, context: &mut Context, follower: &Follower) {
-        let height = follower.headers.get_head_summary(context).last_chunk.height;
+        let height = follower.headers.get_head_summary(&context.chain).last_chunk.height;
         if height > self.written_height
             && !self.is_busy
-            && context.head.height().count_blocks_since(height) >= STOPPED_SHARD_BLOCKS
-            && follower.is_current(context)
+            && context.chain.head.height().count_blocks_since(height) >= STOPPED_SHARD_BLOCKS
+            && follower.is_current(&context.chain)
             && let Some(view) = follower.view.read().as_ref()
         {
-            self.write_snapshot(context, view.state.freeze());
+            self.write_snapshot(&mut context.outbox, view.state.freeze());
         }
     }
 
@@ -101,7 +100,7 @@ impl Snapshots {
 
     pub fn handle_part(
         &mut self,
-        context: &mut Context,
+        outbox: &mut Outbox,
         from: ValidatorId,
         height: Height,
         index: u32,
@@ -115,25 +114,46 @@ impl Snapshots {
         if download.in_flight.get_mut(&index).and_then(Option::take).is_none() {
             return;
         }
-        let (shard, id, summary) = (self.shard, download.id, download.summary);
-        let work = move |store: &Store| match verify_snapshot_part(&summary, index, &bytes) {
-            Ok(_) => {
-                get_shard_store(store, shard).snapshots().put_part(height, index, &bytes).map(Ok)
+        let (shard, download_id, summary) = (self.shard, download.id, download.summary);
+        let work = move |store: &Store| {
+            let result = verify_snapshot_part(&summary, index, &bytes)
+                .map(drop)
+                .map_err(|error| error.to_string());
+            if result.is_ok() {
+                get_shard_store(store, shard).snapshots().put_part(height, index, &bytes)?;
             }
-            Err(error) => Ok(Err(error.to_string())),
+            Ok(ReplicaJobResult::SnapshotPartStored { download_id, from, index, result })
         };
-        context.spawn_job(Lane::Maintenance, "store_snapshot_part", work, move |node, result| {
-            let now = node.context.now;
-            let Some(download) = find_download(node, shard, id) else { return };
-            download.in_flight.remove(&index);
-            match result {
-                Ok(()) => download.progressed_at = now,
-                Err(reason) => {
-                    download.missing_indexes.get_or_insert_default().push(index);
-                    node.context.ban_peer(from, reason);
-                }
+        spawn_replica_job(outbox, shard, Lane::Maintenance, "store_snapshot_part", work);
+    }
+
+    pub(super) fn finish_part(
+        &mut self,
+        context: &mut Context,
+        download_id: u64,
+        from: ValidatorId,
+        index: u32,
+        result: Result<(), String>,
+    ) {
+        let Some(download) = self.find_download(download_id) else { return };
+        download.in_flight.remove(&index);
+        match result {
+            Ok(()) => download.progressed_at = context.timers.now(),
+            Err(reason) => {
+                download.missing_indexes.get_or_insert_default().push(index);
+                context.ban_peer(from, reason);
             }
-        });
+        }
+    }
+
+    pub(super) fn set_missing_indexes(&mut self, download_id: u64, missing_indexes: Vec<u32>) {
+        if let Some(download) = self.find_download(download_id) {
+            download.missing_indexes = Some(missing_indexes);
+        }
+    }
+
+    fn find_download(&mut self, download_id: u64) -> Option<&mut Download> {
+        self.download.as_mut().filter(|download| download.id == download_id)
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &mut Follower) {
@@ -142,7 +162,7 @@ impl Snapshots {
                 follower.get_applied_height() >= Some(download.summary.last_chunk.height);
             if is_obsolete {
                 self.download = None;
-            } else if download.has_failed(context) {
+            } else if download.has_failed(&mut context.timers) {
                 for &source in download.timeout_counts.keys() {
                     *self.failure_counts.entry(source).or_default() += 1;
                 }
@@ -155,7 +175,7 @@ impl Snapshots {
             }
         }
         self.snapshot_stopped_shard(context, follower);
-        if self.is_busy || !follower.needs_snapshot(context) {
+        if self.is_busy || !follower.needs_snapshot(&context.chain) {
             self.offer_retry = Retry::default();
             return;
         }
@@ -165,8 +185,8 @@ impl Snapshots {
         {
             return self.start_download(context, summary);
         }
-        if self.offer_retry.poll(context, 0, OFFER_TIMEOUT_MS).is_some() {
-            let replicas = context.spec.get_replicas(self.shard).to_vec();
+        if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
+            let replicas = context.chain.spec.get_replicas(self.shard).to_vec();
             context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
         }
     }
@@ -179,7 +199,7 @@ impl Snapshots {
         follower: &mut Follower,
     ) -> Option<ShardSummary> {
         loop {
-            let head_summary = follower.headers.get_head_summary(context);
+            let head_summary = follower.headers.get_head_summary(&context.chain);
             let get_height = |summary: &ShardSummary| summary.last_chunk.height;
             let is_useful = |height| {
                 Some(height) > follower.get_applied_height() && height <= get_height(&head_summary)
@@ -197,7 +217,7 @@ impl Snapshots {
                 }
                 None
             } else if height == Height(0) {
-                let shard = context.spec.genesis().shards[self.shard.as_index()];
+                let shard = context.chain.spec.genesis().shards[self.shard.as_index()];
                 Some(ShardSummary {
                     state_root: shard.state_root,
                     account_count: shard.account_count,
@@ -218,7 +238,7 @@ impl Snapshots {
         let (shard, id) = (self.shard, self.download_count);
         let sources = self.offers.iter().filter(|(_, offer)| **offer == summary);
         let timeout_counts = sources.map(|(&source, _)| (source, 0)).collect();
-        let (in_flight, progressed_at) = (BTreeMap::new(), context.now);
+        let (in_flight, progressed_at) = (BTreeMap::new(), context.timers.now());
         self.download = Some(Download {
             id,
             summary,
@@ -227,15 +247,14 @@ impl Snapshots {
             timeout_counts,
             progressed_at,
         });
-        let work = move |store: &Store| get_shard_store(store, shard).snapshots().begin(&summary);
-        context.spawn_job(
+        spawn_replica_job(
+            &mut context.outbox,
+            shard,
             Lane::Maintenance,
             "begin_snapshot",
-            work,
-            move |node, missing_indexes| {
-                if let Some(download) = find_download(node, shard, id) {
-                    download.missing_indexes = Some(missing_indexes);
-                }
+            move |store| {
+                let missing_indexes = get_shard_store(store, shard).snapshots().begin(&summary)?;
+                Ok(ReplicaJobResult::DownloadBegun { download_id: id, missing_indexes })
             },
         );
     }
@@ -244,33 +263,29 @@ impl Snapshots {
         let Some(download) = self.download.take() else { return };
         self.is_busy = true;
         let (shard, spec, height) =
-            (self.shard, context.spec.clone(), download.summary.last_chunk.height);
+            (self.shard, context.chain.spec.clone(), download.summary.last_chunk.height);
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
             stored.snapshots().finish(height)?;
-            stored.load_state(&spec, height)
+            stored.load_state(&spec, height).map(ReplicaJobResult::SnapshotLoaded)
         };
-        context.spawn_job(Lane::Maintenance, "load_snapshot", work, move |node, state| {
-            let (context, replica) = node.split_replica(shard);
-            replica.snapshots.is_busy = state.is_some();
-            if let Some(state) = state {
-                replica.follower.install_state(context, state);
-            }
-        });
+        spawn_replica_job(&mut context.outbox, shard, Lane::Maintenance, "load_snapshot", work);
     }
 }
 
 impl Download {
-    fn has_failed(&self, context: &mut Context) -> bool {
+    fn has_failed(&self, timers: &mut Timers) -> bool {
         self.timeout_counts.values().all(|&count| count >= MAX_PART_TIMEOUTS)
-            || context.has_elapsed(self.progressed_at, DOWNLOAD_TIMEOUT_MS)
+            || timers.poll_delay(self.progressed_at, DOWNLOAD_TIMEOUT_MS).is_ready()
     }
 
     /// Keeps requests in flight to the most responsive sources. Returns whether all parts are stored.
     fn request_parts(&mut self, context: &mut Context, shard: ShardId) -> bool {
         let Some(missing_indexes) = &mut self.missing_indexes else { return false };
         self.in_flight.retain(|&index, request| match *request {
-            Some((source, sent_at)) if context.has_elapsed(sent_at, PART_TIMEOUT_MS) => {
+            Some((source, sent_at))
+                if context.timers.poll_delay(sent_at, PART_TIMEOUT_MS).is_ready() =>
+            {
                 *self.timeout_counts.entry(source).or_default() += 1;
                 missing_indexes.push(index);
                 false
@@ -278,7 +293,8 @@ impl Download {
             _ => true,
         });
         self.timeout_counts.retain(|&source, _| {
-            !context.is_banned(source.into()) && Some(source) != context.validator_id()
+            !context.peers.is_banned(&context.timers, source.into())
+                && Some(source) != context.chain.validator_id()
         });
         let min_timeout_count = self.timeout_counts.values().min();
         let sources =
@@ -287,8 +303,8 @@ impl Download {
             && let Some(source) = context.choose_peer(sources.clone().map(|(&source, _)| source), 0)
             && let Some(index) = missing_indexes.pop()
         {
-            self.in_flight.insert(index, Some((source, context.now)));
-            context.has_elapsed(context.now, PART_TIMEOUT_MS);
+            self.in_flight.insert(index, Some((source, context.timers.now())));
+            context.timers.arm_timer(context.timers.compute_deadline(PART_TIMEOUT_MS));
             let height = self.summary.last_chunk.height;
             context
                 .send([source], Message::Request(Request::SnapshotPart { shard, height, index }));

@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_chain::{BlockError, ChainHead};
 use basalt_types::{FinalizedBlock, Height, ValidatorId};
 
-use crate::{Lane, Message, Node, Request, driver::context::Context, peer::retry::Retry};
+use crate::driver::height_context::HeightContext;
+use crate::driver::job::JobResult;
+use crate::driver::outbox::Outbox;
+use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
 
 /// A peer's message for the next height often arrives just before the commit certificate.
 const BEHIND_DELAY_MS: u32 = 120;
@@ -17,6 +20,9 @@ const REQUEST_TIMEOUT_MS: u32 = 400;
 const OBSERVER_TIMEOUT_MS: u32 = 1200;
 /// Number of unanswered requests after which any checkpoint ahead of the head is accepted.
 const MAX_REPLAY_ATTEMPTS: u32 = 5;
+
+/// Finalized blocks in ascending order, each with the head after it.
+pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
 
 #[derive(Default)]
 pub(crate) struct BlockSync {
@@ -31,14 +37,14 @@ pub(crate) struct BlockSync {
 }
 
 impl BlockSync {
-    pub fn record_claim(&mut self, context: &Context, from: ValidatorId, height: Height) {
-        if height > context.head.height() {
+    pub fn record_claim(&mut self, chain: &HeightContext, from: ValidatorId, height: Height) {
+        if height > chain.head.height() {
             self.claimed_heights.insert(from, height);
         }
     }
 
-    pub fn observe_head(&mut self, context: &Context) {
-        self.claimed_heights.retain(|_, height| *height > context.head.height());
+    pub fn observe_head(&mut self, chain: &HeightContext) {
+        self.claimed_heights.retain(|_, height| *height > chain.head.height());
         (self.behind_retry, self.stalled_retry) = Default::default();
         self.asked_peers.clear();
     }
@@ -49,18 +55,20 @@ impl BlockSync {
         }
         if !self.claimed_heights.is_empty()
             && let Some(attempt_index) =
-                self.behind_retry.poll(context, BEHIND_DELAY_MS, REQUEST_TIMEOUT_MS)
+                self.behind_retry.poll(&mut context.timers, BEHIND_DELAY_MS, REQUEST_TIMEOUT_MS)
         {
             let peer = context.choose_peer(self.claimed_heights.keys().copied(), attempt_index);
             self.send_request(context, peer);
         }
-        let (first_delay_ms, timeout_ms, peer_count) = match context.validator_id() {
+        let (first_delay_ms, timeout_ms, peer_count) = match context.chain.validator_id() {
             Some(_) => (STALLED_DELAY_MS, REQUEST_TIMEOUT_MS, 1),
             None => (0, OBSERVER_TIMEOUT_MS, 3),
         };
-        if let Some(attempt_index) = self.stalled_retry.poll(context, first_delay_ms, timeout_ms) {
+        if let Some(attempt_index) =
+            self.stalled_retry.poll(&mut context.timers, first_delay_ms, timeout_ms)
+        {
             for _ in 0..peer_count {
-                let peer = context.choose_peer(context.spec.iter_validators(), attempt_index);
+                let peer = context.choose_peer(context.chain.spec.iter_validators(), attempt_index);
                 self.send_request(context, peer);
             }
         }
@@ -72,13 +80,13 @@ impl BlockSync {
         from: ValidatorId,
         mut blocks: Vec<FinalizedBlock>,
     ) {
-        blocks.retain(|finalized| finalized.block.header.height > context.head.height());
+        blocks.retain(|finalized| finalized.block.header.height > context.chain.head.height());
         // An answer to an earlier process, whose disk held more blocks, may start at a later height.
-        if blocks.first().is_none_or(|first| first.block.header.height != context.height()) {
+        if blocks.first().is_none_or(|first| first.block.header.height != context.chain.height()) {
             return;
         }
-        let mut head = context.head.clone();
-        self.start_verification(context, from, move || {
+        let mut head = context.chain.head.clone();
+        self.start_verification(&mut context.outbox, from, move || {
             let verify_block = |finalized: FinalizedBlock| {
                 head.spec().verify_commit(&finalized.block.header, &finalized.commit)?;
                 head = Arc::new(head.apply_block(&finalized.block)?);
@@ -95,12 +103,13 @@ impl BlockSync {
         finalized: FinalizedBlock,
         state: Vec<u8>,
     ) {
-        if finalized.block.header.height < context.height().saturating_add(self.min_skipped_blocks)
+        if finalized.block.header.height
+            < context.chain.height().saturating_add(self.min_skipped_blocks)
         {
             return;
         }
-        let spec = context.spec.clone();
-        self.start_verification(context, from, move || {
+        let spec = context.chain.spec.clone();
+        self.start_verification(&mut context.outbox, from, move || {
             let header = &finalized.block.header;
             spec.verify_commit(header, &finalized.commit)?;
             let (actual, expected) = (finalized.block.body.compute_hash(), header.body_hash);
@@ -115,12 +124,12 @@ impl BlockSync {
     fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
         let Some(peer) = peer else { return };
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
-        self.min_skipped_blocks = context.config.get_max_replay_blocks();
+        self.min_skipped_blocks = context.chain.config.get_max_replay_blocks();
         if !self.asked_peers.contains(&peer) {
             self.asked_peers.push(peer);
         }
         let request = Request::Blocks {
-            first_height: context.height(),
+            first_height: context.chain.height(),
             min_skipped_blocks: self.min_skipped_blocks,
         };
         context.send([peer], Message::Request(request));
@@ -133,25 +142,27 @@ impl BlockSync {
 
     fn start_verification(
         &mut self,
-        context: &mut Context,
+        outbox: &mut Outbox,
         from: ValidatorId,
-        verify: impl FnOnce() -> Result<Vec<(FinalizedBlock, Arc<ChainHead>)>, BlockError>
-        + Send
-        + 'static,
+        verify: impl FnOnce() -> Result<VerifiedBlocks, BlockError> + Send + 'static,
     ) {
         if self.is_verifying || !self.asked_peers.contains(&from) {
             return;
         }
         self.is_verifying = true;
-        let finish = move |node: &mut Node, result: Result<Vec<_>, _>| {
-            node.block_sync.is_verifying = false;
-            match result {
-                Ok(blocks) => blocks
-                    .into_iter()
-                    .for_each(|(finalized, head)| node.advance_head(finalized, head)),
-                Err(error) => node.context.ban_peer(from, error),
-            }
-        };
-        context.spawn_job(Lane::Background, "verify_synced_blocks", |_| Ok(verify()), finish);
+        outbox.spawn_job(Lane::Background, "verify_synced_blocks", move |_| {
+            Ok(JobResult::BlocksVerified { from, result: verify() })
+        });
+    }
+
+    /// Returns the blocks by which the head may advance.
+    pub fn finish_verification(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        result: Result<VerifiedBlocks, BlockError>,
+    ) -> VerifiedBlocks {
+        self.is_verifying = false;
+        result.inspect_err(|error| context.ban_peer(from, error)).unwrap_or_default()
     }
 }

@@ -6,6 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::Height;
 
+use crate::driver::job::JobResult;
 use crate::{Lane, ProtocolConfig, driver::context::Context};
 
 const PRUNE_INTERVAL_BLOCKS: u64 = 16;
@@ -25,16 +26,20 @@ pub(crate) struct Retention {
 impl Retention {
     pub fn poll(&mut self, context: &mut Context) {
         if self.is_pruning
-            || context.head.height().count_blocks_since(self.pruned_at) < PRUNE_INTERVAL_BLOCKS
+            || context.chain.head.height().count_blocks_since(self.pruned_at)
+                < PRUNE_INTERVAL_BLOCKS
         {
             return;
         }
-        *self = Self { pruned_at: context.head.height(), is_pruning: true };
-        let (head, config) = (context.head.clone(), context.config.clone());
-        let work = move |store: &Store| prune_store(store, &head, &config);
-        context.spawn_job(Lane::Maintenance, "prune_store", work, |node, ()| {
-            node.retention.is_pruning = false
+        *self = Self { pruned_at: context.chain.head.height(), is_pruning: true };
+        let (head, config) = (context.chain.head.clone(), context.chain.config.clone());
+        context.outbox.spawn_job(Lane::Maintenance, "prune_store", move |store| {
+            prune_store(store, &head, &config).map(|()| JobResult::StorePruned)
         });
+    }
+
+    pub fn finish_pruning(&mut self) {
+        self.is_pruning = false;
     }
 }
 

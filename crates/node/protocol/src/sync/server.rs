@@ -11,6 +11,7 @@ use basalt_types::{
 };
 use borsh::BorshSerialize;
 
+use crate::driver::job::JobResult;
 use crate::{Lane, Message, Request, driver::context::Context};
 
 /// Further requests of a peer are dropped while this many are queued.
@@ -32,7 +33,7 @@ pub(crate) struct Server {
 impl Server {
     pub fn publish_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
         let height = finalized.block.header.height;
-        let is_next = height == context.height();
+        let is_next = height == context.chain.height();
         let message =
             if is_next { Message::Blocks(vec![finalized.clone()]) } else { Message::Head(height) };
         context.send(std::mem::take(&mut self.subscribers), message);
@@ -48,7 +49,9 @@ impl Server {
             }
             _ => 1,
         };
-        if item_count > MAX_REQUEST_ITEMS || !context.admit_request(from, item_count) {
+        if item_count > MAX_REQUEST_ITEMS
+            || !context.peers.quotas.admit_request(&context.timers, from, item_count)
+        {
             return;
         }
         if let Request::Blocks { first_height, .. } = request
@@ -61,14 +64,17 @@ impl Server {
             return;
         }
         *queued_count += 1;
-        let spec = context.spec.clone();
-        let work = move |store: &Store| read_answer(&spec, store, request);
-        context.spawn_job(Lane::Serving, "serve_request", work, move |node, answer| {
-            node.server.queued_counts.entry(from).and_modify(|count| *count -= 1);
-            if let Some(message) = answer {
-                node.context.send_answer(from, message);
-            }
+        let spec = context.chain.spec.clone();
+        context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
+            Ok(JobResult::RequestServed { peer: from, answer: read_answer(&spec, store, request)? })
         });
+    }
+
+    pub fn finish_request(&mut self, context: &mut Context, peer: PeerId, answer: Option<Message>) {
+        self.queued_counts.entry(peer).and_modify(|count| *count -= 1);
+        if let Some(message) = answer {
+            context.send_answer(peer, message);
+        }
     }
 
     /// Returns whether the request needs no disk access.
@@ -78,17 +84,21 @@ impl Server {
         from: PeerId,
         first_height: Height,
     ) -> bool {
-        let is_observer = context.spec.find_validator(from).is_none();
-        if first_height == context.height() && is_observer && !self.subscribers.contains(&from) {
+        let is_observer = context.chain.spec.find_validator(from).is_none();
+        if first_height == context.chain.height()
+            && is_observer
+            && !self.subscribers.contains(&from)
+        {
             self.subscribers.push(from);
         }
-        let block_count = context.height().count_blocks_since(first_height) as usize;
-        let Some(start_index) = context.recent_blocks.len().checked_sub(block_count) else {
-            context.send([from], Message::Head(context.head.height()));
+        let block_count = context.chain.height().count_blocks_since(first_height) as usize;
+        let Some(start_index) = context.chain.recent_blocks.len().checked_sub(block_count) else {
+            context.send([from], Message::Head(context.chain.head.height()));
             return false;
         };
         if block_count > 0 {
             let blocks = context
+                .chain
                 .recent_blocks
                 .range(start_index..)
                 .map(|recent| recent.finalized.clone())

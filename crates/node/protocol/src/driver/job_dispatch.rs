@@ -1,0 +1,66 @@
+//! Routes each job's result to the component that started the job.
+
+use super::job::{HeightJobResult, JobResult};
+use crate::Node;
+
+impl Node {
+    pub(crate) fn dispatch_job_result(&mut self, result: JobResult) {
+        let context = &mut self.context;
+        match result {
+            JobResult::AtHeight(height, result) => {
+                if height == context.chain.height() {
+                    self.dispatch_height_result(result);
+                }
+            }
+            JobResult::Replica(shard, result) => {
+                let replica = self.replicas.get_mut(&shard).expect("the job's shard is stored");
+                replica.handle_job_result(context, result);
+            }
+            JobResult::VotesWritten(messages) => self.write_ahead.finish_write(context, messages),
+            JobResult::EndorsedChunksWritten(endorsements) => {
+                self.endorsement_writer.finish_write(context, endorsements)
+            }
+            JobResult::BlocksVerified { from, result } => {
+                for (finalized, head) in self.block_sync.finish_verification(context, from, result)
+                {
+                    self.advance_head(finalized, head);
+                }
+            }
+            JobResult::RequestServed { peer, answer } => {
+                self.server.finish_request(context, peer, answer)
+            }
+            JobResult::StorePruned => self.retention.finish_pruning(),
+        }
+    }
+
+    fn dispatch_height_result(&mut self, result: HeightJobResult) {
+        const HAS_DUTY: &str = "the duties are those of the height that started the job";
+        let (context, current) = (&mut self.context, &mut self.current);
+        match result {
+            HeightJobResult::Expired => {}
+            HeightJobResult::ChunkBuilt(shard, result) => {
+                let producer = current.producers.get_mut(&shard).expect(HAS_DUTY);
+                producer.finish_build(&context.timers, result);
+            }
+            HeightJobResult::WitnessValidated(shard, result) => {
+                self.endorsement_writer.finish_validation(context, shard, result)
+            }
+            HeightJobResult::EndorsementsAggregated(shard, output) => {
+                let aggregator = current.aggregators.get_mut(&shard).expect(HAS_DUTY);
+                aggregator.finish_aggregation(context, output);
+            }
+            HeightJobResult::AcknowledgementsAggregated(output) => {
+                current.acknowledgements.finish_aggregation(context, output)
+            }
+            HeightJobResult::CertificatesVerified { offers, invalid_indexes } => {
+                current.assembler.finish_verification(context, offers, &invalid_indexes)
+            }
+            HeightJobResult::BlockVerified { block_hash, is_valid } => {
+                current.consensus.candidates.finish_verification(context, block_hash, is_valid)
+            }
+            HeightJobResult::VotesAggregated(vote, output) => {
+                current.consensus.finish_aggregation(context, vote, output)
+            }
+        }
+    }
+}

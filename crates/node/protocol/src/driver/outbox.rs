@@ -1,0 +1,101 @@
+//! The effects of the current input: messages, jobs, answers and events.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use basalt_store::{Store, StoreError};
+use basalt_types::{Height, PeerId};
+
+use super::job::{HeightJob, HeightJobResult, JobResult};
+use crate::{Action, Completion, Event, Job, Lane, Message};
+
+pub(crate) struct Outbox {
+    /// `None` for an observer.
+    own_id: Option<PeerId>,
+    actions: Vec<Action>,
+    /// Messages to dispatch before the current input is complete.
+    local_messages: VecDeque<(PeerId, Message)>,
+    /// The height being decided, readable by queued jobs.
+    shared_height: Arc<AtomicU64>,
+}
+
+impl Outbox {
+    pub fn new(own_id: Option<PeerId>, height: Height) -> Self {
+        Self {
+            own_id,
+            actions: Vec::new(),
+            local_messages: VecDeque::new(),
+            shared_height: Arc::new(AtomicU64::new(height.0)),
+        }
+    }
+
+    /// Expires the queued jobs of every height before `height`.
+    pub(super) fn set_height(&mut self, height: Height) {
+        self.shared_height.store(height.0, Ordering::Relaxed);
+    }
+
+    pub fn push_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn has_local_messages(&self) -> bool {
+        !self.local_messages.is_empty()
+    }
+
+    pub fn push_local_messages(&mut self, messages: impl Iterator<Item = (PeerId, Message)>) {
+        self.local_messages.extend(messages);
+    }
+
+    pub fn pop_local_message(&mut self) -> Option<(PeerId, Message)> {
+        self.local_messages.pop_front()
+    }
+
+    /// Sends `message`. A copy for this node itself is dispatched locally.
+    pub fn send(&mut self, mut recipients: Vec<PeerId>, message: Message, expires_at: Duration) {
+        recipients.dedup();
+        if let Some(own_id) = self.own_id.filter(|id| recipients.contains(id)) {
+            recipients.retain(|&recipient| recipient != own_id);
+            self.local_messages.push_back((own_id, message.clone()));
+        }
+        if !recipients.is_empty() {
+            self.actions.push(Action::Send { recipients, message, expires_at });
+        }
+    }
+
+    pub fn report_event(&mut self, event: Event) {
+        self.actions.push(Action::Report(event));
+    }
+
+    /// Runs `work` on `lane`.
+    pub fn spawn_job(
+        &mut self,
+        lane: Lane,
+        name: &'static str,
+        work: impl FnOnce(&Store) -> Result<JobResult, StoreError> + Send + 'static,
+    ) {
+        let work = Box::new(move |store: &Store, _| Ok(Completion(Box::new(work(store)?))));
+        self.actions.push(Action::Run(Job { lane, name, input_bytes: 0, work }));
+    }
+
+    /// Like [`Self::spawn_job`], but skips `work` once it is useless.
+    pub fn spawn_height_job(
+        &mut self,
+        HeightJob { lane, name, input_bytes, deadline }: HeightJob,
+        work: impl FnOnce() -> HeightJobResult + Send + 'static,
+    ) {
+        let shared_height = self.shared_height.clone();
+        let height = shared_height.load(Ordering::Relaxed);
+        let work = Box::new(move |_: &Store, now: Duration| {
+            let is_useful = now < deadline && shared_height.load(Ordering::Relaxed) == height;
+            let result = if is_useful { work() } else { HeightJobResult::Expired };
+            Ok(Completion(Box::new(JobResult::AtHeight(Height(height), result))))
+        });
+        self.actions.push(Action::Run(Job { lane, name, input_bytes, work }));
+    }
+}

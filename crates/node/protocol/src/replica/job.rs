@@ -1,0 +1,117 @@
+//! The results of a replica's jobs, and the component that handles each.
+
+use std::sync::Arc;
+
+use basalt_runtime::ShardState;
+use basalt_store::{Store, StoreError};
+use basalt_types::{Chunk, CreditDetails, Height, ShardId, ValidatorId};
+
+use super::follower::{AppliedChunks, Position};
+use super::{Replica, ingress::Verification};
+use crate::driver::{context::Context, job::JobResult, outbox::Outbox};
+use crate::{Event, Lane};
+
+/// The result of a job for one stored shard.
+pub(crate) enum ReplicaJobResult {
+    TransactionsVerified(Verification),
+    ChunksApplied {
+        view_height: Height,
+        applied: AppliedChunks,
+    },
+    ChunksSynced {
+        view_height: Height,
+    },
+    /// Stored chunks that lack their credit details.
+    MissingDetailsFound(Vec<Chunk>),
+    DetailsWritten {
+        height: Height,
+        details: Arc<CreditDetails>,
+    },
+    SnapshotWritten,
+    DownloadBegun {
+        download_id: u64,
+        missing_indexes: Vec<u32>,
+    },
+    SnapshotPartStored {
+        download_id: u64,
+        from: ValidatorId,
+        index: u32,
+        result: Result<(), String>,
+    },
+    /// `None` if the downloaded snapshot is corrupt on disk.
+    SnapshotLoaded(Option<ShardState>),
+    /// `None` if the state was already newer.
+    SnapshotInstalled(Option<Position>),
+}
+
+/// Runs `work` on `lane` and passes its result to the replica of `shard`.
+pub(super) fn spawn_replica_job(
+    outbox: &mut Outbox,
+    shard: ShardId,
+    lane: Lane,
+    name: &'static str,
+    work: impl FnOnce(&Store) -> Result<ReplicaJobResult, StoreError> + Send + 'static,
+) {
+    outbox.spawn_job(lane, name, move |store| Ok(JobResult::Replica(shard, work(store)?)));
+}
+
+impl Replica {
+    pub fn handle_job_result(&mut self, context: &mut Context, result: ReplicaJobResult) {
+        match result {
+            ReplicaJobResult::TransactionsVerified(output) => {
+                self.ingress.finish_verification(context, output)
+            }
+            ReplicaJobResult::ChunksApplied { view_height, applied } => {
+                self.finish_applying(&mut context.outbox, view_height, applied)
+            }
+            ReplicaJobResult::ChunksSynced { view_height } => {
+                self.follower.durable_height = Some(view_height)
+            }
+            ReplicaJobResult::MissingDetailsFound(chunks) => {
+                for chunk in &chunks {
+                    self.details.add_chunk(&mut context.outbox, chunk, |_| None);
+                }
+            }
+            ReplicaJobResult::DetailsWritten { height, details } => {
+                let event = Event::CreditDetailsStored { shard: self.shard, height, details };
+                context.outbox.report_event(event);
+            }
+            ReplicaJobResult::SnapshotWritten => self.snapshots.is_busy = false,
+            ReplicaJobResult::DownloadBegun { download_id, missing_indexes } => {
+                self.snapshots.set_missing_indexes(download_id, missing_indexes)
+            }
+            ReplicaJobResult::SnapshotPartStored { download_id, from, index, result } => {
+                self.snapshots.finish_part(context, download_id, from, index, result)
+            }
+            ReplicaJobResult::SnapshotLoaded(state) => {
+                self.snapshots.is_busy = state.is_some();
+                if let Some(state) = state {
+                    self.follower.install_state(&mut context.outbox, state);
+                }
+            }
+            ReplicaJobResult::SnapshotInstalled(position) => {
+                self.snapshots.is_busy = false;
+                if let Some(position) = position {
+                    self.follower.finish_install(&mut context.outbox, position);
+                }
+            }
+        }
+    }
+
+    fn finish_applying(
+        &mut self,
+        outbox: &mut Outbox,
+        view_height: Height,
+        mut applied: AppliedChunks,
+    ) {
+        for (chunk, transaction_hashes) in applied.chunks.iter().cloned() {
+            self.ingress.remove_executed(&chunk, transaction_hashes.clone());
+            outbox.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
+            self.collect_credits(outbox, &chunk);
+        }
+        if let Some(frozen) = applied.snapshot.take().filter(|_| applied.failure.is_none()) {
+            self.snapshots.write_snapshot(outbox, frozen);
+        }
+        self.follower.finish_applying(outbox, view_height, &applied);
+    }
+}
