@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use basalt_api::{AccountResponse, ChunkResponse, ErrorCode, Problem};
 use basalt_gateway::{MAX_PEER_MESSAGE_BYTES, fuzzing};
-use basalt_types::Chunk;
+use basalt_types::{Chunk, PeerId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -40,7 +40,7 @@ pub fn check_peer_query(input: &[u8]) -> Option<()> {
     let shard_count = GATEWAYS.cluster.spec().shard_count().into();
     GATEWAYS.cluster.nodes[..shard_count].iter().find_map(|node| {
         let query = Bytes::copy_from_slice(input);
-        let reply = GATEWAYS.run_future(node.gateway.answer_peer_query(query));
+        let reply = GATEWAYS.run_future(node.gateway.answer_peer_query(PeerId(0), query));
         assert!(reply.len() <= MAX_PEER_MESSAGE_BYTES);
         let Some(Err::<(), Problem>(problem)) = decode_canonical(&reply) else { return Some(()) };
         assert_ne!(problem.code, ErrorCode::Internal);

@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use basalt_config::{ConfigOverride, Home, NodeConfig, ProcessLock};
 use basalt_files::WithPath;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::print_line;
 
@@ -31,12 +30,10 @@ pub struct Supervisor {
 pub fn run_until_signal(task: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let stop_signal = basalt_node::listen_for_stop_signal()?;
         tokio::select! {
             biased;
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            _ = stop_signal => Ok(()),
             result = task => result,
         }
     })

@@ -1,7 +1,7 @@
 //! `config.toml` and command-line overrides of its values.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     num::NonZeroUsize,
     str::FromStr,
 };
@@ -41,11 +41,16 @@ pub struct NodeConfig {
 pub struct ApiConfig {
     /// Defaults to loopback, because any client of the API can read every balance.
     pub listen_address: SocketAddr,
+    /// The reverse proxies whose `X-Forwarded-For` header identifies the client.
+    pub trusted_proxies: Vec<IpAddr>,
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into() }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
+            trusted_proxies: Vec::new(),
+        }
     }
 }
 

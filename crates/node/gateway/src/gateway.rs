@@ -63,6 +63,7 @@ impl Gateway {
         }
         let indexes = replicas.values().map(|replica| replica.index.clone()).collect();
         let GatewaySetup { spec, backend, store, validator, region, .. } = setup;
+        let metrics = Metrics::default();
         Ok(Arc::new(Self {
             indexer: Indexer::start(indexes, Arc::downgrade(&store))?,
             barrier: ReadBarrier::new(backend.clone()),
@@ -70,8 +71,8 @@ impl Gateway {
             block_cache: BlockCache::default(),
             past_state: PastStateCache::start(),
             peer_failures: PeerFailures::default(),
-            limits: Limits::default(),
-            metrics: Metrics::default(),
+            limits: Limits::new(&metrics),
+            metrics,
             shutdown: CancellationToken::new(),
             spec,
             backend,

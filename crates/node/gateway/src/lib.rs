@@ -19,6 +19,7 @@ mod service;
 
 pub use backend::{Backend, NodeHealth};
 pub use gateway::{Gateway, GatewaySetup};
+pub use http::ServerOptions;
 #[cfg(feature = "fuzzing")]
 pub use index::fuzzing;
 pub use routing::MAX_PEER_MESSAGE_BYTES;

@@ -10,6 +10,7 @@ pub(crate) struct Metrics {
     pub request_seconds: Family<RouteLabel, Histogram>,
     pub problems: Family<Label, Counter>,
     pub peer_queries: Family<Label, Counter>,
+    evictions: Family<Label, Counter>,
 }
 
 impl Default for Metrics {
@@ -18,6 +19,7 @@ impl Default for Metrics {
             request_seconds: Family::new_with_constructor(|| {
                 Histogram::new([0.001, 0.005, 0.025, 0.1, 0.25, 1.0, 2.0, 3.0, 10.0])
             }),
+            evictions: Family::default(),
             problems: Family::default(),
             peer_queries: Family::default(),
         }
@@ -31,5 +33,11 @@ impl Metrics {
         registry.register("api_problems", "HTTP error responses", self.problems.clone());
         let help = "Queries routed to replicas on other nodes";
         registry.register("api_peer_queries", help, self.peer_queries.clone());
+        let help = "Connections closed to free a resource for another request";
+        registry.register("api_evictions", help, self.evictions.clone());
+    }
+
+    pub fn get_eviction_counter(&self, resource: &'static str) -> Counter {
+        self.evictions.get_or_create(&[("resource", resource)]).clone()
     }
 }

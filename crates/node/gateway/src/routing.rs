@@ -4,13 +4,14 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{ShardId, ValidatorId};
+use basalt_types::{PeerId, ShardId, ValidatorId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
 use crate::Gateway;
+use crate::concurrency::{ClientId, Requester};
 use crate::replica::{
     AccountQuery, BlockQuery, ChunkQuery, EventsQuery, OutcomesQuery, Query, QueryKind,
     SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery, read_block,
@@ -214,8 +215,9 @@ fn decode_query<Q: Query>(request: &[u8]) -> Result<(ShardId, Q), Problem> {
 impl Gateway {
     /// Answers a query that another node sent through [`crate::Backend::query_peer`]. It uses only
     /// local data, so a query travels one hop at most.
-    pub async fn answer_peer_query(self: &Arc<Self>, request: Bytes) -> Bytes {
-        let reply = self.dispatch_query(&request).await.and_then(|reply| {
+    pub async fn answer_peer_query(self: &Arc<Self>, peer: PeerId, request: Bytes) -> Bytes {
+        let requester = Requester::new(ClientId::Peer(peer));
+        let reply = requester.run_future(self.dispatch_query(&request)).await.and_then(|reply| {
             if reply.len() <= MAX_PEER_MESSAGE_BYTES {
                 return Ok(reply);
             }
@@ -227,7 +229,7 @@ impl Gateway {
     }
 
     async fn dispatch_query(self: &Arc<Self>, mut request: &[u8]) -> Result<Vec<u8>, Problem> {
-        let _permit = self.limits.incoming_queries.try_acquire(1)?;
+        let _permit = self.limits.incoming_queries.acquire().await?;
         let Ok((QUERY_VERSION, kind)) = borsh::BorshDeserialize::deserialize(&mut request) else {
             return Err(Problem::new(ErrorCode::MalformedRequest, "unknown query version or kind"));
         };

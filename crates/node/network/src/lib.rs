@@ -32,4 +32,5 @@ pub use config::{NetworkConfig, Priority, Transport, ValidatorEndpoint};
 pub use inbound::InboundMessage;
 pub use network::{Network, NetworkDriver, NetworkError};
 pub use request::{InboundRequest, RequestError};
+pub use socket::bind_listener;
 pub use tls::WIRE_VERSIONS;

@@ -27,7 +27,8 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+/// Listens on `address`, with a backlog for a burst of connections. Requires a tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)

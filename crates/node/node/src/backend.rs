@@ -144,7 +144,7 @@ pub(crate) async fn answer_peer_queries(network: Network, gateway: Arc<Gateway>)
     loop {
         let (request, gateway) = (network.receive_request().await, gateway.clone());
         tokio::spawn(async move {
-            let response = gateway.answer_peer_query(request.payload.clone()).await;
+            let response = gateway.answer_peer_query(request.from, request.payload.clone()).await;
             request.send_response(response);
         });
     }

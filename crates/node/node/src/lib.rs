@@ -14,7 +14,9 @@ mod metrics;
 mod process;
 mod reporter;
 mod scheduling;
+mod signals;
 mod thread_pool;
 
 pub use error::NodeError;
 pub use process::run_node;
+pub use signals::listen_for_stop_signal;

@@ -7,16 +7,15 @@ use std::{
 };
 
 use basalt_config::{LoadedHome, NodeRole, PeerTransport};
-use basalt_gateway::{Gateway, GatewaySetup, MAX_PEER_MESSAGE_BYTES};
+use basalt_gateway::{Gateway, GatewaySetup, MAX_PEER_MESSAGE_BYTES, ServerOptions};
 use basalt_network::{Network, NetworkConfig, NetworkDriver, Transport, ValidatorEndpoint};
 use basalt_protocol::{MAX_MESSAGE_BYTES, Node, NodeSetup, Role};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::ChainSpec;
 use prometheus_client::registry::Registry;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
-    net::TcpListener,
     runtime::{Handle, Runtime},
-    signal::unix::{SignalKind, signal},
     sync::mpsc,
     task::JoinHandle,
 };
@@ -31,6 +30,7 @@ use crate::{
     metrics::{JobMetrics, ProtocolMetrics, ResourceCollector},
     reporter::Reporter,
     scheduling::SchedulingClass,
+    signals::listen_for_stop_signal,
 };
 
 /// Client requests that wait for the event loop. Further submissions are refused retryably.
@@ -39,6 +39,11 @@ const MAX_QUEUED_CLIENT_REQUESTS: usize = 4096;
 const MAX_RESOLVER_THREADS: usize = 8;
 /// Threads for the gateway's disk reads and long computations.
 const MAX_API_BLOCKING_THREADS: usize = 16;
+/// A peer can have a connection, an inbound handshake and an outbound one.
+const DESCRIPTORS_PER_PEER: usize = 3;
+/// For the runtimes, the listeners and the handshakes of unknown hosts.
+const RESERVED_DESCRIPTORS: usize = 256;
+const MIN_API_CONNECTIONS: usize = 16;
 /// Time that blocking tasks of a runtime get to finish at shutdown.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -115,10 +120,11 @@ impl RunningNode {
             Executor::start(store, clock, worker_count, job_metrics).map_err(NodeError::Threads)?;
         let address = home.config.api.listen_address;
         let listener = api_runtime
-            .block_on(TcpListener::bind(address))
+            .block_on(async { basalt_network::bind_listener(address) })
             .map_err(|source| NodeError::ApiListener { address, source })?;
         api_runtime.spawn(answer_peer_queries(network.clone(), gateway.clone()));
-        let api_server = api_runtime.spawn(gateway.clone().serve(listener));
+        let api_server =
+            api_runtime.spawn(gateway.clone().serve(listener, build_server_options(home)));
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             chain_id = %spec.chain_id(),
@@ -247,16 +253,24 @@ fn resolve_thread_count(configured: Option<NonZeroUsize>, max_default: usize) ->
     configured.map_or(core_count.min(max_default), usize::from)
 }
 
-/// Installs the handlers at once. The returned future yields the name of the first signal.
-fn listen_for_stop_signal() -> std::io::Result<impl Future<Output = &'static str>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => "SIGINT",
-            _ = terminate.recv() => "SIGTERM",
-        }
-    })
+/// Gives API connections half of the file descriptors that peers cannot use. The other half is for
+/// storage, where a failure to open a file stops the node.
+fn build_server_options(home: &LoadedHome) -> ServerOptions {
+    let network = &home.config.network;
+    let peer_count = network.validator_addresses.len() + network.allowed_observers.len();
+    let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let reserved_count = DESCRIPTORS_PER_PEER * peer_count + RESERVED_DESCRIPTORS;
+    let default_count = ServerOptions::default().max_connections;
+    let max_connections =
+        (file_limit.saturating_sub(reserved_count) / 2).clamp(MIN_API_CONNECTIONS, default_count);
+    if max_connections < default_count {
+        tracing::warn!(
+            file_limit,
+            max_connections,
+            "the limit on open files limits API connections"
+        );
+    }
+    ServerOptions { max_connections, trusted_proxies: home.config.api.trusted_proxies[..].into() }
 }
 
 /// In a build that unwinds, a panic would otherwise leave the node running without one component.

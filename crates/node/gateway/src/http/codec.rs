@@ -7,7 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
-use basalt_api::limits::{DEFAULT_WAIT_MS, MAX_BODY_BYTES, MAX_WAIT_MS};
+use basalt_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use basalt_api::routes::{BINARY_MEDIA_TYPE, PROBLEM_MEDIA_TYPE};
 use basalt_api::{ErrorCode, Problem};
 use basalt_types::encoding::{decode, encode};
@@ -15,7 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::concurrency::check_item_count;
+
+/// About twice the number of values in the largest valid request.
+const MAX_JSON_VALUES: usize = 24 * MAX_BATCH_TRANSACTIONS;
 const JSON_MEDIA_TYPE: &str = "application/json";
 
 pub(super) type ApiResult<T> = Result<T, ApiError>;
@@ -84,6 +87,21 @@ fn is_media_type(header_value: &str, media_type: &str) -> bool {
         .is_some_and(|essence| essence.trim().eq_ignore_ascii_case(media_type))
 }
 
+/// Bounds the memory of parsing. Serde buffers the content of a tagged enum before it checks any
+/// field, which takes up to 80 times the size of the text.
+fn check_json_value_count(json: &[u8]) -> Result<(), Problem> {
+    let (mut bytes, mut is_in_string, mut value_count) = (json.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' if !is_in_string => value_count += 1,
+            _ => {}
+        }
+    }
+    check_item_count("the JSON body", value_count, MAX_JSON_VALUES)
+}
+
 /// A request body in the format that its `Content-Type` names.
 pub(super) enum Body<J, B> {
     Json(J),
@@ -95,27 +113,12 @@ impl<S: Send + Sync, J: DeserializeOwned, B: BorshDeserialize> FromRequest<S> fo
 
     async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
         let content_type = request.headers().get(CONTENT_TYPE).cloned();
-        let bytes = match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state))
-            .await
-        {
-            Ok(Ok(bytes)) => bytes,
-            Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                return Err(ApiError::new(
-                    ErrorCode::RequestTooLarge,
-                    format!("the body exceeds {MAX_BODY_BYTES} bytes"),
-                ));
-            }
-            Ok(Err(rejection)) => return Err(ApiError::from_parse_error(rejection.body_text())),
-            Err(_) => {
-                return Err(ApiError::new(
-                    ErrorCode::RequestTimeout,
-                    format!("the body did not arrive within {BODY_TIMEOUT:?}"),
-                ));
-            }
-        };
+        let bytes =
+            Bytes::from_request(request, state).await.map_err(ApiError::from_parse_error)?;
         let content_type =
             content_type.as_ref().and_then(|value| value.to_str().ok()).unwrap_or_default();
         if is_media_type(content_type, JSON_MEDIA_TYPE) {
+            check_json_value_count(&bytes)?;
             // Only a failure pays for axum's tracking of the path to the invalid field.
             let json = serde_json::from_slice(&bytes)
                 .map(Json)

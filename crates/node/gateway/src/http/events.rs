@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Query};
 use super::shards::check_shard;
-use crate::service::EventSource;
+use crate::{concurrency::wait_for_eviction, service::EventSource};
 
 /// Stream the finalized events of a shard or an account
 ///
@@ -44,15 +44,21 @@ pub(super) async fn stream_events(
         Some(cursor) => cursor,
         None => Cursor::from_height_end(gateway.select_head(query.min_height).await?.view.height()),
     };
-    let permit = gateway.limits.streams.try_acquire(1)?;
+    let lease = gateway.limits.streams.acquire(query.shard, 1).await;
     let shutdown = gateway.shutdown.clone().cancelled_owned();
 
     // The first event has only an id, so that a client can resume before it has received any data.
     let start = stream::iter([Event::default().id(cursor.to_string())]);
     let source = EventSource { gateway, shard, account: query.account, cursor };
-    let pages = stream::unfold(Some((source, permit)), async |state| {
-        let (mut source, permit) = state?;
-        let events = match source.fetch_next_page().await {
+    let pages = stream::unfold(Some((source, lease)), async |state| {
+        let (mut source, lease) = state?;
+        // An unread stream stops requesting pages, and so is evicted first.
+        lease.renew();
+        let page = tokio::select! {
+            page = source.fetch_next_page() => page,
+            problem = wait_for_eviction() => Err(problem),
+        };
+        let events = match page {
             Ok(events) => events,
             Err(problem) => {
                 return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
@@ -65,10 +71,12 @@ pub(super) async fn stream_events(
         let progress = source.get_completed_height().map(|height| {
             build_event("height", &HeightEvent { height }).id(source.cursor.to_string())
         });
-        Some((stream::iter(events.chain(progress)).boxed(), Some((source, permit))))
+        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease))))
     });
     let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+    // nginx otherwise withholds events until they fill a buffer.
+    let headers = [("x-accel-buffering", "no")];
+    Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
 }
 
 fn build_event(name: &str, data: &impl Serialize) -> Event {

@@ -1,8 +1,10 @@
 //! Routes, their OpenAPI description, and the limits that apply to every request.
 
 mod accounts;
+mod body;
 mod chain;
 mod codec;
+mod connection;
 mod events;
 mod node;
 mod server;
@@ -11,22 +13,26 @@ mod transactions;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::HttpBody;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
-use axum::http::{Method, header::CONTENT_TYPE};
+use axum::http::{
+    Method,
+    header::{CONNECTION, CONTENT_TYPE},
+};
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Router, routing::get};
-use basalt_api::limits::{MAX_BODY_BYTES, MAX_WAIT_MS};
+use basalt_api::limits::MAX_WAIT_MS;
 use basalt_api::{ErrorCode, Problem, routes};
 use bytes::Bytes;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Gateway;
+use crate::concurrency::wait_for_eviction;
 use codec::{ApiError, ApiResult};
+pub use server::ServerOptions;
 
 /// Limit on the time to a response. It exceeds the longest wait that a client can request.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 15_000);
@@ -71,7 +77,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(shards::list_snapshots))
         .routes(describe!(shards::get_snapshot_part))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), enforce_limits))
-        // Diagnostics are outside the limits, so that an overloaded node can be monitored.
+        // Diagnostics read no body and never wait.
         .routes(describe!(node::get_node_status))
         .routes(describe!(node::check_health))
         .routes(describe!(node::check_readiness))
@@ -95,8 +101,11 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
                 format!("the route does not accept {method}"),
             )
         })
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        // `enforce_limits` limits the body.
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::map_response_with_state(gateway.clone(), body::lease_response))
         .layer(middleware::from_fn_with_state(gateway.clone(), record_metrics))
+        .layer(middleware::from_fn(connection::track_activity))
         .with_state(gateway)
 }
 
@@ -120,16 +129,22 @@ async fn enforce_limits(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let _request_permit = gateway.limits.requests.try_acquire(1)?;
-    let body_bytes = request.body().size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
-    let _body_permit =
-        gateway.limits.body_bytes.try_acquire(body_bytes.min(MAX_BODY_BYTES as u64) as u32)?;
-    timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| {
-        ApiError::new(
-            ErrorCode::ShardUnavailable,
-            format!("the request did not finish within {REQUEST_TIMEOUT:?}"),
-        )
-    })
+    let respond = async {
+        let (parts, body) = request.into_parts();
+        let (bytes, _lease) = body::receive_body(&gateway.limits.request_bytes, body).await?;
+        Ok(next.run(Request::from_parts(parts, bytes.into())).await)
+    };
+    tokio::select! {
+        biased;
+        result = respond => result,
+        problem = wait_for_eviction() => {
+            Ok(([(CONNECTION, "close")], ApiError::from(problem)).into_response())
+        }
+        () = sleep(REQUEST_TIMEOUT) => {
+            let detail = format!("the request did not finish within {REQUEST_TIMEOUT:?}");
+            Err(ApiError::new(ErrorCode::ShardUnavailable, detail))
+        }
+    }
 }
 
 async fn record_metrics(State(gateway): GatewayState, request: Request, next: Next) -> Response {

@@ -66,7 +66,7 @@ pub(super) async fn get_chunk(
     // Encoding megabytes would delay the other tasks of the runtime.
     let encode_chunk =
         move || Ok(format.build_response(chunk, |chunk| describe_chunk(&spec, &chunk)));
-    Ok(gateway.limits.disk_reads.run_blocking(encode_chunk).await?)
+    Ok(gateway.limits.chunk_encodings.run_blocking(encode_chunk).await?)
 }
 
 fn describe_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> ChunkResponse {

@@ -77,7 +77,7 @@ impl Backend for TestBackend {
             network.reply_faults.get(&peer.as_index()).cloned(),
         );
         Box::pin(async move {
-            let reply = gateway?.answer_peer_query(request).await;
+            let reply = gateway?.answer_peer_query(PeerId(0), request).await;
             fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
         })
     }
@@ -188,7 +188,7 @@ impl Cluster {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(gateway.clone().serve(listener.try_into().unwrap()));
+        tokio::spawn(gateway.clone().serve(listener.try_into().unwrap(), Default::default()));
         self.network.lock().gateways.insert(self.nodes.len(), Arc::downgrade(&gateway));
         self.nodes.push(TestNode {
             url,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod history;
+mod limits;
 mod past_reads;
 mod reads;
 mod requests;

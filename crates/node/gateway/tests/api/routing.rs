@@ -134,7 +134,10 @@ async fn answers_arbitrary_peer_queries_without_panicking() {
             (0..random.random_range(0..16))
                 .map(|_| [0, 0, 0, 1, 1, 2, 3, 99][random.random_range(0..8)]),
         );
-        let reply = cluster.nodes[0].gateway.answer_peer_query(request.clone().into()).await;
+        let reply = cluster.nodes[0]
+            .gateway
+            .answer_peer_query(basalt_types::PeerId(1), request.clone().into())
+            .await;
         let is_success = reply.starts_with(&encode(&Ok::<(), Problem>(())));
         assert!(
             is_success || decode::<Result<Height, Problem>>(&reply).is_ok(),

@@ -1,0 +1,87 @@
+//! The limits of a node's API, and their fair sharing between clients.
+
+mod cpu;
+mod lease;
+mod queue;
+mod requester;
+
+use std::time::Duration;
+
+use basalt_api::{Disposition, ErrorCode, Problem};
+
+pub(crate) use lease::{Lease, LeasePool, get_size_class};
+pub(crate) use queue::Limit;
+pub(crate) use requester::{ClientId, Requester};
+
+use crate::metrics::Metrics;
+
+/// Maximum time that a request waits for a permit.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+const DOWNLOAD_QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(crate) struct Limits {
+    pub request_bytes: LeasePool,
+    pub response_bytes: LeasePool,
+    /// Each stream holds at most one page of events.
+    pub streams: LeasePool,
+    pub expensive_polls: Limit,
+    /// Requests whose response can have megabytes: chunks, snapshot parts and checkpoints.
+    pub downloads: Limit,
+    pub chunk_encodings: Limit,
+    pub disk_reads: Limit,
+    pub state_replays: Limit,
+    /// Searches that ask many validators at once.
+    pub block_searches: Limit,
+    pub incoming_queries: Limit,
+    pub outgoing_queries: Limit,
+}
+
+impl Limits {
+    /// Must be called within the runtime that serves the API.
+    pub fn new(metrics: &Metrics) -> Self {
+        let create_pool =
+            |name, capacity| LeasePool::new(capacity, metrics.get_eviction_counter(name));
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        Self {
+            request_bytes: create_pool("request_bytes", 256 << 20),
+            response_bytes: create_pool("response_bytes", 128 << 20),
+            streams: create_pool("streams", 512),
+            expensive_polls: Limit::new("threads", thread_count, Duration::MAX),
+            downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
+            chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
+            disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
+            state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
+            block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),
+            incoming_queries: Limit::new("queries from peers", 2048, QUEUE_TIMEOUT),
+            outgoing_queries: Limit::new("queries to peers", 1024, QUEUE_TIMEOUT),
+        }
+    }
+}
+
+/// Waits until the current requester is evicted, and returns the error to send to it.
+pub(crate) async fn wait_for_eviction() -> Problem {
+    Requester::get_current().eviction.cancelled().await;
+    let detail = "the node is at its limit of connections, streams or memory, and this client has \
+        the largest share";
+    // An interrupted submission may already have reached a replica.
+    Problem { disposition: Disposition::Unknown, ..Problem::new(ErrorCode::Overloaded, detail) }
+}
+
+/// Checks the length of the list `field` of a request.
+pub(crate) fn check_item_count(
+    field: &str,
+    item_count: usize,
+    max_count: usize,
+) -> Result<(), Problem> {
+    if item_count <= max_count {
+        return Ok(());
+    }
+    let detail = format!("{field} has {item_count} items, the limit is {max_count}");
+    Err(Problem::new(ErrorCode::RequestTooLarge, detail))
+}
+
+/// Logs `error`, which may name local paths, and returns a problem without its text.
+pub(crate) fn report_internal_error(error: impl std::fmt::Display) -> Problem {
+    tracing::error!(%error, "an API request failed");
+    Problem::new(ErrorCode::Internal, "the node's log has the cause")
+}

@@ -1,0 +1,88 @@
+//! Leases of the memory that request and response bodies occupy.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::body::{Body, HttpBody};
+use axum::http::header::CONTENT_LENGTH;
+use axum::{extract::State, response::Response};
+use basalt_api::{ErrorCode, limits::MAX_BODY_BYTES};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult};
+use crate::concurrency::{Lease, LeasePool, get_size_class};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The decoded items of a request, their copies and their errors, as a multiple of its body.
+const DECODED_SIZE_FACTOR: usize = 12;
+/// The limits on item counts bound that size.
+const MAX_DECODED_BYTES: usize = 4 << 20;
+/// A response of at most this size needs no lease, and a larger one is sent in frames of this size.
+const FRAME_BYTES: usize = 16 << 10;
+
+/// Receives a request's `body`. The lease covers its decoded form. Only received bytes count,
+/// so a declared length reserves nothing.
+pub(super) async fn receive_body(
+    pool: &LeasePool,
+    body: Body,
+) -> ApiResult<(Bytes, Option<Lease>)> {
+    if body.is_end_stream() {
+        return Ok((Bytes::new(), None));
+    }
+    let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX);
+    let max_bytes = declared_bytes.min(MAX_BODY_BYTES as u64) as usize;
+    let (mut frames, mut buffer, mut leases) = (body.into_data_stream(), Vec::new(), Vec::new());
+    let receive_frames = async {
+        while let Some(frame) = frames.try_next().await.map_err(ApiError::from_parse_error)? {
+            let byte_count = buffer.len() + frame.len();
+            if byte_count > max_bytes {
+                let detail = format!("the body exceeds {max_bytes} bytes");
+                return Err(ApiError::new(ErrorCode::RequestTooLarge, detail));
+            }
+            if byte_count > buffer.capacity() {
+                let capacity = byte_count.next_power_of_two().min(max_bytes);
+                let added_bytes = capacity - buffer.capacity();
+                leases
+                    .push(pool.acquire(("receiving", get_size_class(capacity)), added_bytes).await);
+                buffer.reserve_exact(capacity - buffer.len());
+            }
+            buffer.extend_from_slice(&frame);
+        }
+        Ok(())
+    };
+    tokio::time::timeout(BODY_TIMEOUT, receive_frames).await.map_err(|_| {
+        let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+        ApiError::new(ErrorCode::RequestTimeout, detail)
+    })??;
+    drop(leases);
+    let byte_count = (DECODED_SIZE_FACTOR * buffer.len()).min(MAX_DECODED_BYTES);
+    let lease = pool.acquire(get_size_class(buffer.len()), byte_count).await;
+    Ok((buffer.into(), Some(lease)))
+}
+
+/// Makes a large `response` hold a lease until it is sent. Each sent frame renews the lease, so the
+/// responses that nobody reads are evicted first.
+pub(super) async fn lease_response(
+    State(gateway): GatewayState,
+    mut response: Response,
+) -> Response {
+    let byte_count = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if byte_count <= FRAME_BYTES {
+        return response;
+    }
+    let pool = &gateway.limits.response_bytes;
+    let lease = Arc::new(pool.acquire(get_size_class(byte_count), byte_count).await);
+    let split_buffer = move |buffer: Bytes| {
+        let lease = lease.clone();
+        stream::iter((0..buffer.len()).step_by(FRAME_BYTES)).map(move |offset| {
+            lease.renew();
+            // An unsent slice would keep the whole buffer allocated after the lease has ended.
+            let frame = &buffer[offset..buffer.len().min(offset + FRAME_BYTES)];
+            Ok::<_, axum::Error>(Bytes::copy_from_slice(frame))
+        })
+    };
+    response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());
+    response
+        .map(|body| Body::from_stream(body.into_data_stream().map_ok(split_buffer).try_flatten()))
+}

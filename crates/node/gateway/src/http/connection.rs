@@ -1,0 +1,96 @@
+//! Attribution of each connection to a client and an activity, which decide what is evicted.
+
+use std::{net::IpAddr, sync::Arc};
+
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request};
+use axum::{http::HeaderMap, middleware::Next, response::Response};
+use http_body_util::BodyExt;
+
+use crate::concurrency::{ClientId, Lease, Requester};
+
+/// The class of a connection's lease.
+#[derive(Hash)]
+pub(super) enum Activity<'a> {
+    /// It has not sent a complete request header.
+    Unused,
+    Serving {
+        route: Option<&'a str>,
+    },
+    Idle,
+}
+
+/// An extension of each request that arrived on a socket.
+pub(super) struct Connection {
+    pub remote_address: IpAddr,
+    pub trusted_proxies: Arc<[IpAddr]>,
+    pub lease: Lease,
+}
+
+/// Marks the connection as idle when it is dropped.
+struct ActivityGuard(Arc<Connection>, ClientId);
+
+impl Drop for ActivityGuard {
+    fn drop(&mut self) {
+        self.0.lease.reassign(self.1, Activity::Idle);
+    }
+}
+
+/// Attributes the connection to the request's client and route until the response body is dropped.
+pub(super) async fn track_activity(mut request: Request, next: Next) -> Response {
+    let Some(connection) = request.extensions_mut().remove::<Arc<Connection>>() else {
+        return next.run(request).await;
+    };
+    let client =
+        identify_client(connection.remote_address, request.headers(), &connection.trusted_proxies);
+    Requester::update_current(|requester| requester.client = client);
+    let route = request.extensions().get().map(MatchedPath::as_str);
+    connection.lease.reassign(client, Activity::Serving { route });
+    let guard = ActivityGuard(connection, client);
+    let retain_guard = move |error| {
+        let _ = &guard;
+        error
+    };
+    next.run(request).await.map(|body| Body::new(body.map_err(retain_guard)))
+}
+
+/// Follows `X-Forwarded-For` from its end for as long as the addresses are `trusted_proxies`. The
+/// client may have written the earlier entries.
+fn identify_client(
+    mut address: IpAddr,
+    headers: &HeaderMap,
+    trusted_proxies: &[IpAddr],
+) -> ClientId {
+    let values = headers.get_all("x-forwarded-for").into_iter().rev();
+    let mut entries = values.flat_map(|value| value.as_bytes().rsplit(|&byte| byte == b','));
+    while trusted_proxies.contains(&address.to_canonical())
+        && let Some(entry) = entries.next()
+        && let Ok(forwarded_address) = String::from_utf8_lossy(entry).trim().parse()
+    {
+        address = forwarded_address;
+    }
+    address.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_forwarded_addresses_only_from_trusted_proxies() {
+        let parse_address = |text: &str| text.parse::<IpAddr>().unwrap();
+        let trusted_proxies = ["127.0.0.1", "192.0.2.1"].map(parse_address);
+        for (remote_address, header, expected) in [
+            ("192.0.2.9", "192.0.2.7", "192.0.2.9"),
+            ("127.0.0.1", "192.0.2.6, 192.0.2.7", "192.0.2.7"),
+            ("::ffff:127.0.0.1", "192.0.2.6,192.0.2.7, 192.0.2.1", "192.0.2.7"),
+            ("127.0.0.1", "192.0.2.7, unknown", "127.0.0.1"),
+            ("127.0.0.1", "2001:db8:1:2:3:4:5:6", "2001:db8:1:2::"),
+        ] {
+            let mut headers = HeaderMap::new();
+            headers.insert("x-forwarded-for", header.parse().unwrap());
+            let client = identify_client(parse_address(remote_address), &headers, &trusted_proxies);
+            assert_eq!(client, ClientId::Address(parse_address(expected)), "header={header}");
+        }
+    }
+}
