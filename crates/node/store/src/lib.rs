@@ -6,6 +6,7 @@
 //!
 //! The fault model: a power loss keeps any subset of the unsynced sectors and directory changes,
 //! each 512-byte sector and each rename being atomic, and any stored byte may later be corrupted.
+//! A failed sync may leave unwritten sectors readable, so opening rewrites what it recovers.
 
 mod error;
 mod file_system;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -12,6 +13,9 @@ use crate::file_system::get_parent;
 use crate::{File, FileSystem, FileSystemLock, SECTOR_BYTES};
 
 /// A file system that tracks what is durable. Clones share their files.
+///
+/// As on Linux, a failed sync marks the modified sectors clean: they stay readable until the next
+/// power loss, and no later sync writes them.
 #[derive(Clone, Default)]
 pub struct MemoryFileSystem {
     state: Arc<Mutex<State>>,
@@ -60,28 +64,36 @@ impl DirectoryChange {
 
 #[derive(Default)]
 struct Contents {
+    /// The page cache.
     bytes: Vec<u8>,
     synced_bytes: Vec<u8>,
-    /// `bytes` and `synced_bytes` are equal before this offset.
-    dirty_offset: usize,
+    /// The byte ranges of the sectors that the next sync writes.
+    dirty_ranges: Vec<Range<usize>>,
 }
 
 impl Contents {
     fn from_synced_bytes(bytes: Vec<u8>) -> Self {
-        Self { dirty_offset: bytes.len(), synced_bytes: bytes.clone(), bytes }
+        Self { dirty_ranges: Vec::new(), synced_bytes: bytes.clone(), bytes }
+    }
+
+    fn mark_dirty(&mut self, Range { start, end }: Range<usize>) {
+        self.dirty_ranges.push(start - start % SECTOR_BYTES..end.next_multiple_of(SECTOR_BYTES));
     }
 
     fn sync(&mut self) {
-        self.synced_bytes.truncate(self.dirty_offset);
-        self.synced_bytes.extend_from_slice(&self.bytes[self.dirty_offset..]);
-        self.dirty_offset = self.bytes.len();
+        let size = self.bytes.len();
+        self.synced_bytes.resize(size, 0);
+        for range in self.dirty_ranges.drain(..) {
+            let range = range.start.min(size)..range.end.min(size);
+            self.synced_bytes[range.clone()].copy_from_slice(&self.bytes[range]);
+        }
     }
 
-    /// Keeps a size between the synced and the current one, and a subset of the unsynced sectors.
+    /// Keeps a size between the synced and the current one, and a subset of the dirty sectors.
     fn lose_power(&mut self, random: &mut ChaCha8Rng) {
         let (synced_size, current_size) = (self.synced_bytes.len(), self.bytes.len());
-        if self.dirty_offset == synced_size.max(current_size) {
-            return;
+        if self.dirty_ranges.is_empty() && synced_size == current_size {
+            return self.bytes.clone_from(&self.synced_bytes);
         }
         let torn_size =
             random.random_range(synced_size.min(current_size)..=synced_size.max(current_size));
@@ -89,8 +101,11 @@ impl Contents {
         let retention_probability = [0.0, 0.5, 1.0][random.random_range(0..3)];
         let mut bytes = std::mem::take(&mut self.synced_bytes);
         bytes.resize(size, 0);
-        for (old, new) in bytes.chunks_mut(SECTOR_BYTES).zip(self.bytes.chunks(SECTOR_BYTES)) {
-            if random.random_bool(retention_probability) {
+        let sectors = bytes.chunks_mut(SECTOR_BYTES).zip(self.bytes.chunks(SECTOR_BYTES));
+        for (offset, (old, new)) in (0..).step_by(SECTOR_BYTES).zip(sectors) {
+            if random.random_bool(retention_probability)
+                && self.dirty_ranges.iter().any(|range| range.contains(&offset))
+            {
                 let byte_count = old.len().min(new.len());
                 old[..byte_count].copy_from_slice(&new[..byte_count]);
             }
@@ -197,8 +212,7 @@ impl MemoryFileSystem {
         let contents = self.state.lock().get_contents(path)?;
         let mut contents = contents.lock();
         corrupt(&mut contents.bytes);
-        contents.dirty_offset = 0;
-        contents.sync();
+        *contents = Contents::from_synced_bytes(std::mem::take(&mut contents.bytes));
         Ok(())
     }
 
@@ -333,7 +347,7 @@ impl File for MemoryFile {
         let size = contents.bytes.len();
         let max_size = free_bytes.map_or(usize::MAX, |free_bytes| size + free_bytes as usize);
         let (start, end) = (offset.min(max_size), (offset + bytes.len()).min(max_size));
-        contents.dirty_offset = contents.dirty_offset.min(start);
+        contents.mark_dirty(start.min(size)..end);
         contents.bytes.resize(size.max(end), 0);
         contents.bytes[start..end].copy_from_slice(&bytes[..end - start]);
         if end - start < bytes.len() {
@@ -344,14 +358,18 @@ impl File for MemoryFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         let _state = self.start_operation()?;
-        let mut contents = self.contents.lock();
-        contents.bytes.truncate(size as usize);
-        contents.dirty_offset = contents.dirty_offset.min(size as usize);
+        self.contents.lock().bytes.truncate(size as usize);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.start_operation()?.sync_count += 1;
+        let is_open = self.state.lock().power_loss_count == self.power_loss_count;
+        let mut state = self.start_operation().inspect_err(|_| {
+            if is_open {
+                self.contents.lock().dirty_ranges.clear();
+            }
+        })?;
+        state.sync_count += 1;
         self.contents.lock().sync();
         Ok(())
     }

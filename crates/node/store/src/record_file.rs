@@ -135,6 +135,9 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
 
     /// Verifies every record and truncates the file after the last intact one.
     pub fn recover(reader: RecordFile, magic: Magic) -> Result<Self> {
+        // This precedes the verification, so that the verified bytes are those on the disk.
+        reader.check_version(magic)?;
+        reader.file.rewrite_synced()?;
         let mut records = Vec::new();
         for (key, extent) in reader.scan_keys(magic)? {
             records.extend(reader.read_value(extent)?.map(|_| (key, extent)));
@@ -148,7 +151,6 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         if file.read_bytes(0, FILE_HEADER_BYTES)?.as_ref() != Some(&file_header) {
             file.write_bytes(0, &file_header)?;
         }
-        // After a process crash, records can be readable from the page cache and yet not durable.
         writer.sync()?;
         Ok(writer)
     }

@@ -13,6 +13,9 @@ use crate::{
     FORMAT_VERSION, File, FileSystem, FileSystemLock, MAX_RECORD_BYTES, Result, StoreError,
 };
 
+/// Size of the buffer with which a file is rewritten.
+const REWRITE_BUFFER_BYTES: usize = 1 << 20;
+
 /// A locked file system that holds the data of one chain.
 pub(crate) struct Volume {
     file_system: Arc<dyn FileSystem>,
@@ -209,6 +212,17 @@ impl VolumeFile {
 
     pub fn sync(&self) -> Result<()> {
         self.volume.run_repair("sync", &self.path, || self.file.sync())
+    }
+
+    /// Makes the readable contents of a file from an earlier process durable. A sync alone would
+    /// not: after a failed sync, the kernel keeps the unwritten pages cached and marks them clean.
+    pub fn rewrite_synced(&self) -> Result<()> {
+        let size = if self.volume.is_read_only() { 0 } else { self.get_size()? };
+        for offset in (0..size).step_by(REWRITE_BUFFER_BYTES) {
+            let byte_count = REWRITE_BUFFER_BYTES.min((size - offset) as usize);
+            self.write_bytes(offset, &self.read_bytes(offset, byte_count)?.unwrap_or_default())?;
+        }
+        self.sync()
     }
 
     /// Syncs the contents, renames the file and syncs its directory.

@@ -160,6 +160,8 @@ impl Writer {
             return Ok(Some((Self::create(&file.volume, &record)?, record)));
         }
         // After a process crash, the record can be readable from the page cache and not durable.
+        // It is written again, because a failed sync leaves its pages cached and marked clean.
+        file.write_bytes(0, &bytes)?;
         file.sync()?;
         let sequences = sectors.iter().flatten().flatten().map(|(header, _)| header.sequence);
         let max_sequence = sequences.max().unwrap_or(0);

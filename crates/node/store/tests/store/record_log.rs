@@ -179,3 +179,18 @@ fn does_not_retry_a_failed_sync() {
     file_system.fail_after(None);
     assert_eq!(store.checkpoints().sync(), Err(StoreError::Poisoned { cause: Box::new(error) }));
 }
+
+#[test]
+fn makes_a_record_durable_that_is_only_cached_after_a_failed_sync() {
+    let (file_system, store) = create_store([1]);
+    store.checkpoints().put(Height(2), &build_value(2, 1500)).unwrap();
+    file_system.fail_after(Some(0));
+    store.checkpoints().sync().unwrap_err();
+    file_system.fail_after(None);
+    drop(store);
+
+    let expected = [(1, build_value(1, 16)), (2, build_value(2, 1500))];
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+    file_system.lose_power(0);
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+}

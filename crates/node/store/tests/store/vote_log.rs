@@ -94,3 +94,19 @@ fn never_returns_an_older_record_after_corruption() {
         assert_eq!(failure_count, (byte_count.div_ceil(496) + 1) * SECTOR_BYTES);
     }
 }
+
+#[test]
+fn makes_a_vote_durable_that_is_only_cached_after_a_failed_sync() {
+    let file_system = MemoryFileSystem::new();
+    let store = open_store(&file_system);
+    store.votes().write_synced(b"first").unwrap();
+    file_system.fail_after(Some(1));
+    let error = store.votes().write_synced(b"second").unwrap_err();
+    assert_eq!(error.to_string(), "cannot sync /votes: injected failure");
+    file_system.fail_after(None);
+    drop(store);
+
+    assert_eq!(load_record(&file_system).unwrap(), b"second");
+    file_system.lose_power(0);
+    assert_eq!(load_record(&file_system).unwrap(), b"second");
+}
