@@ -63,7 +63,7 @@ fn fill_store(store: &Store) -> basalt_store::Result<()> {
 
 fn count_readable_records<K, V>(log: &RecordLog<K, V>) -> usize
 where
-    K: Clone + Ord + BorshSerialize + BorshDeserialize,
+    K: basalt_store::LogKey,
     V: BorshSerialize + BorshDeserialize,
 {
     log.list_keys(..).iter().filter(|key| matches!(log.get(key), Ok(Some(_)))).count()

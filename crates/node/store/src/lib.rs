@@ -8,12 +8,15 @@
 //! each 512-byte sector and each rename being atomic, and any stored byte may later be corrupted.
 //! A failed sync may leave unwritten sectors readable, so opening rewrites what it recovers.
 
+mod coverage;
 mod error;
 mod file_system;
 mod format;
 mod memory_file_system;
 mod record_file;
 mod record_log;
+mod run_map;
+mod segment;
 mod shard_store;
 mod snapshots;
 mod store;
@@ -26,6 +29,7 @@ pub use format::FORMAT_VERSION;
 pub use memory_file_system::MemoryFileSystem;
 pub use record_file::MAX_RECORD_BYTES;
 pub use record_log::RecordLog;
+pub use run_map::{LogKey, subtract_ranges};
 pub use shard_store::ShardStore;
 pub use snapshots::SnapshotStore;
 pub use store::{Store, StoreOptions};

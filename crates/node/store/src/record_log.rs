@@ -1,27 +1,31 @@
 //! A map from keys to values, stored as numbered append-only segment files.
 //!
-//! Only the newest segment is written. A full segment is synced and then sealed with an index file,
-//! so that opening reads the index files and one segment. An index file is derived data: it is not
-//! synced, and a missing or corrupt one is rebuilt from its segment.
+//! Memory holds only the segment of each run of consecutive keys. The position of a record in a
+//! sealed segment comes from that segment's index file.
+//!
+//! New and backfilled records go to separate segments. A backfill thus never delays a write of the
+//! current height, and no segment is kept long for a few keys that are newer than the others.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::marker::PhantomData;
-use std::ops::{Bound, RangeBounds};
-use std::sync::Arc;
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::{marker::PhantomData, num::NonZeroUsize, sync::Arc};
 
+use basalt_types::Height;
 use basalt_types::encoding::{decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
-use crate::Result;
-use crate::format::{FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_file::{Extent, RecordFile, RecordWriter};
+use crate::run_map::RunMap;
+use crate::segment::{LoadedSegment, SegmentFiles};
 use crate::volume::Volume;
+use crate::{LogKey, Result, StoreError};
 
-const SEGMENT_MAGIC: Magic = b"BSLTSEGM";
-const INDEX_MAGIC: Magic = b"BSLTINDX";
-const SEGMENT_EXTENSION: &str = ".log";
-const INDEX_EXTENSION: &str = ".index";
+const CACHED_INDEX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+/// One call of [`RecordLog::scrub_records`] ends at either limit.
+const MAX_SCRUB_BYTES: usize = 512 << 10;
+const MAX_SCRUB_RECORDS: usize = 256;
 
 /// A segment is sealed before the first put after it has reached either limit.
 #[derive(Clone, Copy)]
@@ -33,250 +37,288 @@ pub(crate) struct SegmentLimits {
 /// A durable ordered map. Keys may be put in any order, and the last put of a key wins. A corrupt
 /// record counts as never written.
 pub struct RecordLog<K, V> {
-    volume: Arc<Volume>,
-    directory: String,
+    files: SegmentFiles,
     limits: SegmentLimits,
-    /// Never held during I/O.
+    /// Never held during I/O, and acquired after a writer.
     index: RwLock<Index<K>>,
-    /// Acquired before `index`.
+    /// The index files of recently read segments.
+    cached_extents: Mutex<LruCache<u32, BTreeMap<K, Extent>>>,
     writer: Mutex<Writer<K>>,
+    backfill_writer: Mutex<Writer<K>>,
+    /// The lower bound of the next keys to scrub.
+    scrub_start: Mutex<Bound<K>>,
     value_type: PhantomData<fn() -> V>,
 }
 
 struct Index<K> {
-    locations: BTreeMap<K, Location>,
+    /// The segment of each key.
+    segments: RunMap<K, u32>,
+    /// The segment of each key whose record was found corrupt and has not been put again.
+    corrupt_keys: BTreeMap<K, u32>,
+    /// Sealed segments are opened for each read, so that a log holds at most two file descriptors.
     sealed_segments: BTreeSet<u32>,
-    /// Sealed segments are opened for each read, so that a log holds one file descriptor.
-    active_file: Option<(u32, RecordFile)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Location {
-    segment: u32,
-    offset: u32,
-    byte_count: u32,
-}
-
-impl Location {
-    fn new(segment: u32, extent: Extent) -> Self {
-        // A record starts below `SegmentLimits::byte_count`, so its offset fits.
-        Self { segment, offset: extent.offset as u32, byte_count: extent.byte_count }
-    }
+    active_segments: BTreeMap<u32, (RecordFile, BTreeMap<K, Extent>)>,
+    next_segment: u32,
 }
 
 struct Writer<K> {
-    /// Number of the active segment, whose file is created by its first put.
-    segment: u32,
-    file: Option<RecordWriter<K>>,
+    /// The active segment, which the first put after a seal creates.
+    active: Option<(u32, RecordWriter<K>)>,
     is_directory_synced: bool,
 }
 
-fn parse_segments(names: &[String], extension: &str) -> BTreeSet<u32> {
-    names.iter().filter_map(|name| name.strip_suffix(extension)?.parse().ok()).collect()
-}
-
-impl<K, V> RecordLog<K, V>
-where
-    K: Clone + Ord + BorshSerialize + BorshDeserialize,
-    V: BorshSerialize + BorshDeserialize,
-{
+impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     /// Opens or creates the log in `directory`. The caller must sync the parent of `directory`.
     pub(crate) fn open(
         volume: &Arc<Volume>,
         directory: &str,
         limits: SegmentLimits,
     ) -> Result<Self> {
-        let mut log = Self {
-            volume: volume.clone(),
-            directory: directory.into(),
+        let create_writer = || Mutex::new(Writer { active: None, is_directory_synced: true });
+        let log = Self {
+            files: SegmentFiles { volume: volume.clone(), directory: directory.into() },
             limits,
             index: RwLock::new(Index {
-                locations: BTreeMap::new(),
+                segments: RunMap::new(),
+                corrupt_keys: BTreeMap::new(),
                 sealed_segments: BTreeSet::new(),
-                active_file: None,
+                active_segments: BTreeMap::new(),
+                next_segment: 0,
             }),
-            writer: Mutex::new(Writer { segment: 0, file: None, is_directory_synced: true }),
+            cached_extents: Mutex::new(LruCache::new(CACHED_INDEX_FILE_COUNT)),
+            writer: create_writer(),
+            backfill_writer: create_writer(),
+            scrub_start: Mutex::new(Bound::Unbounded),
             value_type: PhantomData,
         };
-        let names = volume.open_directory(directory)?;
-        let segments = parse_segments(&names, SEGMENT_EXTENSION);
-        for &orphan in parse_segments(&names, INDEX_EXTENSION).difference(&segments) {
-            volume.remove_file(&log.build_path(orphan, INDEX_EXTENSION))?;
-        }
-        let mut locations = Vec::new();
-        for segment in segments {
-            let records = log.load_segment(segment)?.into_iter();
-            locations.extend(records.map(|(key, extent)| (key, Location::new(segment, extent))));
-        }
-        // Collecting keeps the last location of each key, and fills the tree's nodes completely.
-        log.index.get_mut().locations = locations.into_iter().collect();
-        if !names.is_empty() {
-            volume.sync_directory(directory)?;
-        }
+        log.files
+            .open_directory()?
+            .into_iter()
+            .try_for_each(|segment| log.load_segment(segment))?;
         Ok(log)
     }
 
-    /// Registers `segment`, which is newer than all registered ones, and returns its records.
-    fn load_segment(&self, segment: u32) -> Result<Vec<(K, Extent)>> {
+    /// Registers `segment`, which is newer than all registered ones.
+    fn load_segment(&self, segment: u32) -> Result<()> {
         let mut writer = self.writer.lock();
         self.seal_segment(&mut writer)?;
-        let Some(reader) = self.open_segment(segment)? else { return Ok(Vec::new()) };
-        if let Some(mut records) = self.read_index_file(segment)? {
-            reader.check_version(SEGMENT_MAGIC)?;
-            let size = reader.file.get_size()?;
-            records.retain(|(_, extent)| extent.get_end() <= size);
-            self.index.write().sealed_segments.insert(segment);
-            writer.segment = segment + 1;
-            return Ok(records);
-        }
-        self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))?;
-        self.index.write().active_file = Some((segment, reader.clone()));
-        writer.segment = segment;
-        Ok(writer.file.insert(RecordWriter::recover(reader, SEGMENT_MAGIC)?).records.clone())
-    }
-
-    fn build_path(&self, segment: u32, extension: &str) -> String {
-        format!("{}/{segment:010}{extension}", self.directory)
-    }
-
-    fn open_segment(&self, segment: u32) -> Result<Option<RecordFile>> {
-        if let Some((active_segment, file)) = &self.index.read().active_file
-            && *active_segment == segment
-        {
-            return Ok(Some(file.clone()));
-        }
-        RecordFile::open(&self.volume, &self.build_path(segment, SEGMENT_EXTENSION))
-    }
-
-    fn read_index_file(&self, segment: u32) -> Result<Option<Vec<(K, Extent)>>> {
-        let path = self.build_path(segment, INDEX_EXTENSION);
-        let Some(file) = self.volume.open_file(&path)? else { return Ok(None) };
-        let bytes = file.read_contents()?;
-        if !self.volume.check_header(&path, INDEX_MAGIC, &bytes)? {
-            return Ok(None);
-        }
-        let payload =
-            self.volume.get_checksummer(&path).strip_checksum(&bytes[FILE_HEADER_BYTES..]);
-        Ok(payload.and_then(|payload| decode(payload).ok()))
+        let Some(loaded) = self.files.load_segment(segment)? else { return Ok(()) };
+        let mut index = self.index.write();
+        let records = match loaded {
+            LoadedSegment::Sealed(records) => {
+                index.sealed_segments.insert(segment);
+                records
+            }
+            LoadedSegment::Active(file) => {
+                let extents = file.records.iter().copied().collect();
+                index.active_segments.insert(segment, (file.reader.clone(), extents));
+                writer.active.insert((segment, file)).1.records.clone()
+            }
+        };
+        records.into_iter().for_each(|(key, _)| index.segments.insert(key, segment));
+        index.next_segment = segment + 1;
+        Ok(())
     }
 
     fn seal_segment(&self, writer: &mut Writer<K>) -> Result<()> {
-        let Some(mut file) = writer.file.take() else { return Ok(()) };
-        // An index file must never list a record that a power loss can still remove.
-        file.sync()?;
-        let path = self.build_path(writer.segment, INDEX_EXTENSION);
-        let mut bytes = [encode_file_header(INDEX_MAGIC), encode(&file.records)].concat();
-        self.volume.get_checksummer(&path).append_checksum(&mut bytes, FILE_HEADER_BYTES);
-        if !self.volume.is_read_only() {
-            self.volume.create_file(&path)?.write_bytes(0, &bytes)?;
+        let Some((segment, file)) = writer.active.take() else { return Ok(()) };
+        self.files.seal_segment(segment, file)?;
+        let mut index = self.index.write();
+        index.active_segments.remove(&segment);
+        index.sealed_segments.insert(segment);
+        Ok(())
+    }
+
+    fn append_record(&self, writer: &mut Writer<K>, key: K, value: &[u8]) -> Result<()> {
+        let index = self.index.read();
+        let old_segment = index.segments.get(key).or(index.corrupt_keys.get(&key).copied());
+        drop(index);
+        if writer.active.as_ref().is_some_and(|(segment, file)| {
+            file.get_size() >= self.limits.byte_count.into()
+                || file.records.len() >= self.limits.record_count
+                // After a restart, the record in the highest segment wins.
+                || old_segment > Some(*segment)
+        }) {
+            self.seal_segment(writer)?;
         }
-        self.index.write().sealed_segments.insert(writer.segment);
-        writer.segment += 1;
+        let (segment, file) = match &mut writer.active {
+            Some(active) => active,
+            None => {
+                let mut index = self.index.write();
+                let segment = index.next_segment;
+                index.next_segment += 1;
+                drop(index);
+                let file = self.files.create_segment(segment)?;
+                let active = (file.reader.clone(), BTreeMap::new());
+                self.index.write().active_segments.insert(segment, active);
+                writer.is_directory_synced = false;
+                writer.active.insert((segment, file))
+            }
+        };
+        let extent = file.append_record(key, value)?;
+        let mut index = self.index.write();
+        index
+            .active_segments
+            .get_mut(segment)
+            .expect("the segment has a writer")
+            .1
+            .insert(key, extent);
+        index.segments.insert(key, *segment);
+        index.corrupt_keys.remove(&key);
+        Ok(())
+    }
+
+    fn sync_writer(&self, writer: &mut Writer<K>) -> Result<()> {
+        self.files.volume.check_writable()?;
+        if let Some((_, file)) = &mut writer.active {
+            file.sync()?;
+        }
+        if !writer.is_directory_synced {
+            self.files.sync_directory()?;
+            writer.is_directory_synced = true;
+        }
         Ok(())
     }
 
     /// Stores `value` under `key`. The record is readable at once and durable after [`Self::sync`].
     pub fn put(&self, key: K, value: &V) -> Result<()> {
         let value = encode(value);
-        let writer = &mut *self.writer.lock();
-        if writer.file.as_ref().is_some_and(|file| {
-            file.get_size() >= self.limits.byte_count.into()
-                || file.records.len() >= self.limits.record_count
-        }) {
-            self.seal_segment(writer)?;
-        }
-        let file = match &mut writer.file {
-            Some(file) => file,
-            None => {
-                let path = self.build_path(writer.segment, SEGMENT_EXTENSION);
-                let file = RecordWriter::create(&self.volume, &path, SEGMENT_MAGIC)?;
-                self.index.write().active_file = Some((writer.segment, file.reader.clone()));
-                writer.is_directory_synced = false;
-                writer.file.insert(file)
-            }
-        };
-        let extent = file.append_record(key.clone(), &value)?;
-        self.index.write().locations.insert(key, Location::new(writer.segment, extent));
-        Ok(())
+        self.append_record(&mut self.writer.lock(), key, &value)
     }
 
     /// Makes every earlier put durable. Performs no I/O if they already are.
     pub fn sync(&self) -> Result<()> {
-        let mut writer = self.writer.lock();
-        self.volume.check_writable()?;
-        if let Some(file) = &mut writer.file {
-            file.sync()?;
+        self.sync_writer(&mut self.writer.lock())
+    }
+
+    /// Durably stores those of `records` whose keys are not listed, and returns their number.
+    /// [`Self::put`] and [`Self::sync`] do not wait for this.
+    pub fn backfill_records(&self, mut records: BTreeMap<K, V>) -> Result<usize> {
+        records.retain(|key, _| !self.contains(key));
+        let mut writer = self.backfill_writer.lock();
+        for (&key, value) in &records {
+            self.append_record(&mut writer, key, &encode(value))?;
         }
-        if !writer.is_directory_synced {
-            self.volume.sync_directory(&self.directory)?;
-            writer.is_directory_synced = true;
-        }
-        Ok(())
+        self.sync_writer(&mut writer).map(|()| records.len())
     }
 
     /// Returns the value of `key`. If its record is corrupt, returns `None` and unlists the key.
     pub fn get(&self, key: &K) -> Result<Option<V>> {
-        let Some(location) = self.index.read().locations.get(key).copied() else { return Ok(None) };
-        let extent = Extent { offset: location.offset.into(), byte_count: location.byte_count };
-        if let Some(file) = self.open_segment(location.segment)?
-            && let Some(bytes) = file.read_value(extent)?
-            && let Ok(value) = decode(&bytes)
-        {
-            return Ok(Some(value));
+        let Some(segment) = self.index.read().segments.get(*key) else { return Ok(None) };
+        match self.read_value(*key, segment)?.and_then(|bytes| decode(&bytes).ok()) {
+            None if !self.unlist_corrupt_key(*key, segment) => self.get(key),
+            value => Ok(value),
         }
+    }
+
+    fn read_value(&self, key: K, segment: u32) -> Result<Option<Vec<u8>>> {
+        let active = (self.index.read().active_segments.get(&segment))
+            .map(|(file, extents)| (file.clone(), extents[&key]));
+        if let Some((file, extent)) = active {
+            return file.read_value(extent);
+        }
+        let Some(file) = self.files.open_segment(segment)? else { return Ok(None) };
+        let mut extent =
+            self.cached_extents.lock().get(&segment).and_then(|extents| extents.get(&key).copied());
+        if extent.is_none() {
+            let extents = self.files.read_extents(segment, &file)?;
+            extent = extents.get(&key).copied();
+            self.cached_extents.lock().put(segment, extents);
+        }
+        extent.map_or(Ok(None), |extent| file.read_value(extent))
+    }
+
+    /// Returns false if `key` has left `segment` during the read, by a put or by pruning.
+    fn unlist_corrupt_key(&self, key: K, segment: u32) -> bool {
         let mut index = self.index.write();
-        if index.locations.get(key).is_some_and(|current| *current != location) {
-            // The key was put again, and its old segment pruned, during this read.
-            drop(index);
-            return self.get(key);
+        let is_listed = index.segments.get(key) == Some(segment);
+        if is_listed {
+            index.segments.remove(key);
+            index.corrupt_keys.insert(key, segment);
+            self.files.volume.count_corrupt_record();
         }
-        index.locations.remove(key);
-        Ok(None)
+        is_listed
+    }
+
+    /// Verifies the checksums of the next 256 records or 512 KiB, and unlists the corrupt and the
+    /// unreadable ones. Repeated calls cycle through the log.
+    pub fn scrub_records(&self) -> Result<()> {
+        let (mut start, mut byte_count) = (self.scrub_start.lock(), 0);
+        for _ in 0..MAX_SCRUB_RECORDS {
+            let run = self.index.read().segments.iter_runs((*start, Bound::Unbounded)).next();
+            *start = run.map_or(Bound::Unbounded, |run| Bound::Excluded(run.first));
+            let Some(run) = run else { break };
+            match self.read_value(run.first, run.value) {
+                Ok(Some(bytes)) => byte_count += bytes.len(),
+                Ok(None) | Err(StoreError::Io { operation: "read", .. }) => {
+                    self.unlist_corrupt_key(run.first, run.value);
+                }
+                Err(error) => return Err(error),
+            }
+            if byte_count >= MAX_SCRUB_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the keys that were unlisted as corrupt and have not been put again.
+    pub(crate) fn list_corrupt_keys(&self) -> Vec<K> {
+        self.index.read().corrupt_keys.keys().copied().collect()
     }
 
     /// Returns whether `key` is listed, without reading or verifying its record.
     pub fn contains(&self, key: &K) -> bool {
-        self.index.read().locations.contains_key(key)
+        self.index.read().segments.get(*key).is_some()
     }
 
     /// Returns the keys in `range` in ascending order. An inverted range is empty.
     pub fn list_keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
-        let index = self.index.read();
-        let entries = index.locations.range((range.start_bound(), Bound::Unbounded));
-        entries.map(|(key, _)| key.clone()).take_while(|key| range.contains(key)).collect()
+        self.index.read().segments.iter_runs(range).flat_map(|run| run.iter_keys()).collect()
+    }
+
+    /// Iterates over the keys in `range` in descending order, without holding a lock.
+    pub fn iter_keys_descending(&self, range: RangeInclusive<K>) -> impl Iterator<Item = K> {
+        let find_lower_key = |key: &K| self.index.read().segments.find_lower_key(*key);
+        let (first, last) = range.into_inner();
+        let start = if self.contains(&last) { Some(last) } else { find_lower_key(&last) };
+        std::iter::successors(start, find_lower_key).take_while(move |key| *key >= first)
     }
 
     /// Returns the largest key below `key`, and the smallest key above it.
     pub fn find_adjacent_keys(&self, key: &K) -> (Option<K>, Option<K>) {
-        let locations = &self.index.read().locations;
-        let lower = locations.range(..key).next_back();
-        let higher = locations.range((Bound::Excluded(key), Bound::Unbounded)).next();
-        [lower, higher].map(|entry| entry.map(|(key, _)| key.clone())).into()
+        let segments = &self.index.read().segments;
+        let higher = segments.iter_runs((Bound::Excluded(*key), Bound::Unbounded)).next();
+        (segments.find_lower_key(*key), higher.map(|run| run.first))
     }
 
     /// Returns the smallest key.
     pub fn get_first_key(&self) -> Option<K> {
-        self.index.read().locations.keys().next().cloned()
+        self.index.read().segments.iter_runs(..).next().map(|run| run.first)
     }
 
     /// Returns the largest key.
     pub fn get_last_key(&self) -> Option<K> {
-        self.index.read().locations.keys().next_back().cloned()
+        self.index.read().segments.get_last_key()
     }
 
     /// Deletes every sealed segment without a key for which `is_needed` holds. Unneeded keys in
     /// other segments stay readable. Puts and syncs do not wait for the deletions.
     pub fn prune(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
+        let mut writer = self.backfill_writer.lock();
+        // The last segment of a backfill never becomes full.
+        if !writer.active.iter().flat_map(|(_, file)| &file.records).any(|(key, _)| is_needed(key))
+        {
+            self.seal_segment(&mut writer)?;
+        }
         let index = self.index.read();
         let mut obsolete = index.sealed_segments.clone();
-        let entries: Vec<_> =
-            index.locations.iter().map(|(key, location)| (key.clone(), location.segment)).collect();
-        // `is_needed` runs without the lock, so that it may read this log.
-        drop(index);
-        for run in entries.chunk_by(|left, right| left.1 == right.1) {
-            let segment = run[0].1;
-            if obsolete.contains(&segment) && run.iter().any(|(key, _)| is_needed(key)) {
-                obsolete.remove(&segment);
+        let runs: Vec<_> = index.segments.iter_runs(..).collect();
+        // `is_needed` runs without the index lock, so that it may read this log.
+        drop((index, writer));
+        for run in runs {
+            if obsolete.contains(&run.value) && run.iter_keys().any(|key| is_needed(&key)) {
+                obsolete.remove(&run.value);
             }
         }
         if obsolete.is_empty() {
@@ -286,12 +328,16 @@ where
         self.sync()?;
         let mut index = self.index.write();
         index.sealed_segments.retain(|segment| !obsolete.contains(segment));
-        index.locations.retain(|_, location| !obsolete.contains(&location.segment));
+        index.segments.retain_values(|segment| !obsolete.contains(&segment));
         drop(index);
-        for segment in obsolete {
-            self.volume.remove_file(&self.build_path(segment, SEGMENT_EXTENSION))?;
-            self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))?;
-        }
-        self.volume.sync_directory(&self.directory)
+        obsolete.into_iter().try_for_each(|segment| self.files.remove_segment(segment))?;
+        self.files.sync_directory()
+    }
+}
+
+impl<V> RecordLog<Height, V> {
+    /// Returns the maximal ranges of `heights` that have no record, in ascending order.
+    pub fn list_gaps(&self, heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
+        self.index.read().segments.list_gaps(heights)
     }
 }

@@ -1,15 +1,18 @@
 //! The history and snapshots of one shard, and the recovery of its state from them.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use basalt_runtime::{
     ShardState, SnapshotPart, SubtreeReplay, count_snapshot_parts, verify_snapshot_part,
 };
 use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId, ShardSummary};
+use parking_lot::Mutex;
 
+use crate::coverage::ChunkCoverage;
 use crate::record_log::SegmentLimits;
 use crate::volume::Volume;
-use crate::{RecordLog, Result, SnapshotStore};
+use crate::{RecordLog, Result, SnapshotStore, StoreError, subtract_ranges};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
 
@@ -20,6 +23,10 @@ pub struct ShardStore {
     credit_details: RecordLog<Height, CreditDetails>,
     subtree_roots: RecordLog<Height, Vec<Hash>>,
     snapshots: SnapshotStore,
+    volume: Arc<Volume>,
+    coverage: Mutex<ChunkCoverage>,
+    /// The snapshot height and the part index to scrub next.
+    scrub_position: Mutex<(Height, u32)>,
 }
 
 impl ShardStore {
@@ -35,7 +42,16 @@ impl ShardStore {
         let subtree_roots = RecordLog::open(volume, &format!("{directory}/roots"), limits)?;
         let snapshots = SnapshotStore::open(volume, &format!("{directory}/snapshots"))?;
         volume.sync_directory(&directory)?;
-        Ok(Self { shard, chunks, credit_details, subtree_roots, snapshots })
+        Ok(Self {
+            shard,
+            chunks,
+            credit_details,
+            subtree_roots,
+            snapshots,
+            volume: volume.clone(),
+            coverage: Mutex::new(ChunkCoverage::new()),
+            scrub_position: Mutex::default(),
+        })
     }
 
     /// Returns the id of the shard.
@@ -48,7 +64,8 @@ impl ShardStore {
         &self.chunks
     }
 
-    /// Returns the transfers behind the incoming batches of each chunk.
+    /// Returns the transfers behind the incoming batches of each chunk. A chunk without batches
+    /// has an empty record, so that the keys alone show what is missing.
     pub fn credit_details(&self) -> &RecordLog<Height, CreditDetails> {
         &self.credit_details
     }
@@ -74,6 +91,55 @@ impl ShardStore {
         &self.snapshots
     }
 
+    /// Returns the ranges of `heights` in which chunks may be missing, in ascending order. The last
+    /// of `heights` must be that of a finalized chunk.
+    ///
+    /// Each omission costs one read per process. A call makes a bounded number of reads, and
+    /// returns `None` if another call is required.
+    pub fn find_chunk_gaps(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Option<Vec<RangeInclusive<Height>>>> {
+        self.coverage.lock().find_gaps(&self.chunks, heights)
+    }
+
+    /// Returns the ranges of `heights` that have chunks and no credit details, in ascending order.
+    pub fn list_credit_detail_gaps(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> Vec<RangeInclusive<Height>> {
+        let gaps = self.credit_details.list_gaps(heights).into_iter();
+        gaps.flat_map(|gap| subtract_ranges(gap.clone(), self.chunks.list_gaps(gap))).collect()
+    }
+
+    /// Scrubs the next records of each log, and the next snapshot part. A snapshot with a corrupt
+    /// part cannot be loaded, and is deleted.
+    pub fn scrub_records(&self) -> Result<()> {
+        self.chunks.scrub_records()?;
+        self.credit_details.scrub_records()?;
+        let mut position = self.scrub_position.lock();
+        let mut summaries = self.snapshots.list_complete().into_iter();
+        let next_part = summaries.find_map(|summary| {
+            let height = summary.last_chunk.height;
+            let end = (height, count_snapshot_parts(summary.account_count));
+            Some((height, 0).max(*position)).filter(|part| *part < end)
+        });
+        *position = next_part.map(|(height, index)| (height, index + 1)).unwrap_or_default();
+        let Some((height, index)) = next_part else { return Ok(()) };
+        match self.snapshots.read_part(height, index) {
+            Ok(None) | Err(StoreError::Io { operation: "read", .. }) => {
+                self.remove_corrupt_snapshot(height)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    fn remove_corrupt_snapshot(&self, height: Height) -> Result<()> {
+        tracing::warn!(shard = %self.shard, %height, "deleting a corrupt snapshot");
+        self.volume.count_corrupt_record();
+        self.snapshots.remove(height)
+    }
+
     /// Loads the newest valid snapshot at or below `through`, deleting corrupt ones, and applies
     /// each stored chunk that continues it, up to `through`. Returns `None` without such a snapshot.
     pub fn load_state(&self, spec: &ChainSpec, through: Height) -> Result<Option<ShardState>> {
@@ -83,9 +149,7 @@ impl ShardStore {
                 self.replay_chunks(spec, &mut state, through)?;
                 return Ok(Some(state));
             }
-            let height = summary.last_chunk.height;
-            tracing::warn!(shard = %self.shard, %height, "deleting a corrupt snapshot");
-            self.snapshots.remove(height)?;
+            self.remove_corrupt_snapshot(summary.last_chunk.height)?;
         }
         Ok(None)
     }

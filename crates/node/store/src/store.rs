@@ -12,6 +12,7 @@ use crate::shard_store::SHARDS_DIRECTORY;
 use crate::volume::Volume;
 use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, VoteLog};
 
+const ARCHIVE_MARKER_PATH: &str = "archive";
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 
@@ -47,6 +48,7 @@ impl StoreOptions {
 
 /// All durable data of a node. It holds an exclusive lock on its file system.
 pub struct Store {
+    volume: Arc<Volume>,
     votes: VoteLog,
     blocks: RecordLog<Height, FinalizedBlock>,
     checkpoints: RecordLog<Height, Vec<u8>>,
@@ -76,6 +78,7 @@ impl Store {
         volume.open_directory(SHARDS_DIRECTORY)?;
         let open_shard = |&shard| Ok((shard, ShardStore::open(volume, shard, history_limits)?));
         let store = Self {
+            volume: volume.clone(),
             votes: VoteLog::open(volume)?,
             blocks: RecordLog::open(volume, "blocks", history_limits)?,
             checkpoints: RecordLog::open(volume, "checkpoints", checkpoint_limits)?,
@@ -106,6 +109,25 @@ impl Store {
     /// Returns the chunks that this validator has endorsed.
     pub fn endorsed_chunks(&self) -> &RecordLog<(ShardId, ChunkPointer), Chunk> {
         &self.endorsed_chunks
+    }
+
+    /// Returns the number of records that reads have found corrupt since the store was opened.
+    pub fn get_corrupt_record_count(&self) -> u64 {
+        self.volume.get_corrupt_record_count()
+    }
+
+    /// Returns whether [`Self::mark_archive`] was ever called on this directory.
+    pub fn is_archive(&self) -> Result<bool> {
+        Ok(self.volume.open_file(ARCHIVE_MARKER_PATH)?.is_some())
+    }
+
+    /// Durably records that the history in this directory must not be pruned.
+    pub fn mark_archive(&self) -> Result<()> {
+        if !self.is_archive()? {
+            let text = b"While this file exists, the node prunes no history.\n";
+            self.volume.replace_file(ARCHIVE_MARKER_PATH, text)?;
+        }
+        Ok(())
     }
 
     /// Returns the data of `shard`, if it was passed to [`Self::open`].

@@ -2,7 +2,7 @@
 //! later writes.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::Hash;
@@ -22,6 +22,7 @@ pub(crate) struct Volume {
     chain_checksummer: Checksummer,
     first_write_error: OnceLock<StoreError>,
     is_opening: AtomicBool,
+    corrupt_record_count: AtomicU64,
     _lock: Option<FileSystemLock>,
 }
 
@@ -50,6 +51,7 @@ impl Volume {
             chain_checksummer: Checksummer::default().with_context(&chain_id.0),
             first_write_error: OnceLock::new(),
             is_opening: AtomicBool::new(true),
+            corrupt_record_count: AtomicU64::new(0),
             _lock: lock,
         }))
     }
@@ -75,6 +77,15 @@ impl Volume {
     /// Logs that `path` has corrupt data, and the `consequence`.
     pub fn report_corruption(&self, path: &str, consequence: &str) {
         tracing::warn!(path = self.describe_path(path), consequence, "torn or corrupt data");
+    }
+
+    /// Counts a record that was stored completely and has become unreadable.
+    pub fn count_corrupt_record(&self) {
+        self.corrupt_record_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_corrupt_record_count(&self) -> u64 {
+        self.corrupt_record_count.load(Ordering::Relaxed)
     }
 
     /// Returns whether `bytes` start with an intact file header. Refuses other format versions.

@@ -194,3 +194,44 @@ fn makes_a_record_durable_that_is_only_cached_after_a_failed_sync() {
     file_system.lose_power(0);
     assert_eq!(read_records(&open_store(&file_system)), expected);
 }
+
+fn backfill_key(store: &Store, key: u64) -> usize {
+    store.checkpoints().backfill_records([(Height(key), build_value(key, 16))].into()).unwrap()
+}
+
+#[test]
+fn prunes_backfilled_records_independently_of_concurrent_new_ones() {
+    let (file_system, store) = create_store([]);
+    for offset in 0..6 {
+        store.checkpoints().put(Height(100 + offset), &vec![1]).unwrap();
+        assert_eq!(backfill_key(&store, 99 - offset), 1);
+    }
+    assert_eq!(backfill_key(&store, 100), 0);
+    assert_eq!(store.checkpoints().list_gaps(Height(1)..=Height(105)), [Height(1)..=Height(93)]);
+    store.checkpoints().prune(|key| key.0 >= 100).unwrap();
+    file_system.lose_power(0);
+    let expected: Vec<_> = (100..106).map(Height).collect();
+    assert_eq!(open_store(&file_system).checkpoints().list_keys(..), expected);
+}
+
+#[test]
+fn scrubs_in_bounded_steps_and_keeps_the_repaired_record_after_a_restart() {
+    let (file_system, store) = create_store([]);
+    // The active backfill segment thus has a lower number than the corrupt one.
+    backfill_key(&store, 0);
+    let log = store.checkpoints();
+    (1..400).for_each(|key| log.put(Height(key), &build_value(key, 16)).unwrap());
+    log.sync().unwrap();
+    let expected = read_records(&store);
+    let flip_last_bit = |bytes: &mut Vec<u8>| *bytes.last_mut().unwrap() ^= 1;
+    file_system.corrupt_file("checkpoints/0000000075.log", flip_last_bit).unwrap();
+    file_system.corrupt_file("checkpoints/0000000003.index", flip_last_bit).unwrap();
+
+    for expected_gaps in [vec![], vec![Height(300)..=Height(300)]] {
+        log.scrub_records().unwrap();
+        assert_eq!(log.list_gaps(Height(0)..=Height(399)), expected_gaps);
+    }
+    assert_eq!((store.get_corrupt_record_count(), backfill_key(&store, 300)), (1, 1));
+    file_system.lose_power(0);
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+}

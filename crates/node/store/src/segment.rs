@@ -1,0 +1,123 @@
+//! The files of a log: numbered segments, and an index file for each sealed one.
+//!
+//! An index file is derived data: it is not synced, and a missing or corrupt one is rebuilt from its
+//! segment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use basalt_types::encoding::{decode, encode};
+
+use crate::format::{FILE_HEADER_BYTES, Magic, encode_file_header};
+use crate::record_file::{Extent, RecordFile, RecordWriter};
+use crate::volume::Volume;
+use crate::{LogKey, Result};
+
+const SEGMENT_MAGIC: Magic = b"BSLTSEGM";
+const INDEX_MAGIC: Magic = b"BSLTINDX";
+const SEGMENT_EXTENSION: &str = ".log";
+const INDEX_EXTENSION: &str = ".index";
+
+/// A segment as an earlier process left it.
+pub(crate) enum LoadedSegment<K> {
+    Sealed(Vec<(K, Extent)>),
+    Active(RecordWriter<K>),
+}
+
+/// The directory of one log.
+pub(crate) struct SegmentFiles {
+    pub volume: Arc<Volume>,
+    pub directory: String,
+}
+
+fn parse_segments(names: &[String], extension: &str) -> BTreeSet<u32> {
+    names.iter().filter_map(|name| name.strip_suffix(extension)?.parse().ok()).collect()
+}
+
+impl SegmentFiles {
+    fn build_path(&self, segment: u32, extension: &str) -> String {
+        format!("{}/{segment:010}{extension}", self.directory)
+    }
+
+    /// Creates the directory if it is missing, and returns its segments, whose names are durable.
+    pub fn open_directory(&self) -> Result<BTreeSet<u32>> {
+        let names = self.volume.open_directory(&self.directory)?;
+        let segments = parse_segments(&names, SEGMENT_EXTENSION);
+        for &orphan in parse_segments(&names, INDEX_EXTENSION).difference(&segments) {
+            self.volume.remove_file(&self.build_path(orphan, INDEX_EXTENSION))?;
+        }
+        if !names.is_empty() {
+            self.sync_directory()?;
+        }
+        Ok(segments)
+    }
+
+    pub fn sync_directory(&self) -> Result<()> {
+        self.volume.sync_directory(&self.directory)
+    }
+
+    pub fn create_segment<K: LogKey>(&self, segment: u32) -> Result<RecordWriter<K>> {
+        RecordWriter::create(
+            &self.volume,
+            &self.build_path(segment, SEGMENT_EXTENSION),
+            SEGMENT_MAGIC,
+        )
+    }
+
+    pub fn open_segment(&self, segment: u32) -> Result<Option<RecordFile>> {
+        RecordFile::open(&self.volume, &self.build_path(segment, SEGMENT_EXTENSION))
+    }
+
+    pub fn remove_segment(&self, segment: u32) -> Result<()> {
+        self.volume.remove_file(&self.build_path(segment, SEGMENT_EXTENSION))?;
+        self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))
+    }
+
+    /// Reads the index file of `segment`, or else recovers the segment itself.
+    pub fn load_segment<K: LogKey>(&self, segment: u32) -> Result<Option<LoadedSegment<K>>> {
+        let Some(reader) = self.open_segment(segment)? else { return Ok(None) };
+        if let Some(mut records) = self.read_index_file(segment)? {
+            reader.check_version(SEGMENT_MAGIC)?;
+            let size = reader.file.get_size()?;
+            records.retain(|(_, extent)| extent.get_end() <= size);
+            return Ok(Some(LoadedSegment::Sealed(records)));
+        }
+        self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))?;
+        Ok(Some(LoadedSegment::Active(RecordWriter::recover(reader, SEGMENT_MAGIC)?)))
+    }
+
+    /// Returns the last extent of each key of the sealed `segment`, which is open as `file`.
+    pub fn read_extents<K: LogKey>(
+        &self,
+        segment: u32,
+        file: &RecordFile,
+    ) -> Result<BTreeMap<K, Extent>> {
+        let records = self.read_index_file(segment)?;
+        Ok(records.map_or_else(|| file.scan_keys(SEGMENT_MAGIC), Ok)?.into_iter().collect())
+    }
+
+    fn read_index_file<K: LogKey>(&self, segment: u32) -> Result<Option<Vec<(K, Extent)>>> {
+        let path = self.build_path(segment, INDEX_EXTENSION);
+        let Some(file) = self.volume.open_file(&path)? else { return Ok(None) };
+        let bytes = file.read_contents()?;
+        if !self.volume.check_header(&path, INDEX_MAGIC, &bytes)? {
+            return Ok(None);
+        }
+        let payload =
+            self.volume.get_checksummer(&path).strip_checksum(&bytes[FILE_HEADER_BYTES..]);
+        Ok(payload.and_then(|payload| decode(payload).ok()))
+    }
+
+    /// Syncs `segment`, which is open as `file`, and writes its index file.
+    pub fn seal_segment<K: LogKey>(&self, segment: u32, mut file: RecordWriter<K>) -> Result<()> {
+        // An index file must never list a record that a power loss can still remove.
+        file.sync()?;
+        if self.volume.is_read_only() {
+            return Ok(());
+        }
+        let path = self.build_path(segment, INDEX_EXTENSION);
+        let mut bytes = [encode_file_header(INDEX_MAGIC), encode(&file.records)].concat();
+        self.volume.get_checksummer(&path).append_checksum(&mut bytes, FILE_HEADER_BYTES);
+        self.volume.create_file(&path)?.write_bytes(0, &bytes)
+    }
+}
