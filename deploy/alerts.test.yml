@@ -1,6 +1,19 @@
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 tests:
+  - name: reports a crash loop between successful scrapes, but not one restart
+    interval: 15s
+    input_series:
+      - {series: 'process_start_time_seconds{job="basalt",instance="looping"}', values: 0+15x20}
+      - {series: 'process_start_time_seconds{job="basalt",instance="upgraded"}', values: 0x4 70x16}
+      - {series: 'up{job="basalt",instance="looping"}', values: 1x20}
+      - {series: 'up{job="basalt",instance="upgraded"}', values: 1x3 0 1x16}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BasaltNodeCrashLooping
+        exp_alerts:
+          - exp_labels: {job: basalt, instance: looping, severity: critical}
+            exp_annotations: {summary: looping restarted at least 3 times in 15 minutes.}
   - name: distinguishes a lagging node from a halted network
     interval: 15s
     input_series:

@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      # The second condition covers processes that exit before most scrapes.
+      - alert: BasaltNodeCrashLooping
+        expr: changes(process_start_time_seconds{job="basalt"}[15m]) >= 3 or resets(up{job="basalt"}[15m]) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} restarted at least 3 times in 15 minutes."
       - alert: BasaltFinalityHalted
         expr: max by (job) (changes(basalt_height[1m])) == 0
         for: 30s

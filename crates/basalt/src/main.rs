@@ -10,6 +10,7 @@ mod test_network;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use rustix::fs::Mode;
 
 /// A sharded payments ledger with stateless validation.
 #[derive(Parser)]
@@ -74,6 +75,8 @@ fn block_on<F: Future>(future: F) -> std::io::Result<F::Output> {
 }
 
 fn main() -> ExitCode {
+    // Most files that a command creates contain balances, transfers or keys.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

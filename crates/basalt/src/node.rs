@@ -4,6 +4,7 @@ use std::{io::IsTerminal, path::PathBuf};
 
 use anyhow::{Context, Result};
 use basalt_config::{Home, LogConfig, LogFormat, ProcessLock};
+use basalt_files::revoke_public_access;
 use clap::Args;
 
 use tracing_subscriber::EnvFilter;
@@ -25,6 +26,8 @@ impl NodeArguments {
         let home = Home::new(self.home);
         let loaded_home = home.load(&self.config.overrides)?;
         let _lock = ProcessLock::acquire(&home.lock_path())?;
+        revoke_public_access(home.path());
+        revoke_public_access(&home.data_directory());
         install_logger(&loaded_home.config.log)?;
 
         Ok(basalt_node::run_node(loaded_home)?)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{
     NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, check_version, create_directory,
-    read_genesis, read_json, write_atomically, write_json,
+    read_genesis, read_json, revoke_public_access, write_atomically, write_json,
 };
 use basalt_runtime::{FrozenState, ShardState, count_snapshot_parts, verify_snapshot_part};
 use basalt_types::{
@@ -63,6 +63,7 @@ impl Bundle<'_> {
     pub fn read_spec(&self) -> Result<ChainSpec> {
         let path = self.genesis_path();
         let genesis = read_genesis(&path)?;
+        revoke_public_access(&self.directory.join("snapshots"));
         genesis.verify_possession_proofs().with_path(&path)?;
         Ok(ChainSpec::new(genesis).with_path(&path)?)
     }

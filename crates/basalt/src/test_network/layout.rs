@@ -40,7 +40,8 @@ pub struct Layout<'a> {
     pub observer_shards: &'a ShardSelection,
     /// Homes are created only for the nodes on this host.
     pub local_host: &'a str,
-    pub listen_ip: IpAddr,
+    /// Replaces the default addresses of both listeners.
+    pub listen_ip: Option<IpAddr>,
     pub ports: PortRange,
     /// Creates homes without a vote record, for validators that may have voted elsewhere.
     pub is_rejoining: bool,
@@ -198,13 +199,15 @@ impl HomeWriter<'_> {
         let node = &self.nodes[node_index];
         let observer =
             node.validator.is_none().then(|| ObserverConfig { shards: node.shards.clone() });
-        let mut config = NodeConfig { threads: self.threads, observer, ..NodeConfig::default() };
-        config.api.listen_address.set_ip(self.layout.listen_ip);
-        config.network.listen_address.set_ip(self.layout.listen_ip);
+        let config = NodeConfig { threads: self.threads, observer, ..NodeConfig::default() };
         self.set_addresses(config, node_index)
     }
 
     fn set_addresses(&self, mut config: NodeConfig, node_index: usize) -> NodeConfig {
+        if let Some(listen_ip) = self.layout.listen_ip {
+            config.api.listen_address.set_ip(listen_ip);
+            config.network.listen_address.set_ip(listen_ip);
+        }
         let ports = self.layout.ports;
         config.api.listen_address.set_port(ports.get_api_port(node_index));
         config.network.listen_address.set_port(ports.get_peer_port(node_index));

@@ -136,7 +136,7 @@ impl LocalnetArguments {
             observer_hosts,
             observer_shards: &self.observer_shards,
             local_host: &host.name,
-            listen_ip: Ipv4Addr::LOCALHOST.into(),
+            listen_ip: Some(Ipv4Addr::LOCALHOST.into()),
             ports,
             is_rejoining: false,
         };

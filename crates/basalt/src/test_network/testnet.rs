@@ -1,12 +1,12 @@
 //! `basalt testnet init` and `basalt testnet start`.
 
 use std::{
-    net::{IpAddr, Ipv4Addr},
+    net::IpAddr,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
-use basalt_config::{DEFAULT_API_PORT, ProcessLock};
+use basalt_config::{DEFAULT_API_PORT, Home, ProcessLock};
 use basalt_files::{CsvReader, NetworkFile, WithPath, create_directory};
 use basalt_genesis::{Host, TestNetwork};
 use clap::{Args, Subcommand};
@@ -62,9 +62,10 @@ pub struct InitArguments {
     /// First port. Node i of network.json has API port PORT + 2i and peer port PORT + 2i + 1
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_API_PORT)]
     base_port: u16,
-    /// IP address on which new homes listen
-    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
-    listen_ip: IpAddr,
+    /// IP address of the API and peer listeners. Clients on other machines, such as `basalt load`,
+    /// need 0.0.0.0 [default: 127.0.0.1 for the API, 0.0.0.0 for peers]
+    #[arg(long, value_name = "IP")]
+    listen_ip: Option<IpAddr>,
     /// Add an observer on this machine, which need not be in the hosts file; repeatable
     #[arg(long = "observer", value_name = "NAME", value_parser = parse_host)]
     observer_hosts: Vec<String>,
@@ -128,11 +129,18 @@ fn write_homes(arguments: &InitArguments) -> Result<()> {
     let local_count = network.nodes.iter().filter(|node| node.host == layout.local_host).count();
     print_line!("Network:    {}", network_path.display());
     print_line!("Nodes:      {local_count} of {node_count} run on {}", layout.local_host);
-    if local_count > 0 {
-        print_line!(
-            "Their APIs listen on {listen_ip}. Anyone who reaches them can read every balance, and \
-             with the seed can sign for every account."
-        );
+    let local_node = network.nodes.iter().find(|node| node.host == layout.local_host);
+    if let Some(home) = local_node.and_then(|node| node.home.as_ref()) {
+        match Home::new(home).read_config()?.api.listen_address.ip() {
+            api_ip if api_ip.is_loopback() => print_line!(
+                "Their APIs listen on {api_ip}. For clients on other machines, repeat this command \
+                 with --listen-ip 0.0.0.0."
+            ),
+            api_ip => print_line!(
+                "Their APIs listen on {api_ip}. Anyone who reaches them can read every balance, and \
+                 with the seed can sign for every account."
+            ),
+        }
     }
     Ok(())
 }

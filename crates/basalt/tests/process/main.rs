@@ -7,6 +7,7 @@ mod faults;
 mod harness;
 mod load;
 mod localnet;
+mod permissions;
 mod production;
 mod promises;
 mod proxy;

@@ -1,7 +1,9 @@
-//! A node stops cleanly on SIGTERM and on a storage failure.
+//! A node stops cleanly on SIGTERM and on a storage failure, and for no lesser reason.
 
 use basalt_api::EventsQuery;
 use basalt_types::ShardId;
+use rustix::process::Signal;
+use tokio::net::TcpStream;
 
 use crate::harness::{Network, NetworkOptions};
 
@@ -38,4 +40,26 @@ async fn exits_with_error_on_failed_write_and_recovers_after_restart() {
     network.start_nodes([0]).await;
     assert_eq!(network.ledger.select_node(0).get_balance_changes([0, 1]).await, [-12, 12]);
     network.workspace.run_command("audit --network net/network.json");
+}
+
+#[tokio::test]
+async fn survives_sighup_and_more_connections_than_file_descriptors() {
+    let options = NetworkOptions { validator_count: 4, ..NetworkOptions::default() };
+    let mut network = Network::start(options).await;
+    network.stop_node(0).await;
+    // Each snapshot needs a new file descriptor.
+    let arguments =
+        format!("node --home {} --set protocol.snapshot_interval_blocks=2", network.get_home(0));
+    let mut node = network.workspace.spawn_with_prelude("limited", "ulimit -n 400", &arguments);
+    node.wait_for_output("node started").await;
+
+    node.send_signal(Signal::HUP);
+    let ledger = network.ledger.select_node(0);
+    let address = ledger.file.nodes[0].api_url.trim_start_matches("http://");
+    let connections = (0..450).map(|_| TcpStream::connect(address));
+    let _connections = futures::future::try_join_all(connections).await.unwrap();
+
+    ledger.nodes[0].check_health().await.unwrap();
+    ledger.send_transfer(0, 1, 5).await;
+    node.terminate().await;
 }

@@ -48,6 +48,18 @@ pub fn create_directory(path: &Path) -> Result<(), FileError> {
     missing_directories.into_iter().try_for_each(sync_parent)
 }
 
+/// Makes `path` accessible only to its owner if it is accessible to all users. Access that was
+/// granted only to a group stays. A failure is a warning, because `path` may be on a read-only
+/// volume or belong to another user.
+pub fn revoke_public_access(path: &Path) {
+    let mode = fs::metadata(path).map_or(0, |metadata| metadata.permissions().mode());
+    if mode & 0o007 != 0
+        && let Err(error) = fs::set_permissions(path, Permissions::from_mode(mode & !0o077))
+    {
+        eprintln!("warning: cannot hide {} from other users: {error}", path.display());
+    }
+}
+
 /// Removes the file `path` if it exists, and syncs its directory.
 pub fn remove_synced(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {

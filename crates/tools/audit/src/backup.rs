@@ -51,6 +51,7 @@ impl Manifest {
     pub(crate) fn read(directory: &Path, spec: &ChainSpec) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE_NAME);
         let manifest: Self = read_json(&path)?;
+        basalt_files::revoke_public_access(&directory.join(STORE_DIRECTORY_NAME));
         if manifest.version != BACKUP_VERSION {
             Err(FileErrorKind::Version { version: manifest.version, expected: BACKUP_VERSION })
                 .with_path(&path)?;

@@ -70,14 +70,19 @@ impl Workspace {
         self.spawn_with_log(log_name, self.create_command(arguments))
     }
 
+    /// Like [`Self::spawn_command`], but a shell runs `prelude` in the same process first.
+    pub fn spawn_with_prelude(&self, log_name: &str, prelude: &str, arguments: &str) -> Process {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!(r#"{prelude} && exec "$0" "$@""#), EXECUTABLE]);
+        command.args(arguments.split_whitespace()).current_dir(&self.directory);
+        self.spawn_with_log(log_name, command)
+    }
+
     /// Like [`Self::spawn_command`], but a write beyond [`Process::limit_file_size`] returns an
     /// error, as on a full disk, instead of killing the process with SIGXFSZ.
     #[cfg(target_os = "linux")]
     pub fn spawn_ignoring_file_size_signal(&self, log_name: &str, arguments: &str) -> Process {
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, EXECUTABLE]);
-        command.args(arguments.split_whitespace()).current_dir(&self.directory);
-        self.spawn_with_log(log_name, command)
+        self.spawn_with_prelude(log_name, "trap '' XFSZ", arguments)
     }
 
     pub(super) fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {

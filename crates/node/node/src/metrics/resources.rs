@@ -3,7 +3,7 @@
 use std::{
     fmt, fs,
     path::PathBuf,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
@@ -22,11 +22,13 @@ const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) struct ResourceCollector {
     data_directory: PathBuf,
     disk_sample: Mutex<Option<(Instant, u64)>>,
+    start_time_seconds: Option<u64>,
 }
 
 impl ResourceCollector {
     pub fn new(data_directory: PathBuf) -> Self {
-        Self { data_directory, disk_sample: Mutex::default() }
+        let start_time_seconds = UNIX_EPOCH.elapsed().ok().map(|time| time.as_secs());
+        Self { data_directory, disk_sample: Mutex::default(), start_time_seconds }
     }
 
     fn measure_data_bytes(&self) -> u64 {
@@ -66,6 +68,7 @@ impl Collector for ResourceCollector {
         let available_bytes = file_system.as_ref().map(|usage| usage.f_bavail * usage.f_frsize);
         let capacity_bytes = file_system.as_ref().map(|usage| usage.f_blocks * usage.f_frsize);
         for (name, help, value) in [
+            ("process_start_time_seconds", "Unix time of the start.", self.start_time_seconds),
             ("process_resident_memory_bytes", "Resident memory.", read_resident_bytes()),
             (
                 "basalt_disk_used_bytes",
