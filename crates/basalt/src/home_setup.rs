@@ -79,17 +79,24 @@ pub fn parse_host(text: &str) -> Result<String> {
 }
 
 /// Returns a region name in Unicode NFC. Fails if it differs from one of `earlier_hosts` only in
-/// letter case, because replica placement would treat the two spellings as two failure domains.
+/// letter case, width or punctuation, because replica placement would see two failure domains.
 pub fn parse_region<'a>(
     text: &str,
     earlier_hosts: impl IntoIterator<Item = &'a Host>,
 ) -> Result<String> {
     ensure!(!text.is_empty(), "expected a region name");
     let name: String = text.nfc().collect();
-    let lowercase_name = name.to_lowercase();
+    ensure!(!name.contains(char::is_control), "expected no control character");
+    let fold_spelling = |name: &str| -> String {
+        name.nfkc()
+            .filter(|character| character.is_alphanumeric())
+            .flat_map(char::to_lowercase)
+            .collect()
+    };
+    let folded_name = fold_spelling(&name);
     for Host { region, .. } in earlier_hosts {
         ensure!(
-            *region == name || region.to_lowercase() != lowercase_name,
+            *region == name || fold_spelling(region) != folded_name,
             "an earlier row spells this region {region:?}"
         );
     }
@@ -101,8 +108,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn normalizes_region_and_rejects_different_letter_case() {
+    fn normalizes_region_and_rejects_other_spellings() {
         let hosts = [Host { name: "node0".into(), region: "S\u{e3}o Paulo".into() }];
+        for text in ["S\u{e3}o Paulo.", "\u{ff33}\u{e3}o Paulo", "east\0"] {
+            assert!(parse_region(text, &hosts).is_err(), "{text:?}");
+        }
         assert_eq!(parse_region("Sa\u{303}o Paulo", &hosts).unwrap(), hosts[0].region);
         let message = parse_region("são paulo", &hosts).unwrap_err().to_string();
         assert_eq!(message, "an earlier row spells this region \"São Paulo\"");

@@ -19,7 +19,8 @@ const MAX_REPORTED_ERRORS: usize = 20;
 const MAX_CONCURRENT_READS: usize = 16;
 /// Columns that describe a row and cannot change whom, what, when or whether it pays.
 const DESCRIPTIVE_COLUMNS: &str = "id,line,row,name,first_name,last_name,full_name,employee,employee_id,\
-    employee_name,employee_number,payee_name,recipient_name,email,department,note,notes,comment,comments";
+    employee_name,employee_number,payee_name,recipient_name,email,department,note,notes,comment,comments,\
+    remark,remarks";
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
 #[derive(Debug, Args)]
