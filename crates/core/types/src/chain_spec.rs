@@ -2,11 +2,11 @@
 
 use std::{fmt, ops::Deref, sync::Arc};
 
-use crate::bls::{AggregateClaim, AggregateScheme, BlsScheme};
+use crate::bls::{AggregateClaim, BlsScheme, ValidatorScheme};
 use crate::{
     AccountId, AggregateSignature, BlockHeader, CertificateError, Commit, CurrencyId, Genesis,
-    GenesisError, Hash, Height, Parameters, ShardId, SigningPayload, ValidatorSet, Vote,
-    VoteCertificate, VoteKind,
+    GenesisError, Hash, Height, Parameters, ShardId, SigningPayload, ValidatorId, ValidatorSet,
+    Vote, VoteCertificate, VoteKind,
 };
 
 /// The immutable description of a chain, shared by all components.
@@ -35,15 +35,15 @@ impl ChainSpec {
     /// Validates `genesis` and prepares its BLS keys.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         let keys = genesis.validators.iter().map(|validator| validator.consensus_key);
-        let scheme =
-            BlsScheme::new(keys).map_err(|validator| GenesisError::ValidatorKey { validator })?;
+        let scheme = BlsScheme::new(keys)
+            .map_err(|index| GenesisError::ValidatorKey { validator: ValidatorId(index as u16) })?;
         Self::with_scheme(genesis, Arc::new(scheme))
     }
 
     /// Validates `genesis` and uses `scheme` in place of BLS.
     pub fn with_scheme(
         genesis: Genesis,
-        scheme: Arc<dyn AggregateScheme>,
+        scheme: Arc<ValidatorScheme>,
     ) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let members = genesis.validators.clone();

@@ -2,14 +2,16 @@
 
 use std::{fmt, str::FromStr};
 
+use basalt_crypto::HexError;
+pub(crate) use basalt_crypto::parse_hex;
 use serde::{Deserialize, Serialize};
 
 /// Text that does not represent a value of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum ParseError {
-    #[error("expected exactly {digit_count} hexadecimal digits")]
-    Hex { digit_count: usize },
+    #[error(transparent)]
+    Hex(#[from] HexError),
     #[error("expected an unsigned decimal integer of at most {bit_count} bits")]
     Decimal { bit_count: usize },
     #[error("expected an account id: BP, two check digits, a hyphen and a number, such as BP95-1")]
@@ -20,12 +22,6 @@ pub enum ParseError {
     TransactionCheckDigits,
     #[error("reference has {byte_count} bytes, the limit is {max_bytes}")]
     ReferenceTooLong { byte_count: usize, max_bytes: usize },
-}
-
-pub(crate) fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], ParseError> {
-    let mut bytes = [0; N];
-    hex::decode_to_slice(text, &mut bytes).map_err(|_| ParseError::Hex { digit_count: 2 * N })?;
-    Ok(bytes)
 }
 
 pub(crate) fn parse_decimal<T: FromStr>(text: &str) -> Result<T, ParseError> {
@@ -54,8 +50,8 @@ define_integer! {
     ValidatorId, u16
 }
 define_integer! {
-    /// An authenticated peer. Values below the validator count equal the [`ValidatorId`]; higher
-    /// values are observers, numbered by the local configuration.
+    /// An authenticated peer. A validator has its [`ValidatorId`]. Observers are numbered from
+    /// [`PeerId::FIRST_OBSERVER`] by the local configuration.
     #[derive(Serialize, Deserialize)]
     PeerId, u16
 }
@@ -122,6 +118,27 @@ macro_rules! impl_as_index {
     )*};
 }
 impl_as_index!(ShardId, ValidatorId, PeerId, CurrencyId);
+
+impl PeerId {
+    /// The lowest id of an observer. It exceeds every validator id.
+    pub const FIRST_OBSERVER: Self = Self(1 << 15);
+
+    /// Returns the id of the observer at `index`, which must be below 2^15.
+    pub fn from_observer_index(index: u16) -> Self {
+        Self(Self::FIRST_OBSERVER.0.strict_add(index))
+    }
+
+    /// Returns the index of this observer in the local configuration, or `None` for a validator.
+    pub fn get_observer_index(self) -> Option<usize> {
+        self.0.checked_sub(Self::FIRST_OBSERVER.0).map(usize::from)
+    }
+}
+
+impl From<ValidatorId> for usize {
+    fn from(validator: ValidatorId) -> Self {
+        validator.as_index()
+    }
+}
 
 impl From<ValidatorId> for PeerId {
     fn from(validator: ValidatorId) -> Self {

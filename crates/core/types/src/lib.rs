@@ -1,6 +1,8 @@
 //! Types shared by every part of the Basalt ledger: identifiers, wire types, their canonical
 //! encoding, hashing, signatures and the genesis.
 
+#[macro_use(impl_serde_as_text)]
+extern crate basalt_crypto;
 #[macro_use]
 mod macros;
 
@@ -9,10 +11,8 @@ mod block;
 pub mod bls;
 mod chain_spec;
 mod chunk;
-pub mod ed25519;
 pub mod encoding;
 mod genesis;
-mod hash;
 mod ids;
 mod receipt;
 mod rules;
@@ -20,22 +20,24 @@ mod transaction;
 mod validator_set;
 mod vote;
 
+pub use basalt_crypto::{
+    BlsPublicKey, BlsSecretKey, BlsSignature, Hash, HashDomain, PublicKey, SecretKey, Signature,
+    SignatureShare, ed25519,
+};
 pub use bitmap::Bitmap;
 pub use block::{
     Acknowledgements, Block, BlockBody, BlockHeader, Commit, FinalizedBlock, FinalizedHeader,
     IncludedChunk,
 };
-pub use bls::{AggregateSignature, BlsPublicKey, BlsSecretKey, BlsSignature, SignatureShare};
+pub use bls::AggregateSignature;
 pub use chain_spec::ChainSpec;
 pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
-pub use ed25519::{PublicKey, SecretKey, Signature};
 pub use genesis::{
     CommitteeSize, Currency, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION, Genesis, GenesisError,
     GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT,
     MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw,
     TOTAL_STAKE_SEATS, count_stake_seats,
 };
-pub use hash::{Hash, HashDomain};
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };

@@ -1,57 +1,5 @@
 //! Macros that define newtypes with their binary and text encodings.
 
-/// Implements serde through `Display` and `FromStr`.
-macro_rules! impl_serde_as_text {
-    ($name:ident) => {
-        impl serde::Serialize for $name {
-            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
-            }
-        }
-
-        impl<'de> serde::Deserialize<'de> for $name {
-            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let text = <String as serde::Deserialize>::deserialize(deserializer)?;
-                text.parse().map_err(serde::de::Error::custom)
-            }
-        }
-    };
-}
-
-/// Defines a fixed-size byte array whose text form is hexadecimal.
-macro_rules! define_byte_array {
-    ($(#[$attribute:meta])* $name:ident, $byte_count:literal) => {
-        $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
-        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-        pub struct $name(pub [u8; $byte_count]);
-
-        impl std::fmt::Display for $name {
-            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                let mut digits = [0; 2 * $byte_count];
-                hex::encode_to_slice(self.0, &mut digits).expect("the buffer has 2 digits per byte");
-                formatter.write_str(std::str::from_utf8(&digits).expect("hex digits are ASCII"))
-            }
-        }
-
-        impl std::fmt::Debug for $name {
-            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(formatter, "{}({self})", stringify!($name))
-            }
-        }
-
-        impl std::str::FromStr for $name {
-            type Err = $crate::ParseError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                $crate::ids::parse_hex(text).map(Self)
-            }
-        }
-
-        impl_serde_as_text!($name);
-    };
-}
-
 /// Defines an unsigned integer newtype whose binary form is a varint.
 macro_rules! define_integer {
     ($(#[$attribute:meta])* $name:ident, $integer:ty) => {

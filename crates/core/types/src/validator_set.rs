@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::bls::{AggregateClaim, AggregateScheme};
+use crate::bls::{AggregateClaim, ValidatorScheme};
 use crate::{AggregateSignature, GenesisValidator, Hash, PeerId, ShardId, ValidatorId};
 
 /// An aggregate signature that does not prove its payload.
@@ -23,7 +23,7 @@ pub struct ValidatorSet {
     members: Vec<GenesisValidator>,
     total_stake: u64,
     replicas: Vec<Vec<ValidatorId>>,
-    scheme: Arc<dyn AggregateScheme>,
+    scheme: Arc<ValidatorScheme>,
 }
 
 impl ValidatorSet {
@@ -32,7 +32,7 @@ impl ValidatorSet {
         epoch: u32,
         members: Vec<GenesisValidator>,
         shard_count: usize,
-        scheme: Arc<dyn AggregateScheme>,
+        scheme: Arc<ValidatorScheme>,
     ) -> Self {
         let mut replicas = vec![Vec::new(); shard_count];
         for (index, validator) in members.iter().enumerate() {
@@ -50,7 +50,7 @@ impl ValidatorSet {
     }
 
     /// The validators' signature scheme.
-    pub fn scheme(&self) -> &dyn AggregateScheme {
+    pub fn scheme(&self) -> &ValidatorScheme {
         self.scheme.as_ref()
     }
 

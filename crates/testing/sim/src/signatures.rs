@@ -53,6 +53,8 @@ impl LinearScheme {
 }
 
 impl AggregateScheme for LinearScheme {
+    type Signer = ValidatorId;
+
     fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<BlsSignature> {
         let add_share =
             |sum: u128, share: &SignatureShare| Some(sum.wrapping_add(decode_padded(&share.0)?));

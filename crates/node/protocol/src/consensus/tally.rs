@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basalt_types::bls::{AggregateClaim, AggregateScheme};
+use basalt_types::bls::{AggregateClaim, ValidatorScheme};
 use basalt_types::ed25519::find_invalid_indexes;
 use basalt_types::{
     AggregateSignature, Bitmap, BlsSignature, Hash, SignatureShare, SigningPayload, ValidatorId,
@@ -118,7 +118,7 @@ impl Tally {
 }
 
 fn aggregate_valid_shares(
-    scheme: &dyn AggregateScheme,
+    scheme: &ValidatorScheme,
     digest: Hash,
     mut shares: Vec<WeightedShare>,
     min_weight: u64,

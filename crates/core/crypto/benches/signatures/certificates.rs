@@ -2,12 +2,14 @@
 
 use std::{hint::black_box, slice};
 
-use basalt_types::bls::{AggregateClaim, AggregateScheme, BlsScheme, ShareSigner};
-use basalt_types::{BlsSecretKey, Hash, ValidatorId};
+use basalt_crypto::bls::{AggregateScheme, BlsScheme, ShareSigner};
+use basalt_crypto::{BlsSecretKey, Hash};
 use blst::min_sig::{PublicKey, Signature};
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_fp12, blst_scalar};
 
 use crate::compare_variants;
+
+type AggregateClaim = basalt_crypto::bls::AggregateClaim<usize>;
 
 const SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VALIDATOR_COUNT: usize = 800;
@@ -18,7 +20,7 @@ const VOTER_COUNT: usize = 550;
 struct Validators {
     secret_keys: Vec<BlsSecretKey>,
     public_keys: Vec<PublicKey>,
-    scheme: BlsScheme,
+    scheme: BlsScheme<usize>,
 }
 
 fn decode_signatures(claims: &[AggregateClaim]) -> Vec<Signature> {
@@ -40,13 +42,13 @@ impl Validators {
         let digest = Hash(rand::random());
         let shares = indexes.iter().map(|&index| self.secret_keys[index].sign_share(&digest));
         let signature = self.scheme.aggregate_shares(&Vec::from_iter(shares)).unwrap();
-        let signers = indexes.iter().map(|&index| ValidatorId(index as u16)).collect();
+        let signers = indexes.to_vec();
         AggregateClaim { digest, signers, signature }
     }
 
     fn sum_keys(&self, claims: &[AggregateClaim]) -> Vec<PublicKey> {
         Vec::from_iter(claims.iter().map(|claim| {
-            let keys = claim.signers.iter().map(|signer| self.public_keys[signer.as_index()]);
+            let keys = claim.signers.iter().map(|signer| self.public_keys[*signer]);
             Vec::from_iter(keys).add().to_public_key()
         }))
     }

@@ -1,9 +1,9 @@
 //! Ed25519 batches with distinct and with skewed senders.
 
-use basalt_types::ed25519::{
+use basalt_crypto::ed25519::{
     SignatureClaim, compute_hints, verify_batch, verify_batch_without_ifma, verify_with_zebra,
 };
-use basalt_types::{Hash, HashDomain, SecretKey};
+use basalt_crypto::{Hash, HashDomain, SecretKey};
 use rand::RngExt;
 use rand_distr::Zipf;
 

@@ -4,8 +4,6 @@ use std::sync::OnceLock;
 
 use blst::{MultiPoint, min_sig::PublicKey};
 
-use crate::ValidatorId;
-
 /// Number of validators per window. A full cache takes 2.1 kB per validator.
 const WINDOW_SIZE: usize = 6;
 
@@ -24,25 +22,24 @@ impl KeyTable {
     }
 
     /// Returns the sum of the keys of `signers`, or `None` if there is none or one is unknown.
-    pub fn sum_keys(&self, signers: &[ValidatorId]) -> Option<PublicKey> {
+    pub fn sum_keys(&self, signers: &[impl Copy + Into<usize>]) -> Option<PublicKey> {
         // A chunk certificate lists its signers in the order of the committee's draw.
-        let mut signers = signers.to_vec();
+        let mut signers: Vec<usize> = signers.iter().map(|&signer| signer.into()).collect();
         signers.sort_unstable();
-        self.keys.get(signers.last()?.as_index())?;
-        let subsets = signers.chunk_by(|left, right| {
-            left < right && left.as_index() / WINDOW_SIZE == right.as_index() / WINDOW_SIZE
-        });
+        self.keys.get(*signers.last()?)?;
+        let subsets = signers
+            .chunk_by(|left, right| left < right && left / WINDOW_SIZE == right / WINDOW_SIZE);
         Some(Vec::from_iter(subsets.map(|subset| self.sum_subset(subset))).add().to_public_key())
     }
 
     /// `subset` must hold distinct validators of one window.
-    fn sum_subset(&self, subset: &[ValidatorId]) -> PublicKey {
-        let get_key = |signer: &ValidatorId| self.keys[signer.as_index()];
+    fn sum_subset(&self, subset: &[usize]) -> PublicKey {
+        let get_key = |&signer: &usize| self.keys[signer];
         if let [signer] = subset {
             return get_key(signer);
         }
-        let mask: usize = subset.iter().map(|signer| 1 << (signer.as_index() % WINDOW_SIZE)).sum();
-        **self.subset_sums[subset[0].as_index() / WINDOW_SIZE][mask].get_or_init(|| {
+        let mask: usize = subset.iter().map(|signer| 1 << (signer % WINDOW_SIZE)).sum();
+        **self.subset_sums[subset[0] / WINDOW_SIZE][mask].get_or_init(|| {
             Box::new(Vec::from_iter(subset.iter().map(get_key)).add().to_public_key())
         })
     }
@@ -66,7 +63,7 @@ mod tests {
     #[test]
     fn caches_the_sum_of_a_window_whose_signers_are_not_adjacent() {
         let table = KeyTable::new((0..12).map(build_key).collect());
-        table.sum_keys(&[2, 9, 0].map(ValidatorId)).unwrap();
+        table.sum_keys(&[2_u16, 9, 0]).unwrap();
         assert!(table.subset_sums[0][0b101].get().is_some());
     }
 
@@ -76,8 +73,7 @@ mod tests {
         proptest!(|(ids in vec(0..200_u16, 1..150))| {
             let keys = Vec::from_iter(ids.iter().map(|&id| &table.keys[usize::from(id)]));
             let expected = AggregatePublicKey::aggregate(&keys, false).unwrap().to_public_key();
-            let signers = Vec::from_iter(ids.into_iter().map(ValidatorId));
-            prop_assert_eq!(table.sum_keys(&signers), Some(expected));
+            prop_assert_eq!(table.sum_keys(&ids), Some(expected));
         });
     }
 }

@@ -30,5 +30,5 @@ fn compare_variants(title: &str, variants: &[Variant]) {
 fn main() {
     transfers::measure_transfers();
     certificates::measure_certificates();
-    println!("AVX-512 IFMA: {}", basalt_types::ed25519::has_ifma());
+    println!("AVX-512 IFMA: {}", basalt_crypto::ed25519::has_ifma());
 }

@@ -12,6 +12,7 @@ use sha2::{Digest, Sha512};
 
 use super::curve::{Term, decompress_points, sum_terms};
 use super::{NAMESPACE, SignatureClaim};
+use crate::Hash;
 
 /// ed25519-zebra is faster for fewer claims than this.
 pub(super) const MIN_BUCKETED_CLAIM_COUNT: usize = 20;
@@ -73,7 +74,7 @@ pub fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
         verifier.queue((
             claim.public_key.0.into(),
             claim.signature.0.into(),
-            &build_message(claim),
+            &build_message(&claim.digest),
         ));
     }
     verifier.verify(rand::rng()).is_ok()
@@ -98,11 +99,11 @@ fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec
     Some(terms)
 }
 
-fn build_message(claim: &SignatureClaim) -> Vec<u8> {
-    [&[NAMESPACE.len() as u8], NAMESPACE, &claim.digest.0].concat()
+pub(super) fn build_message(digest: &Hash) -> Vec<u8> {
+    [&[NAMESPACE.len() as u8], NAMESPACE, &digest.0].concat()
 }
 
 pub(super) fn compute_challenge(claim: &SignatureClaim) -> Scalar {
     let hasher = Sha512::new_with_prefix(get_halves(claim)[0]).chain_update(claim.public_key.0);
-    Scalar::decode_reduce(&hasher.chain_update(build_message(claim)).finalize())
+    Scalar::decode_reduce(&hasher.chain_update(build_message(&claim.digest)).finalize())
 }

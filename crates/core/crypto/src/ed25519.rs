@@ -2,7 +2,8 @@
 //!
 //! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
 //! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
-//! implementation, which is slow on all others. Those use the `portable` module.
+//! implementation, which is slow on all others. Those use the `portable` module. Secret keys
+//! are handled by ed25519-zebra alone.
 
 #[cfg(test)]
 mod arithmetic_tests;
@@ -33,23 +34,22 @@ define_byte_array! {
 
 /// An Ed25519 secret key.
 #[derive(Clone)]
-pub struct SecretKey(commonware::SigningKey);
+pub struct SecretKey(ed25519_zebra::SigningKey);
 
 impl SecretKey {
     /// Expands an RFC 8032 seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(convert_bytes(seed))
+        Self((*seed).into())
     }
 
     /// Returns the matching public key.
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key()[..].try_into().expect("a public key has 32 bytes"))
+        PublicKey(ed25519_zebra::VerificationKey::from(&self.0).into())
     }
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        let signature = self.0.sign(NAMESPACE, &digest.0);
-        Signature(signature[..].try_into().expect("a signature has 64 bytes"))
+        Signature(self.0.sign(&portable::build_message(digest)).to_bytes())
     }
 }
 
