@@ -78,7 +78,7 @@ pub struct NetworkConfig {
     pub transport: PeerTransport,
     /// TCP congestion control of peer connections. Empty selects the system default.
     pub congestion_control: String,
-    /// Network keys of the observers that may connect. Entry `i` has peer id `validator_count + i`.
+    /// Network keys of the observers that may connect. Entry `i` has peer id `32768 + i`.
     pub allowed_observers: Vec<PublicKey>,
     /// `host:port` of every validator, indexed by validator id.
     pub validator_addresses: Vec<String>,

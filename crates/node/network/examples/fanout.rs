@@ -114,7 +114,7 @@ async fn probe_peers(config: &NetworkConfig, peers: &[PeerId]) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let peers: Vec<_> = (1..=arguments.peer_count).map(PeerId).collect();
+    let peers: Vec<_> = (0..arguments.peer_count).map(PeerId::from_observer_index).collect();
     match arguments.mode {
         Mode::Echo => {
             let tasks = peers.iter().map(|peer| echo_messages(build_config(&arguments, peer.0)));

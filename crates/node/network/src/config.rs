@@ -61,7 +61,7 @@ pub struct NetworkConfig {
     pub listen_address: Option<SocketAddr>,
     /// Indexed by `PeerId`.
     pub validators: Vec<ValidatorEndpoint>,
-    /// Keys of the observers that may connect. Their `PeerId`s follow those of the validators.
+    /// Keys of the observers that may connect. Their ids start at `PeerId::FIRST_OBSERVER`.
     pub observers: Vec<PublicKey>,
     /// Longer outbound messages are dropped. A peer that sends one is disconnected.
     pub max_message_bytes: u32,

@@ -13,6 +13,7 @@ use basalt_types::PeerId;
 use bytes::Bytes;
 
 use crate::config::{MESSAGE_OVERHEAD_BYTES, PRIORITY_COUNT, Priority};
+use crate::peer_map::PeerMap;
 
 /// Undelivered bytes of one peer at which reading from it pauses.
 const MAX_PEER_BYTES: usize = 1 << 20;
@@ -43,7 +44,7 @@ impl PeerMessages {
 
 #[derive(Default)]
 pub(crate) struct InboundQueue {
-    peers: Vec<PeerMessages>,
+    peers: PeerMap<PeerMessages>,
     /// For each priority, the peers that have a message, in delivery order.
     ready_peers: [VecDeque<PeerId>; PRIORITY_COUNT],
     next_priority_index: usize,
@@ -51,13 +52,13 @@ pub(crate) struct InboundQueue {
 }
 
 impl InboundQueue {
-    pub fn new(peer_count: usize) -> Self {
-        Self { peers: vec![PeerMessages::default(); peer_count], ..Self::default() }
+    pub fn new(peers: &[PeerId]) -> Self {
+        Self { peers: PeerMap::new(peers, |_| PeerMessages::default()), ..Self::default() }
     }
 
     /// Is ready when the connection to `peer` may be read.
     pub fn poll_capacity(&mut self, peer: PeerId, context: &Context<'_>) -> Poll<()> {
-        let messages = &mut self.peers[peer.as_index()];
+        let messages = &mut self.peers[peer];
         if messages.has_capacity(self.total_bytes) {
             return Poll::Ready(());
         }
@@ -72,7 +73,7 @@ impl InboundQueue {
     }
 
     pub fn push(&mut self, InboundMessage { from, priority, payload }: InboundMessage) {
-        let messages = &mut self.peers[from.as_index()];
+        let messages = &mut self.peers[from];
         messages.byte_count += payload.len() + MESSAGE_OVERHEAD_BYTES;
         self.total_bytes += payload.len() + MESSAGE_OVERHEAD_BYTES;
         let payloads = &mut messages.payloads[priority as usize];
@@ -88,7 +89,7 @@ impl InboundQueue {
             Some((index, self.ready_peers[index].pop_front()?))
         })?;
         self.next_priority_index = index + 1;
-        let messages = &mut self.peers[from.as_index()];
+        let messages = &mut self.peers[from];
         let payload = messages.payloads[index].pop_front().expect("a ready peer has a message");
         if !messages.payloads[index].is_empty() {
             self.ready_peers[index].push_back(from);
@@ -117,7 +118,7 @@ mod tests {
 
     #[test]
     fn rotates_over_priorities_and_peers() {
-        let mut queue = InboundQueue::new(3);
+        let mut queue = InboundQueue::new(&[0, 1, 2].map(PeerId));
         (0..3).for_each(|_| queue.push(build_message(0, Priority::Consensus, 1)));
         queue.push(build_message(1, Priority::Consensus, 1));
         queue.push(build_message(2, Priority::Sync, 1));
@@ -127,7 +128,7 @@ mod tests {
 
     #[test]
     fn pauses_only_peers_with_undelivered_messages() {
-        let mut queue = InboundQueue::new(3);
+        let mut queue = InboundQueue::new(&[0, 1, 2].map(PeerId));
         queue.push(build_message(0, Priority::Sync, MAX_PEER_BYTES));
         queue.push(build_message(1, Priority::Sync, 1));
         assert_eq!(list_readable_peers(&mut queue), [1, 2]);

@@ -19,6 +19,7 @@ mod metrics;
 mod network;
 mod outbound;
 mod peer;
+mod peer_map;
 mod quic;
 mod reassembly_budget;
 mod request;

@@ -21,7 +21,7 @@ pub(crate) const EXTRA_PENDING_HANDSHAKES: usize = 128;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
-    let max_pending_count = mesh.peers.len() + EXTRA_PENDING_HANDSHAKES;
+    let max_pending_count = mesh.peers.iter().count() + EXTRA_PENDING_HANDSHAKES;
     let mut tasks = JoinSet::new();
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
     loop {
@@ -54,7 +54,7 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
 
 async fn run_handshake(mesh: Arc<Mesh>, connection: Accepted, source: SocketAddr) {
     match connection.authenticate(&mesh).await {
-        Ok((peer, session)) => mesh.peers[peer.as_index()].offer_session(session),
+        Ok((peer, session)) => mesh.peers[peer].offer_session(session),
         Err(error) => {
             mesh.metrics.handshake_failures.inc();
             tracing::debug!(%source, %error, "inbound handshake failed");

@@ -22,6 +22,7 @@ use crate::{
     metrics::NetworkMetrics,
     outbound::OutboundBudget,
     peer::{DialTarget, Peer, is_primary_dialer, run_peer},
+    peer_map::PeerMap,
     quic::QuicEndpoint,
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
@@ -29,7 +30,7 @@ use crate::{
     tls::{Authenticator, is_rejection},
 };
 
-const MAX_PEER_COUNT: usize = u16::MAX as usize;
+const MAX_PEER_COUNT: usize = PeerId::FIRST_OBSERVER.0 as usize;
 /// Minimum time between two warnings about failed handshakes.
 const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -50,8 +51,8 @@ pub enum NetworkError {
 }
 
 pub(crate) struct Mesh {
-    /// Indexed by `PeerId`. The entry of the local node is unused.
-    pub peers: Vec<Peer>,
+    /// The entry of the local node is unused.
+    pub peers: PeerMap<Peer>,
     pub max_message_bytes: u32,
     pub authenticator: Authenticator,
     pub transport: Transport,
@@ -87,7 +88,7 @@ impl Mesh {
         };
         let now = Instant::now();
         for recipient in recipients.iter().filter(|&&id| Some(id) != self.local_id) {
-            let Some(peer) = self.peers.get(recipient.as_index()) else {
+            let Some(peer) = self.peers.get(*recipient) else {
                 self.metrics.record_drop(header.priority, "unknown_peer");
                 continue;
             };
@@ -116,7 +117,7 @@ impl Mesh {
         let mut budget = self.reassembly_budget.lock();
         budget.set_usage(peer, byte_count);
         if let Some(peer) = budget.find_peer_to_evict() {
-            self.peers[peer.as_index()].eviction.notify_waiters();
+            self.peers[peer].eviction.notify_waiters();
         }
     }
 
@@ -164,7 +165,7 @@ impl NetworkDriver {
     /// Closes the listener and all connections, and waits until they are closed.
     pub async fn shut_down(mut self) {
         self.tasks.shutdown().await;
-        self.mesh.peers.iter().for_each(Peer::drop_offered_session);
+        self.mesh.peers.iter().for_each(|(_, peer)| peer.drop_offered_session());
         if let Some(endpoint) = &self.mesh.quic_endpoint {
             endpoint.shut_down().await;
         }
@@ -193,17 +194,17 @@ impl Network {
                 Some(address) => NetworkError::Listen { address, source },
                 None => NetworkError::Quic(source),
             })?;
-        let peer_ids = (0..peer_count as u16).map(PeerId);
+        let peer_ids = list_peer_ids(config);
         let mesh = Arc::new_cyclic(|mesh| Mesh {
-            peers: peer_ids.clone().map(|id| build_peer(config, local_id, id)).collect(),
+            peers: PeerMap::new(&peer_ids, |id| build_peer(config, local_id, id)),
             max_message_bytes: config.max_message_bytes,
             authenticator,
             transport: config.transport,
             quic_endpoint,
-            inbound: Mutex::new(InboundQueue::new(peer_count)),
-            reassembly_budget: Mutex::new(ReassemblyBudget::new(peer_count)),
+            inbound: Mutex::new(InboundQueue::new(&peer_ids)),
+            reassembly_budget: Mutex::new(ReassemblyBudget::new(&peer_ids)),
             pending_requests: PendingRequests::new(),
-            request_inbox: RequestInbox::new(mesh.clone(), peer_count),
+            request_inbox: RequestInbox::new(mesh.clone(), &peer_ids),
             metrics: NetworkMetrics::default(),
             local_id,
             outbound_budget: OutboundBudget::default(),
@@ -216,7 +217,7 @@ impl Network {
                 .map_err(|source| NetworkError::Listen { address, source })?;
             tasks.spawn(run_listener(mesh.clone(), listener));
         }
-        for id in peer_ids.filter(|&id| Some(id) != local_id) {
+        for id in peer_ids.into_iter().filter(|&id| Some(id) != local_id) {
             tasks.spawn(run_peer(mesh.clone(), id));
         }
         Ok((Self { mesh: mesh.clone() }, NetworkDriver { tasks, mesh }))
@@ -253,7 +254,7 @@ impl Network {
 
     /// Returns whether a connection to `peer` is established.
     pub fn is_connected(&self, peer: PeerId) -> bool {
-        let peer = self.mesh.peers.get(peer.as_index());
+        let peer = self.mesh.peers.get(peer);
         peer.is_some_and(|peer| peer.is_connected.load(Ordering::SeqCst))
     }
 
@@ -277,12 +278,18 @@ pub(crate) fn index_peer_keys(
     }
     let validator_keys = config.validators.iter().map(|validator| &validator.public_key);
     let mut peers_by_key = HashMap::with_capacity(peer_count);
-    for (&public_key, index) in validator_keys.chain(&config.observers).zip(0..) {
-        if peers_by_key.insert(public_key, PeerId(index)).is_some() {
+    for (&public_key, id) in validator_keys.chain(&config.observers).zip(list_peer_ids(config)) {
+        if peers_by_key.insert(public_key, id).is_some() {
             return Err(NetworkError::DuplicateKey { public_key });
         }
     }
     Ok(peers_by_key)
+}
+
+/// Returns the ids of the validators, and then those of the observers.
+fn list_peer_ids(config: &NetworkConfig) -> Vec<PeerId> {
+    let observers = (0..config.observers.len() as u16).map(PeerId::from_observer_index);
+    (0..config.validators.len() as u16).map(PeerId).chain(observers).collect()
 }
 
 fn build_peer(config: &NetworkConfig, local_id: Option<PeerId>, id: PeerId) -> Peer {

@@ -178,7 +178,7 @@ impl DialSchedule {
 }
 
 pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
-    let peer = &mesh.peers[id.as_index()];
+    let peer = &mesh.peers[id];
     let is_primary = peer.dial_target.as_ref().is_some_and(|target| target.is_primary);
     let drop_unsendable =
         || peer.outbound.lock().drop_unsendable(Instant::now().into_std(), &mesh.metrics);

@@ -6,20 +6,22 @@
 
 use basalt_types::PeerId;
 
+use crate::peer_map::PeerMap;
+
 const MAX_REASSEMBLY_BYTES: usize = 128 << 20;
 
 pub(crate) struct ReassemblyBudget {
-    bytes_by_peer: Vec<usize>,
+    bytes_by_peer: PeerMap<usize>,
     total_bytes: usize,
 }
 
 impl ReassemblyBudget {
-    pub fn new(peer_count: usize) -> Self {
-        Self { bytes_by_peer: vec![0; peer_count], total_bytes: 0 }
+    pub fn new(peers: &[PeerId]) -> Self {
+        Self { bytes_by_peer: PeerMap::new(peers, |_| 0), total_bytes: 0 }
     }
 
     pub fn set_usage(&mut self, peer: PeerId, byte_count: usize) {
-        self.total_bytes -= std::mem::replace(&mut self.bytes_by_peer[peer.as_index()], byte_count);
+        self.total_bytes -= std::mem::replace(&mut self.bytes_by_peer[peer], byte_count);
         self.total_bytes += byte_count;
     }
 
@@ -28,7 +30,7 @@ impl ReassemblyBudget {
         if self.total_bytes <= MAX_REASSEMBLY_BYTES {
             return None;
         }
-        self.bytes_by_peer.iter().zip(0..).max().map(|(_, index)| PeerId(index))
+        self.bytes_by_peer.iter().max_by_key(|(_, byte_count)| byte_count).map(|&(peer, _)| peer)
     }
 }
 
@@ -38,7 +40,7 @@ mod tests {
 
     #[test]
     fn evicts_largest_holder_above_the_limit() {
-        let mut budget = ReassemblyBudget::new(3);
+        let mut budget = ReassemblyBudget::new(&[0, 1, 2].map(PeerId));
         budget.set_usage(PeerId(1), MAX_REASSEMBLY_BYTES);
         assert_eq!(budget.find_peer_to_evict(), None);
         budget.set_usage(PeerId(2), 1);

@@ -18,6 +18,7 @@ use crate::{
     config::Priority,
     frame::{FrameKind, Header},
     network::{Mesh, Network},
+    peer_map::PeerMap,
 };
 
 /// Outbound requests without a response. Further requests fail with `TooManyRequests`.
@@ -142,19 +143,19 @@ impl Drop for InboundRequest {
 pub(crate) struct RequestInbox {
     mesh: Weak<Mesh>,
     total_budget: Arc<Semaphore>,
-    peer_budgets: Vec<Arc<Semaphore>>,
+    peer_budgets: PeerMap<Arc<Semaphore>>,
     sender: mpsc::Sender<InboundRequest>,
     receiver: tokio::sync::Mutex<mpsc::Receiver<InboundRequest>>,
 }
 
 impl RequestInbox {
-    pub fn new(mesh: Weak<Mesh>, peer_count: usize) -> Self {
+    pub fn new(mesh: Weak<Mesh>, peers: &[PeerId]) -> Self {
         let create_budget = |byte_count| Arc::new(Semaphore::new(byte_count));
         let (sender, receiver) = mpsc::channel(MAX_TOTAL_REQUEST_BYTES / MIN_REQUEST_BYTES);
         Self {
             mesh,
             total_budget: create_budget(MAX_TOTAL_REQUEST_BYTES),
-            peer_budgets: (0..peer_count).map(|_| create_budget(MAX_PEER_REQUEST_BYTES)).collect(),
+            peer_budgets: PeerMap::new(peers, |_| create_budget(MAX_PEER_REQUEST_BYTES)),
             sender,
             receiver: receiver.into(),
         }
@@ -163,7 +164,7 @@ impl RequestInbox {
     /// Queues a request, or refuses it if a budget is exhausted.
     pub fn admit_request(&self, from: PeerId, header: Header, payload: Bytes) {
         let charged_bytes = header.message_bytes.max(MIN_REQUEST_BYTES as u32);
-        let [peer_permit, total_permit] = [&self.peer_budgets[from.as_index()], &self.total_budget]
+        let [peer_permit, total_permit] = [&self.peer_budgets[from], &self.total_budget]
             .map(|budget| budget.clone().try_acquire_many_owned(charged_bytes).ok());
         let permits = peer_permit.zip(total_permit).map(Into::into);
         let mesh = self.mesh.clone();

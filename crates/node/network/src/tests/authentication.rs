@@ -73,8 +73,8 @@ async fn exchanges_messages_with_listed_observer() {
     let validator = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
     let observer = TestNode::start(&mesh.build_config(9));
     observer.send_message(0, Priority::Sync, "subscribe");
-    assert_eq!(validator.receive_message().await, (3, "subscribe".into()));
-    validator.send_message(3, Priority::Consensus, "block");
+    assert_eq!(validator.receive_message().await, (32_769, "subscribe".into()));
+    validator.send_message(32_769, Priority::Consensus, "block");
     assert_eq!(observer.receive_message().await, (0, "block".into()));
 }
 
