@@ -3,6 +3,7 @@
 //! Shard 0 has 625,000 accounts and 160 chunks of 7,500 transfers. Submissions skip the mempool,
 //! so their times exclude signature verification. Run `cargo bench -p basalt-gateway [FILTER]`.
 
+#[allow(dead_code)]
 #[path = "../tests/api/cluster.rs"]
 mod cluster;
 

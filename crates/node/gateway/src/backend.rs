@@ -36,6 +36,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether a connection to `peer` is open.
     fn is_peer_connected(&self, peer: PeerId) -> bool;
 
+    /// Returns the observers with an open connection. Any of them may be an archive.
+    fn list_connected_observers(&self) -> Vec<PeerId>;
+
     /// Calls `reader` with a finalized height and the state of `shard` as of that height. Does not
     /// call it if the node has no such state.
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState));

@@ -14,8 +14,8 @@ use crate::chain_view::ChainView;
 use crate::concurrency::Limits;
 use crate::index::Indexer;
 use crate::metrics::Metrics;
+use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, Replica};
-use crate::routing::PeerFailures;
 use crate::service::BlockCache;
 
 /// The arguments of [`Gateway::start`].
@@ -46,7 +46,7 @@ pub struct Gateway {
     pub(crate) replicas: BTreeMap<ShardId, Arc<Replica>>,
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
-    pub(crate) peer_failures: PeerFailures,
+    pub(crate) peer_penalties: PeerPenalties,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
@@ -70,7 +70,7 @@ impl Gateway {
             chain: ChainView::default(),
             block_cache: BlockCache::default(),
             past_state: PastStateCache::start(),
-            peer_failures: PeerFailures::default(),
+            peer_penalties: PeerPenalties::default(),
             limits: Limits::new(&metrics),
             metrics,
             shutdown: CancellationToken::new(),

@@ -13,6 +13,7 @@ mod gateway;
 mod http;
 mod index;
 mod metrics;
+mod peer_ranking;
 mod replica;
 mod routing;
 mod service;

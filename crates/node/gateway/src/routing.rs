@@ -1,46 +1,33 @@
 //! Delivery of queries to the replicas of a shard: this node first, then its region, then others.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use basalt_api::{ErrorCode, Problem};
-use basalt_types::encoding::{decode, encode};
-use basalt_types::{PeerId, ShardId, ValidatorId};
-use bytes::Bytes;
-use parking_lot::Mutex;
+use basalt_api::{ErrorCode, HeightRange, Problem};
+use basalt_types::{PeerId, ShardId, ValidatorId, encoding::decode};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::Gateway;
-use crate::concurrency::{ClientId, Requester};
-use crate::replica::{
-    AccountQuery, BlockQuery, ChunkQuery, EventsQuery, OutcomesQuery, Query, QueryKind,
-    SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery, read_block,
-};
+use crate::replica::{Query, encode_query};
+use crate::{Gateway, peer_ranking::Penalty};
 
 /// Maximum size of a query or a reply between two gateways. It fits the largest chunk.
 pub const MAX_PEER_MESSAGE_BYTES: usize = (8 << 20) + (64 << 10);
-/// Version of the encoding of queries and replies.
-const QUERY_VERSION: u8 = 1;
 /// Maximum number of other nodes that one route asks, not counting those that answer `NotRetained`.
 const MAX_PEER_ATTEMPTS: usize = 4;
-/// Time for which a peer that gave no valid reply is asked last.
-const FAILURE_PENALTY: Duration = Duration::from_secs(10);
-
-/// The time of each validator's latest failure.
-#[derive(Default)]
-pub(crate) struct PeerFailures(Mutex<HashMap<ValidatorId, Instant>>);
 
 /// A bounded sequence of attempts on the replicas of one shard.
 pub(crate) struct Route<'a> {
     gateway: &'a Arc<Gateway>,
-    shard: ShardId,
+    pub shard: ShardId,
     has_tried_local: bool,
     /// Selected on first use, so that a local answer costs no peer selection.
-    peers: Option<std::vec::IntoIter<ValidatorId>>,
-    current_peer: Option<ValidatorId>,
+    peers: Option<std::vec::IntoIter<PeerId>>,
+    current_peer: Option<PeerId>,
     queried_peer_count: usize,
-    /// Number of peers that answered `NotRetained`.
-    not_retained_count: usize,
+    /// The peers that answered `NotRetained`.
+    peers_without_data: Vec<PeerId>,
+    /// The intersection of the ranges that replicas reported as missing.
+    missing_heights: Option<HeightRange>,
     has_lost_reply: bool,
     problem: Option<Problem>,
 }
@@ -54,20 +41,23 @@ impl<'a> Route<'a> {
             peers: None,
             current_peer: None,
             queried_peer_count: 0,
-            not_retained_count: 0,
+            peers_without_data: Vec::new(),
+            missing_heights: None,
             has_lost_reply: false,
             problem: None,
         }
     }
 
-    /// Creates a route that omits this node's own replica.
-    pub fn new_remote(gateway: &'a Arc<Gateway>, shard: ShardId) -> Self {
-        Self { has_tried_local: true, ..Self::new(gateway, shard) }
+    /// Creates a route that asks only `peer`.
+    pub fn new_to_peer(gateway: &'a Arc<Gateway>, shard: ShardId, peer: PeerId) -> Self {
+        let peers = Some(vec![peer].into_iter());
+        Self { peers, has_tried_local: true, ..Self::new(gateway, shard) }
     }
 
-    /// Creates a route that asks only `peer`, for a query whose shard is ignored.
-    pub fn new_to_peer(gateway: &'a Arc<Gateway>, peer: ValidatorId) -> Self {
-        Self { peers: Some(vec![peer].into_iter()), ..Self::new_remote(gateway, ShardId(0)) }
+    /// Omits this node's own replica, which has just failed with `problem`.
+    pub fn skip_local_replica(&mut self, problem: Problem) {
+        self.has_tried_local = true;
+        self.record_problem(problem);
     }
 
     /// Returns the reply of the next replica that answers, or `None` once no attempt remains.
@@ -81,10 +71,12 @@ impl<'a> Route<'a> {
                 return Some(reply);
             }
         }
-        let request = Bytes::from(encode(&(QUERY_VERSION, Q::KIND, self.shard, query)));
-        while self.queried_peer_count - self.not_retained_count < MAX_PEER_ATTEMPTS
-            && let Some(peer) =
-                self.peers.get_or_insert_with(|| gateway.select_peers(self.shard)).next()
+        let (shard, request) = (self.shard, encode_query(self.shard, query));
+        let select_peers = || {
+            gateway.rank_peers(iter_peer_replicas(gateway, shard), query.get_audience()).into_iter()
+        };
+        while self.queried_peer_count - self.peers_without_data.len() < MAX_PEER_ATTEMPTS
+            && let Some(peer) = self.peers.get_or_insert_with(select_peers).next()
         {
             self.current_peer = Some(peer);
             self.queried_peer_count += 1;
@@ -92,7 +84,7 @@ impl<'a> Route<'a> {
                 Ok(_permit) => {
                     let reply = timeout(
                         query.get_timeout(),
-                        gateway.backend.query_peer(peer.into(), request.clone()),
+                        gateway.backend.query_peer(peer, request.clone()),
                     );
                     reply.await.ok().flatten().and_then(|bytes| decode(&bytes).ok())
                 }
@@ -126,7 +118,7 @@ impl<'a> Route<'a> {
             }
             self.reject_reply();
         }
-        Err(self.into_problem())
+        Err(self.build_problem())
     }
 
     /// Returns whether the latest reply came from this node, and so needs no verification.
@@ -134,9 +126,15 @@ impl<'a> Route<'a> {
         self.current_peer.is_none()
     }
 
-    /// Returns whether some replica may have processed a query without giving a valid reply.
-    pub fn has_lost_reply(&self) -> bool {
-        self.has_lost_reply
+    /// Returns the peer that gave the latest reply, unless this node did.
+    pub fn get_current_peer(&self) -> Option<PeerId> {
+        self.current_peer
+    }
+
+    /// Returns whether a query may have had an effect that the replies do not show: a reply was
+    /// lost, or another node, which may be faulty, received the query.
+    pub fn may_have_hidden_effect(&self) -> bool {
+        self.has_lost_reply || !self.is_local()
     }
 
     /// Records that the latest reply failed verification.
@@ -145,54 +143,79 @@ impl<'a> Route<'a> {
         self.record_result::<()>(None);
     }
 
+    /// Records that the latest reply had a `Congested` refusal. Returns whether to accept that as
+    /// the answer: if it came from this node, or from a peer that was ranked among the congested
+    /// ones. So a congested shard gets one further query per replica and penalty, not per request.
+    pub fn confirm_congestion(&self) -> bool {
+        let penalties = &self.gateway.peer_penalties;
+        self.current_peer.is_none_or(|peer| penalties.penalize_peer(peer, Penalty::Congested))
+    }
+
+    /// Makes each remaining replica equally likely to be asked next.
+    pub fn shuffle_remaining_peers(&mut self) {
+        if let Some(peers) = &mut self.peers {
+            peers.as_mut_slice().shuffle(&mut rand::rng());
+        }
+    }
+
     /// Returns the error of a route without a valid reply. It is retryable unless every replica
     /// answered `NotRetained`, because a replica that was not asked may have the data.
-    pub fn into_problem(self) -> Problem {
-        let Self { gateway, shard, not_retained_count, .. } = self;
-        let problem = self.problem.unwrap_or_else(|| build_unavailable_problem(shard));
-        let unconfirmed_count = gateway.iter_peer_replicas(shard).count() - not_retained_count;
-        if problem.code != ErrorCode::NotRetained || unconfirmed_count == 0 {
-            return problem;
+    pub fn build_problem(&self) -> Problem {
+        let shard = self.shard;
+        let mut problem = self.problem.clone().unwrap_or_else(|| build_unavailable_problem(shard));
+        let unconfirmed_count = iter_peer_replicas(self.gateway, shard)
+            .filter(|&peer| !self.peers_without_data.contains(&peer.into()))
+            .count();
+        if problem.code == ErrorCode::NotRetained && unconfirmed_count > 0 {
+            let detail = format!(
+                "{unconfirmed_count} unavailable replicas of shard {shard} may have the data; on another, {}",
+                problem.detail
+            );
+            problem = Problem::new(ErrorCode::HistoryUnavailable, detail);
         }
-        let detail = format!(
-            "{unconfirmed_count} unavailable replicas of shard {shard} may have the data; on another, {}",
-            problem.detail
-        );
-        Problem::new(ErrorCode::HistoryUnavailable, detail)
+        Problem { missing_heights: self.missing_heights.map(Box::new), ..problem }
     }
 
     fn record_result<T>(&mut self, result: Option<Result<T, Problem>>) -> Option<T> {
-        use ErrorCode::{HistoryUnavailable, NodeBehind, NotRetained, Overloaded};
-        let problem = match result {
+        match result {
             Some(Ok(reply)) => return Some(reply),
-            // Only these codes pass, with their own fields, so a peer cannot forge a rejection.
-            Some(Err(Problem {
-                code: code @ (HistoryUnavailable | NodeBehind | NotRetained | Overloaded),
-                detail,
-                ..
-            })) => Problem::new(code, truncate_detail(&detail)),
-            _ => {
-                self.has_lost_reply = true;
-                self.gateway
-                    .peer_failures
-                    .0
-                    .lock()
-                    .extend(self.current_peer.map(|peer| (peer, Instant::now())));
-                build_unavailable_problem(self.shard)
-            }
-        };
-        self.record_problem(problem);
+            Some(Err(problem)) => self.record_problem(problem),
+            None => self.record_failure(),
+        }
         None
     }
 
-    fn record_problem(&mut self, problem: Problem) {
-        if problem.code == ErrorCode::NotRetained && !self.is_local() {
-            self.not_retained_count += 1;
-        }
-        if problem.retryable || self.problem.is_none() {
-            self.problem = Some(problem);
+    fn record_failure(&mut self) {
+        self.has_lost_reply = true;
+        self.problem = Some(build_unavailable_problem(self.shard));
+        if let Some(peer) = self.current_peer {
+            self.gateway.peer_penalties.penalize_peer(peer, Penalty::Failed);
         }
     }
+
+    /// Records why the latest replica could not answer, or could answer only in part.
+    pub fn record_problem(&mut self, Problem { code, detail, missing_heights, .. }: Problem) {
+        use ErrorCode::{HistoryUnavailable, NodeBehind, NotRetained, Overloaded};
+        // Only these codes pass, with their own fields, so a peer cannot forge a rejection.
+        if !matches!(code, HistoryUnavailable | NodeBehind | NotRetained | Overloaded) {
+            return self.record_failure();
+        }
+        if code == NotRetained {
+            self.peers_without_data.extend(self.current_peer);
+        }
+        if let Some(reported) = missing_heights {
+            let known = self.missing_heights.get_or_insert(*reported);
+            (known.first, known.last) =
+                (known.first.max(reported.first), known.last.min(reported.last));
+        }
+        if code.is_retryable() || self.problem.is_none() {
+            self.problem = Some(Problem::new(code, truncate_detail(&detail)));
+        }
+    }
+}
+
+fn iter_peer_replicas(gateway: &Gateway, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
+    gateway.spec.get_replicas(shard).iter().copied().filter(|&peer| Some(peer) != gateway.validator)
 }
 
 /// Bounds text from a peer, which a batch response may repeat for every item.
@@ -206,75 +229,4 @@ pub(crate) fn build_unavailable_problem(shard: ShardId) -> Problem {
         ErrorCode::ShardUnavailable,
         format!("no replica of shard {shard} gave a valid reply in time"),
     )
-}
-
-fn decode_query<Q: Query>(request: &[u8]) -> Result<(ShardId, Q), Problem> {
-    decode(request).map_err(|error| Problem::new(ErrorCode::MalformedRequest, error))
-}
-
-impl Gateway {
-    /// Answers a query that another node sent through [`crate::Backend::query_peer`]. It uses only
-    /// local data, so a query travels one hop at most.
-    pub async fn answer_peer_query(self: &Arc<Self>, peer: PeerId, request: Bytes) -> Bytes {
-        let requester = Requester::new(ClientId::Peer(peer));
-        let reply = requester.run_future(self.dispatch_query(&request)).await.and_then(|reply| {
-            if reply.len() <= MAX_PEER_MESSAGE_BYTES {
-                return Ok(reply);
-            }
-            let detail =
-                format!("a reply of {} bytes exceeds {MAX_PEER_MESSAGE_BYTES}", reply.len());
-            Err(Problem::new(ErrorCode::Overloaded, detail))
-        });
-        reply.unwrap_or_else(|problem| encode(&Err::<(), _>(problem))).into()
-    }
-
-    async fn dispatch_query(self: &Arc<Self>, mut request: &[u8]) -> Result<Vec<u8>, Problem> {
-        let _permit = self.limits.incoming_queries.acquire().await?;
-        let Ok((QUERY_VERSION, kind)) = borsh::BorshDeserialize::deserialize(&mut request) else {
-            return Err(Problem::new(ErrorCode::MalformedRequest, "unknown query version or kind"));
-        };
-        match kind {
-            QueryKind::Submit => self.answer_query::<SubmitQuery>(request).await,
-            QueryKind::Outcomes => self.answer_query::<OutcomesQuery>(request).await,
-            QueryKind::Account => self.answer_query::<AccountQuery>(request).await,
-            QueryKind::Statement => self.answer_query::<StatementQuery>(request).await,
-            QueryKind::Events => self.answer_query::<EventsQuery>(request).await,
-            QueryKind::Block => {
-                // A validator has blocks even if it stores no shard.
-                let (_, BlockQuery(height)) = decode_query(request)?;
-                Ok(encode(&read_block(self, height).await))
-            }
-            QueryKind::Chunk => self.answer_query::<ChunkQuery>(request).await,
-            QueryKind::SnapshotList => self.answer_query::<SnapshotListQuery>(request).await,
-            QueryKind::SnapshotPart => self.answer_query::<SnapshotPartQuery>(request).await,
-        }
-    }
-
-    async fn answer_query<Q: Query>(self: &Arc<Self>, request: &[u8]) -> Result<Vec<u8>, Problem> {
-        let (shard, query) = decode_query::<Q>(request)?;
-        let replica = self.replicas.get(&shard).ok_or_else(|| build_unavailable_problem(shard))?;
-        let result = timeout(query.get_timeout(), query.answer(self, replica)).await;
-        Ok(encode(&result.map_err(|_| build_unavailable_problem(shard))?))
-    }
-
-    fn iter_peer_replicas(&self, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
-        self.spec.get_replicas(shard).iter().copied().filter(|&peer| Some(peer) != self.validator)
-    }
-
-    fn select_peers(&self, shard: ShardId) -> std::vec::IntoIter<ValidatorId> {
-        self.rank_connected_peers(self.iter_peer_replicas(shard).collect()).into_iter()
-    }
-
-    /// Returns the connected ones of `peers`, in the order in which to ask them.
-    pub(crate) fn rank_connected_peers(&self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
-        peers.retain(|&peer| self.backend.is_peer_connected(peer.into()));
-        peers.shuffle(&mut rand::rng());
-        let (now, failures) = (Instant::now(), self.peer_failures.0.lock());
-        peers.sort_by_cached_key(|peer| {
-            let has_failed =
-                failures.get(peer).is_some_and(|failed_at| now - *failed_at < FAILURE_PENALTY);
-            (has_failed, self.spec.get_validator(*peer).region != self.region)
-        });
-        peers
-    }
 }

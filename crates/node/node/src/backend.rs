@@ -71,6 +71,8 @@ impl Phase {
 pub(crate) struct NodeBackend {
     pub client_requests: mpsc::Sender<ClientRequest>,
     pub network: Network,
+    /// The observers that may connect.
+    pub observers: Vec<PeerId>,
     pub shard_views: BTreeMap<ShardId, SharedShardView>,
     pub phase: Arc<Mutex<Phase>>,
     /// Set once the gateway has registered its metrics.
@@ -111,6 +113,10 @@ impl Backend for NodeBackend {
 
     fn is_peer_connected(&self, peer: PeerId) -> bool {
         self.network.is_connected(peer)
+    }
+
+    fn list_connected_observers(&self) -> Vec<PeerId> {
+        self.observers.iter().copied().filter(|&peer| self.network.is_connected(peer)).collect()
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {

@@ -99,6 +99,10 @@ impl RunningNode {
         let backend = Arc::new(NodeBackend {
             client_requests: request_sender,
             network: network.clone(),
+            observers: (spec.validator_count()..)
+                .take(home.config.network.allowed_observers.len())
+                .map(|index| basalt_types::PeerId(index as u16))
+                .collect(),
             shard_views: node.get_shard_views(),
             phase: Arc::default(),
             registry: OnceLock::new(),

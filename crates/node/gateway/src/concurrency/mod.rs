@@ -28,6 +28,8 @@ pub(crate) struct Limits {
     /// Requests whose response can have megabytes: chunks, snapshot parts and checkpoints.
     pub downloads: Limit,
     pub chunk_encodings: Limit,
+    /// Chunks that are fetched from peers to verify their claims.
+    pub remote_chunks: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
@@ -49,6 +51,7 @@ impl Limits {
             expensive_polls: Limit::new("threads", thread_count, Duration::MAX),
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
             chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
+            remote_chunks: Limit::new("chunks from peers", 32, DOWNLOAD_QUEUE_TIMEOUT),
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),

@@ -3,16 +3,33 @@
 use axum::{Json, extract::State, http::StatusCode, response::Response};
 use basalt_api::limits::MAX_STATUS_IDS;
 use basalt_api::{
-    BatchItem, BatchRequest, BatchResponse, BinaryBatch, ReadQuery, StatusRequest, StatusResponse,
-    SubmitRequest, TransactionQuery, TransactionResponse, TransactionState, WaitStage, routes,
-    schema,
+    BatchItem, BatchRequest, BatchResponse, BinaryBatch, ErrorCode, Problem, ReadQuery,
+    StatusRequest, StatusResponse, SubmitRequest, TransactionIdText, TransactionQuery,
+    TransactionResponse, TransactionState, WaitStage, routes, schema,
 };
-use basalt_types::{Hash, SignedTransaction, TransactionId};
+use basalt_types::{Hash, SignedTransaction};
 use tokio::time::Instant;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query, resolve_wait_timeout};
-use crate::{concurrency::check_item_count, service::Confirmation};
+use crate::{Gateway, concurrency::check_item_count, service::Confirmation};
+
+/// The JSON form of [`StatusRequest`], with the form of each id.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TextStatusRequest {
+    ids: Vec<TransactionIdText>,
+}
+
+/// Returns whether `text` has no check digits and cannot execute at the next height.
+fn may_be_mistyped(gateway: &Gateway, text: TransactionIdText, state: TransactionState) -> bool {
+    !text.has_check_digits && !state.is_executed() && {
+        let max_expiry_blocks = u64::from(gateway.spec.parameters().max_expiry_blocks);
+        let max_expiry_height =
+            gateway.chain.get_head_height().next().saturating_add(max_expiry_blocks);
+        state == TransactionState::Expired || text.id.expiry_height > max_expiry_height
+    }
+}
 
 fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Instant)> {
     query.wait.map(|stage| (stage, Instant::now() + resolve_wait_timeout(query.timeout_ms)))
@@ -95,12 +112,21 @@ pub(super) async fn get_statuses(
     State(gateway): GatewayState,
     Query(query): Query<ReadQuery>,
     format: Format,
-    body: Body<StatusRequest, StatusRequest>,
+    body: Body<TextStatusRequest, StatusRequest>,
 ) -> ApiResult<Response> {
-    let (Body::Json(request) | Body::Binary(request)) = body;
-    check_item_count("ids", request.ids.len(), MAX_STATUS_IDS)?;
+    let texts = match body {
+        Body::Json(request) => request.ids,
+        Body::Binary(request) => request.ids.into_iter().map(TransactionIdText::from).collect(),
+    };
+    check_item_count("ids", texts.len(), MAX_STATUS_IDS)?;
     let view = gateway.select_head(query.min_height).await?.view;
-    let statuses = gateway.read_statuses(&request.ids, &view, Confirmation::ExpiredOnly).await;
+    let ids = Vec::from_iter(texts.iter().map(|text| text.id));
+    let statuses = gateway.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
+    let statuses = statuses.into_iter().zip(texts).map(|(status, text)| {
+        let status = status.ok().filter(|status| !may_be_mistyped(&gateway, text, status.state));
+        status.unwrap_or(TransactionState::Unknown.into())
+    });
+    let statuses = statuses.collect();
     Ok(format
         .build_response(StatusResponse { height: view.height(), statuses }, |response| response))
 }
@@ -112,10 +138,16 @@ pub(super) async fn get_statuses(
 )]
 pub(super) async fn get_transaction(
     State(gateway): GatewayState,
-    Path(id): Path<TransactionId>,
+    Path(text): Path<TransactionIdText>,
     Query(query): Query<TransactionQuery>,
 ) -> ApiResult<Json<TransactionResponse>> {
     let wait = resolve_wait(&query);
     let view = gateway.select_head(query.min_height).await?.view;
-    Ok(Json(gateway.read_transaction(id, view, wait, query.proof == Some(true)).await?))
+    let response = gateway.read_transaction(text.id, view, wait, query.proof == Some(true)).await?;
+    if may_be_mistyped(&gateway, text, response.status.state) {
+        let detail =
+            format!("check the id: {text} has no check digits, and no executed transaction has it");
+        return Err(Problem::new(ErrorCode::TransactionNotFound, detail).into());
+    }
+    Ok(Json(response))
 }

@@ -13,7 +13,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{BULK_QUERY_TIMEOUT, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
+use super::{Audience, BULK_QUERY_TIMEOUT, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
 /// Time without a read after which a replayed subtree is freed.
@@ -63,6 +63,10 @@ impl Query for AccountQuery {
 
     fn get_timeout(&self) -> Duration {
         if self.accepts_later_state { DEFAULT_QUERY_TIMEOUT } else { BULK_QUERY_TIMEOUT }
+    }
+
+    fn get_audience(&self) -> Audience {
+        if self.accepts_later_state { Audience::Replicas } else { Audience::Archives }
     }
 
     async fn answer(

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
-use basalt_types::{Chunk, FinalizedBlock, Height, ShardSummary};
+use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
@@ -67,6 +67,28 @@ impl Query for ChunkQuery {
             .disk_reads
             .run_blocking(move || Ok(replica.load_chunk(self.0)?.chunk.clone()))
             .await
+    }
+}
+
+/// Asks for the transfers behind the credits of the chunk at this height.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreditDetailsQuery(pub Height);
+
+impl Query for CreditDetailsQuery {
+    const KIND: QueryKind = QueryKind::CreditDetails;
+    type Reply = CreditDetails;
+
+    fn get_timeout(&self) -> Duration {
+        BULK_QUERY_TIMEOUT
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        let replica = replica.clone();
+        gateway.limits.disk_reads.run_blocking(move || replica.read_credit_details(self.0)).await
     }
 }
 

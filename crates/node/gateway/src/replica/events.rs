@@ -6,7 +6,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, ErrorCode, Problem};
-use basalt_types::{AccountId, Height, Operation, Outcome, Transaction};
+use basalt_types::{AccountId, ChainSpec, CreditDetails, Height, Operation, Outcome, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{CachedChunk, Query, QueryKind, Replica};
@@ -17,7 +17,7 @@ const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
 pub(super) const MAX_PAGE_CHUNKS: usize = 128;
 const MAX_PAGE_EVENTS: usize = 4096;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChunkEvent {
     pub cursor: Cursor,
     /// The recipient if `is_credit`, otherwise the sender.
@@ -51,14 +51,15 @@ impl Query for EventsQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
-        replica.wait_for_index(self.chunk_height).await?;
+        // A lagging archive can still list the part that it has.
+        replica.wait_for_index(get_resume_height(self.after).min(self.chunk_height)).await?;
         let replica = replica.clone();
         gateway.limits.disk_reads.run_blocking(move || replica.read_event_page(&self)).await
     }
 }
 
 /// Returns the lowest height that can have an event after `cursor`.
-pub(super) fn get_resume_height(cursor: Cursor) -> Height {
+pub(crate) fn get_resume_height(cursor: Cursor) -> Height {
     cursor.height.saturating_add((cursor.index == u32::MAX).into()).max(Height(1))
 }
 
@@ -74,37 +75,39 @@ impl Replica {
 
     fn fill_event_page(&self, query: &EventsQuery, reply: &mut EventsReply) -> Result<(), Problem> {
         let first_height = get_resume_height(query.after);
+        let mut last_height = query.chunk_height;
         let mut heights = match query.account {
-            Some(account) => self
-                .find_activity(account, first_height..=query.chunk_height)?
-                .iter()
-                .map(|record| record.height)
-                .collect(),
-            None => self.get_store().chunks().list_keys(first_height..=query.chunk_height),
+            Some(account) => {
+                let range = self.find_account_range(account, first_height, first_height)?;
+                last_height = last_height.min(*range.end());
+                let activity = self.find_activity(account, first_height..=last_height)?;
+                activity.iter().map(|record| record.height).collect()
+            }
+            None => self.get_store().chunks().list_keys(first_height..=last_height),
         };
         heights.dedup();
         for (chunk_count, height) in heights.into_iter().enumerate() {
             if chunk_count == MAX_PAGE_CHUNKS {
                 return Ok(());
             }
-            let cached = self.load_chunk(height)?;
+            let cached = self.load_event_chunk(height, query.account)?;
             let resume_height = get_resume_height(reply.through);
             if query.account.is_none() && cached.chunk.header.previous.height >= resume_height {
                 return Err(self.build_history_problem(resume_height));
             }
-            self.visit_events(&cached, query.account, &mut |cursor, build_event| {
+            cached.visit_events(&self.spec, query.account, &mut |cursor, build_event| {
                 if cursor > query.after && reply.events.len() < MAX_PAGE_EVENTS {
                     reply.events.push(build_event());
                     reply.through = cursor;
                 }
-            })?;
+            });
             if reply.events.len() == MAX_PAGE_EVENTS {
                 return Ok(());
             }
             reply.through = Cursor::from_height_end(height);
         }
         // The shard has a chunk at `chunk_height`, so a complete listing ends with it.
-        let end = Cursor::from_height_end(query.chunk_height);
+        let end = Cursor::from_height_end(last_height);
         if query.account.is_none() && reply.through < end {
             return Err(self.build_history_problem(get_resume_height(reply.through)));
         }
@@ -124,15 +127,50 @@ impl Replica {
         activity.ok_or_else(|| self.build_history_problem(*heights.start()))
     }
 
-    /// Calls `visit` for each event of `cached`, or only for those of `filter`, with the event's
-    /// cursor and a function that builds it. Fails before the first call or not at all.
-    pub(super) fn visit_events(
+    /// Returns the chunk at `height`, with the credit details that the events of `filter` need.
+    pub(super) fn load_event_chunk(
         &self,
-        cached: &CachedChunk,
+        height: Height,
+        filter: Option<AccountId>,
+    ) -> Result<Arc<CachedChunk>, Problem> {
+        let cached = self.load_chunk(height)?;
+        if cached.lacks_credit_details(filter) {
+            let details = self.read_credit_details(height)?;
+            cached.credit_details.get_or_init(|| details);
+        }
+        Ok(cached)
+    }
+
+    pub(super) fn read_credit_details(&self, height: Height) -> Result<CreditDetails, Problem> {
+        let details =
+            self.get_store().credit_details().get(&height).map_err(report_internal_error)?;
+        details.ok_or_else(|| {
+            let detail = format!(
+                "the credit details of shard {} at height {height} have not arrived",
+                self.shard
+            );
+            Problem::new(ErrorCode::HistoryUnavailable, detail)
+        })
+    }
+}
+
+impl CachedChunk {
+    /// Returns whether the events of `filter` need credit details that are not loaded.
+    pub fn lacks_credit_details(&self, filter: Option<AccountId>) -> bool {
+        let mut credits = self.chunk.body.incoming.iter().flat_map(|batch| &batch.credits);
+        self.credit_details.get().is_none()
+            && credits.any(|credit| filter.is_none_or(|filter| filter == credit.account))
+    }
+
+    /// Calls `visit` for each event, or only for those of `filter`, with the event's cursor and a
+    /// function that builds it. [`Self::lacks_credit_details`] must be false.
+    pub fn visit_events(
+        &self,
+        spec: &ChainSpec,
         filter: Option<AccountId>,
         visit: &mut impl FnMut(Cursor, &dyn Fn() -> ChunkEvent),
-    ) -> Result<(), Problem> {
-        let (height, body) = (cached.chunk.header.height, &cached.chunk.body);
+    ) {
+        let (height, body) = (self.chunk.header.height, &self.chunk.body);
         let is_selected = |account| filter.is_none_or(|filter| filter == account);
         let mut emit_event = |index, account, is_credit, transaction: &Transaction, outcome| {
             if is_selected(account) {
@@ -146,13 +184,8 @@ impl Replica {
                 });
             }
         };
-        if body
-            .incoming
-            .iter()
-            .flat_map(|batch| &batch.credits)
-            .any(|credit| is_selected(credit.account))
-        {
-            for (index, transfer) in (1..).zip(self.load_credit_details(cached)?.iter().flatten()) {
+        if let Some(details) = self.credit_details.get() {
+            for (index, transfer) in (1..).zip(details.batches.iter().flatten()) {
                 if let Operation::Transfer { to, .. } = transfer.operation {
                     emit_event(index, to, true, transfer, Outcome::Applied);
                 }
@@ -165,31 +198,10 @@ impl Replica {
             emit_event(index, transaction.from, false, transaction, outcome);
             if let (&Operation::Transfer { to, .. }, Outcome::Applied) =
                 (&transaction.operation, outcome)
-                && self.spec.get_shard(to) == self.shard
+                && spec.get_shard(to) == self.chunk.header.shard
             {
                 emit_event(index + 1, to, true, transaction, outcome);
             }
         }
-        Ok(())
-    }
-
-    fn load_credit_details<'a>(
-        &self,
-        cached: &'a CachedChunk,
-    ) -> Result<&'a [Vec<Transaction>], Problem> {
-        if let Some(details) = cached.credit_details.get() {
-            return Ok(&details.batches);
-        }
-        let height = cached.chunk.header.height;
-        let details =
-            self.get_store().credit_details().get(&height).map_err(report_internal_error)?;
-        let details = details.ok_or_else(|| {
-            let detail = format!(
-                "the credit details of shard {} at height {height} have not arrived",
-                self.shard
-            );
-            Problem::new(ErrorCode::HistoryUnavailable, detail)
-        })?;
-        Ok(&cached.credit_details.get_or_init(|| details).batches)
     }
 }

@@ -3,6 +3,8 @@
 
 mod account;
 mod archive;
+mod coverage;
+mod dispatch;
 mod events;
 mod outcomes;
 mod statement;
@@ -23,11 +25,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use archive::{
-    BlockQuery, BlockReply, ChunkQuery, SnapshotListQuery, SnapshotPartQuery, read_block,
+    BlockQuery, BlockReply, ChunkQuery, CreditDetailsQuery, SnapshotListQuery, SnapshotPartQuery,
+    read_block,
 };
-pub(crate) use events::{ChunkEvent, EventsQuery};
-pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, ProvedChunk};
-pub(crate) use statement::StatementQuery;
+pub(crate) use dispatch::encode_query;
+pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
+pub(crate) use outcomes::{OutcomesQuery, ProvedChunk};
+pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
 pub(crate) use submit::{Admission, SubmitQuery};
 
 use crate::concurrency::report_internal_error;
@@ -54,6 +58,18 @@ pub(crate) enum QueryKind {
     Chunk,
     SnapshotList,
     SnapshotPart,
+    CreditDetails,
+}
+
+/// The nodes that a query goes to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// The shard's replicas.
+    Replicas,
+    /// The shard's replicas, the congested ones last.
+    Mempools,
+    /// The shard's replicas, then the connected observers.
+    Archives,
 }
 
 /// A request to a replica. A peer may have sent it, so its fields are untrusted.
@@ -64,6 +80,10 @@ pub(crate) trait Query: Clone + Send + Sync + BorshSerialize + BorshDeserialize 
     /// Returns the time after which the next replica is asked.
     fn get_timeout(&self) -> Duration {
         DEFAULT_QUERY_TIMEOUT
+    }
+
+    fn get_audience(&self) -> Audience {
+        Audience::Archives
     }
 
     fn answer(
@@ -78,11 +98,11 @@ pub(crate) struct CachedChunk {
     pub chunk: Arc<Chunk>,
     transaction_hashes: OnceLock<Arc<[Hash]>>,
     outcomes_trie: OnceLock<Trie>,
-    credit_details: OnceLock<CreditDetails>,
+    pub credit_details: OnceLock<CreditDetails>,
 }
 
 impl CachedChunk {
-    fn new(chunk: Arc<Chunk>, transaction_hashes: OnceLock<Arc<[Hash]>>) -> Arc<Self> {
+    pub fn new(chunk: Arc<Chunk>, transaction_hashes: OnceLock<Arc<[Hash]>>) -> Arc<Self> {
         Arc::new(Self {
             chunk,
             transaction_hashes,
@@ -91,12 +111,14 @@ impl CachedChunk {
         })
     }
 
+    pub fn get_transaction_hashes(&self, chain_id: &Hash) -> &[Hash] {
+        self.transaction_hashes.get_or_init(|| compute_transaction_hashes(&self.chunk, chain_id))
+    }
+
     fn get_outcomes_trie(&self, chain_id: &Hash) -> &Trie {
         self.outcomes_trie.get_or_init(|| {
-            let hashes = self
-                .transaction_hashes
-                .get_or_init(|| compute_transaction_hashes(&self.chunk, chain_id));
-            let outcomes = self.chunk.body.outcomes.iter().zip(hashes.iter());
+            let outcomes =
+                self.chunk.body.outcomes.iter().zip(self.get_transaction_hashes(chain_id));
             Trie::from_leaves(
                 outcomes.map(|(outcome, hash)| outcome.compute_leaf_hash(hash)).collect(),
             )
@@ -195,25 +217,6 @@ impl Replica {
     fn cache_chunk(&self, cached: Arc<CachedChunk>) {
         // The evicted chunk is freed after the lock is released.
         let _evicted = self.chunk_cache.lock().push(cached.chunk.header.height, cached);
-    }
-
-    /// Builds the error for missing history that starts at `height`.
-    fn build_history_problem(&self, height: Height) -> Problem {
-        let shard = self.shard;
-        match self.get_store().chunks().get_first_key() {
-            Some(first_height) if height < first_height => {
-                let detail = format!(
-                    "height {height} is below the first retained chunk of shard {shard}, at height {first_height}"
-                );
-                Problem::new(ErrorCode::NotRetained, detail)
-            }
-            _ => {
-                let detail = format!(
-                    "the history of shard {shard} from height {height} is incomplete on the replica"
-                );
-                Problem::new(ErrorCode::HistoryUnavailable, detail)
-            }
-        }
     }
 
     fn build_behind_problem(&self, height: Height) -> Problem {

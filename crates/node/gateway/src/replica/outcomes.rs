@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use basalt_api::{Problem, limits::MAX_STATUS_IDS};
+use basalt_api::{ErrorCode, Problem, limits::MAX_STATUS_IDS};
 use basalt_types::{Hash, Height, Outcome, Transaction, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Query, QueryKind, Replica};
+use super::{CachedChunk, Query, QueryKind, Replica};
 use crate::concurrency::check_item_count;
 use crate::{Gateway, index::Lookup};
 
@@ -35,9 +35,11 @@ pub(crate) struct ProvedChunk {
 /// An id that is neither absent nor in `chunks` is unknown.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutcomesReply {
-    /// One flag per id.
+    /// One flag per id. It has no proof.
     pub is_absent: Vec<bool>,
     pub chunks: Vec<ProvedChunk>,
+    /// Present if the replica lacks the history of some id.
+    pub problem: Option<Problem>,
 }
 
 impl Query for OutcomesQuery {
@@ -66,26 +68,41 @@ impl Replica {
             }
         }
         let (mut chunks, mut total_cost) = (Vec::new(), 0);
+        let mut problem =
+            lookups.contains(&Lookup::Unknown).then(|| self.build_retention_problem());
         for (height, indexes) in indexes_by_height {
-            let Ok(cached) = self.load_chunk(height) else { continue };
-            let (body, indexes) = (&cached.chunk.body, Vec::from_iter(indexes));
-            let transactions = indexes.iter().map(|&index| {
-                (
-                    index,
-                    body.transactions[index as usize].transaction.clone(),
-                    body.outcomes[index as usize],
-                )
-            });
-            let proof = cached.get_outcomes_trie(self.spec.chain_id()).prove(&indexes);
-            chunks.push(ProvedChunk { height, transactions: transactions.collect(), proof });
-            total_cost += body.transactions.len().max(MIN_CHUNK_COST);
             if total_cost >= MAX_HASHED_OUTCOMES {
+                let detail = format!("the proofs need more than {MAX_HASHED_OUTCOMES} outcomes");
+                problem = Some(Problem::new(ErrorCode::Overloaded, detail));
                 break;
             }
+            match self.load_chunk(height) {
+                Ok(cached) => {
+                    chunks.push(
+                        cached.prove_outcomes(self.spec.chain_id(), &Vec::from_iter(indexes)),
+                    );
+                    total_cost += cached.chunk.body.transactions.len().max(MIN_CHUNK_COST);
+                }
+                Err(cause) => problem = Some(Problem { missing_heights: None, ..cause }),
+            }
         }
-        OutcomesReply {
-            is_absent: lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect(),
-            chunks,
+        let is_absent = lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect();
+        OutcomesReply { is_absent, chunks, problem }
+    }
+}
+
+impl CachedChunk {
+    /// Proves the transactions at `indexes`, which must be ascending.
+    pub fn prove_outcomes(&self, chain_id: &Hash, indexes: &[u32]) -> ProvedChunk {
+        let body = &self.chunk.body;
+        let transactions = indexes.iter().map(|&index| {
+            let transaction = body.transactions[index as usize].transaction.clone();
+            (index, transaction, body.outcomes[index as usize])
+        });
+        ProvedChunk {
+            height: self.chunk.header.height,
+            transactions: transactions.collect(),
+            proof: self.get_outcomes_trie(chain_id).prove(indexes),
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Pages of an account's statement.
 //!
 //! The index has the net change of each balance in each chunk. Subtracting those from the current
-//! state gives the balance before any chunk, so a page reads only the chunks that it lists.
+//! state gives the balance before any chunk, so a page reads only the chunks that it lists. A
+//! replica whose history does not reach back to the page returns the balances at its lowest height,
+//! from which another replica continues.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,23 +21,48 @@ pub(crate) struct StatementQuery {
     pub account: AccountId,
     /// The statement extends at least through this chunk.
     pub min_chunk_height: Height,
-    pub from_height: Option<Height>,
+    pub from_height: Height,
     pub cursor: Option<Cursor>,
     pub order: StatementOrder,
     pub limit: u32,
+    /// Replaces the current state as the upper end of the history to read.
+    pub anchor: Option<Anchor>,
+}
+
+/// The balances of an account after `height`.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Anchor {
+    pub height: Height,
+    pub balances: Balances,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StatementReply {
-    pub from_height: Height,
-    pub chunk_height: Height,
+    /// Height of the state, or of the query's anchor.
+    pub last_height: Height,
     /// Debits and credits, each with the resulting balance.
     pub entries: Vec<(ChunkEvent, Amount)>,
+    /// Absent if the statement has no further entry up to `last_height`.
     pub next_cursor: Option<Cursor>,
+    /// Present in place of a page that starts below the replica's history.
+    pub lower_anchor: Option<Anchor>,
 }
 
 impl StatementQuery {
-    fn is_after_cursor(&self, position: Cursor) -> bool {
+    /// Returns the lowest height that this page or a later one lists.
+    pub fn get_first_height(&self) -> Height {
+        let cursor = self.cursor.filter(|_| self.order == StatementOrder::Ascending);
+        cursor.map_or(Height(1), get_resume_height).max(self.from_height)
+    }
+
+    /// Returns whether the page starts at a height below `height`.
+    pub fn starts_below(&self, height: Height) -> bool {
+        self.get_first_height() < height
+            && (self.order == StatementOrder::Ascending
+                || !self.is_after_cursor(Cursor::from_height_start(height)))
+    }
+
+    pub fn is_after_cursor(&self, position: Cursor) -> bool {
         self.cursor.is_none_or(|cursor| match self.order {
             StatementOrder::Ascending => position > cursor,
             StatementOrder::Descending => position < cursor,
@@ -64,54 +91,52 @@ impl Query for StatementQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
-        let state = replica.read_state(self.min_chunk_height, |state| {
-            let balances = state
-                .get_account(&replica.spec, self.account)
-                .map(|account| account.balances.clone());
-            (state.summary().last_chunk.height, balances)
-        });
-        let (chunk_height, balances) = state.await?;
-        let balances = balances.ok_or_else(|| {
-            Problem::new(
-                ErrorCode::AccountNotFound,
-                format!("shard {} has no account {}", replica.shard, self.account),
-            )
-        })?;
-        replica.wait_for_index(chunk_height).await?;
+        let anchor = match &self.anchor {
+            Some(anchor) => anchor.clone(),
+            None => replica.read_anchor(&self).await?,
+        };
+        replica.wait_for_index(anchor.height).await?;
         let replica = replica.clone();
-        gateway
-            .limits
-            .disk_reads
-            .run_blocking(move || replica.read_statement(&self, chunk_height, balances))
-            .await
+        gateway.limits.disk_reads.run_blocking(move || replica.read_statement(&self, anchor)).await
     }
 }
 
 fn change_balance(balances: &mut Balances, currency: CurrencyId, change: i64) -> Amount {
-    let balance = balances.get(currency).0.checked_add_signed(change);
-    let balance = Amount(balance.expect("finalized chunks never make a balance negative"));
+    // Only a false anchor from a peer can wrap.
+    let balance = Amount(balances.get(currency).0.wrapping_add_signed(change));
     balances.set(currency, balance);
     balance
 }
 
 impl Replica {
-    /// `balances` are those after the chunk at `chunk_height`.
+    async fn read_anchor(&self, query: &StatementQuery) -> Result<Anchor, Problem> {
+        let anchor = self.read_state(query.min_chunk_height, |state| {
+            let balances = state.get_account(&self.spec, query.account)?.balances.clone();
+            Some(Anchor { height: state.summary().last_chunk.height, balances })
+        });
+        anchor.await?.ok_or_else(|| {
+            let detail = format!("shard {} has no account {}", self.shard, query.account);
+            Problem::new(ErrorCode::AccountNotFound, detail)
+        })
+    }
+
     fn read_statement(
         &self,
         query: &StatementQuery,
-        chunk_height: Height,
-        mut balances: Balances,
+        Anchor { height: last_height, mut balances }: Anchor,
     ) -> Result<StatementReply, Problem> {
-        let from_height = match query.from_height {
-            Some(from_height) => from_height.max(Height(1)),
-            None => self.find_history_start()?,
+        let mut reply = StatementReply {
+            last_height,
+            entries: Vec::new(),
+            next_cursor: None,
+            lower_anchor: None,
         };
-        // An ascending cursor below the retained history is an error, never a jump forward.
-        let first_height = match query.cursor.filter(|_| query.order == StatementOrder::Ascending) {
-            Some(cursor) => get_resume_height(cursor).max(query.from_height.unwrap_or_default()),
-            None => from_height,
-        };
-        let activity = self.find_activity(query.account, first_height..=chunk_height)?;
+        let first_height = query.get_first_height();
+        if first_height > last_height {
+            return Ok(reply);
+        }
+        let start = *self.find_account_range(query.account, first_height, last_height)?.start();
+        let activity = self.find_activity(query.account, start..=last_height)?;
         let mut opening_balances = Vec::new();
         for records in activity.chunk_by(|left, right| left.height == right.height).rev() {
             for record in records {
@@ -121,13 +146,16 @@ impl Replica {
                 opening_balances.push((records[0].height, balances.clone()));
             }
         }
+        let has_no_entries = opening_balances.is_empty() && first_height < start;
+        if has_no_entries || query.starts_below(start) {
+            reply.lower_anchor = Some(Anchor { height: start.saturating_sub(1), balances });
+            return Ok(reply);
+        }
         if query.order == StatementOrder::Ascending {
             opening_balances.reverse();
         }
 
         let limit = query.limit.clamp(1, MAX_STATEMENT_ENTRIES) as usize;
-        let mut reply =
-            StatementReply { from_height, chunk_height, entries: Vec::new(), next_cursor: None };
         for (chunk_count, (height, balances)) in opening_balances.into_iter().enumerate() {
             if chunk_count == MAX_PAGE_CHUNKS || reply.entries.len() == limit {
                 return Ok(reply);
@@ -145,7 +173,8 @@ impl Replica {
             }
             reply.next_cursor = Some(query.get_end_cursor(height));
         }
-        Ok(StatementReply { next_cursor: None, ..reply })
+        reply.next_cursor = (first_height < start).then(|| Cursor::from_height_start(start));
+        Ok(reply)
     }
 
     /// Returns the entries at `height` that follow the cursor, in the requested order.
@@ -156,8 +185,8 @@ impl Replica {
         mut balances: Balances,
     ) -> Result<Vec<(ChunkEvent, Amount)>, Problem> {
         let mut entries = Vec::new();
-        self.visit_events(
-            &*self.load_chunk(height)?,
+        self.load_event_chunk(height, Some(query.account))?.visit_events(
+            &self.spec,
             Some(query.account),
             &mut |cursor, build_event| {
                 let event = build_event();
@@ -170,26 +199,10 @@ impl Replica {
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
                 }
             },
-        )?;
+        );
         if query.order == StatementOrder::Descending {
             entries.reverse();
         }
         Ok(entries)
-    }
-
-    /// Returns the first height of the contiguous history that is both stored and indexed.
-    fn find_history_start(&self) -> Result<Height, Problem> {
-        let (chunks, indexed_from) =
-            (self.get_store().chunks(), *self.index.get_latest_range().start());
-        // While the index is being rebuilt, another replica can give a longer statement.
-        if chunks.contains(&indexed_from.saturating_sub(1)) {
-            return Err(self.build_history_problem(indexed_from.saturating_sub(1)));
-        }
-        match chunks.get_first_key().filter(|first_height| *first_height > indexed_from) {
-            Some(first_height) => {
-                Ok(self.load_chunk(first_height)?.chunk.header.previous.height.next())
-            }
-            None => Ok(indexed_from),
-        }
     }
 }

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use basalt_api::{Problem, limits::MAX_BATCH_TRANSACTIONS};
 use basalt_mempool::AdmissionError;
-use basalt_runtime::TransactionError;
 use basalt_types::{Height, SignedTransaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Query, QueryKind, Replica};
+use super::{Audience, Query, QueryKind, Replica};
 use crate::Gateway;
 use crate::concurrency::check_item_count;
 use crate::routing::build_unavailable_problem;
@@ -19,7 +18,6 @@ pub(crate) enum Admission {
     Accepted,
     /// The transaction is invalid in the replica's state, possibly because it has executed.
     Invalid,
-    ExpiryTooFar,
     Congested(String),
     /// The replica is not current. Another one may accept the transaction.
     Unavailable,
@@ -30,12 +28,6 @@ impl From<Result<(), AdmissionError>> for Admission {
         match result {
             Ok(()) => Self::Accepted,
             Err(AdmissionError::Unavailable) => Self::Unavailable,
-            Err(AdmissionError::Transaction(TransactionError::ExpiryTooFar { .. })) => {
-                Self::ExpiryTooFar
-            }
-            Err(AdmissionError::Transaction(
-                TransactionError::UnknownSender { .. } | TransactionError::InvalidSignature,
-            )) => Self::Invalid,
             Err(error) if error.is_retryable() => Self::Congested(error.to_string()),
             Err(_) => Self::Invalid,
         }
@@ -52,6 +44,10 @@ pub(crate) struct SubmitQuery {
 impl Query for SubmitQuery {
     const KIND: QueryKind = QueryKind::Submit;
     type Reply = Vec<Admission>;
+
+    fn get_audience(&self) -> Audience {
+        Audience::Mempools
+    }
 
     async fn answer(
         self,

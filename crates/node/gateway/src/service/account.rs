@@ -80,6 +80,6 @@ impl Gateway {
             }
             route.reject_reply();
         }
-        Err(route.into_problem())
+        Err(route.build_problem())
     }
 }

@@ -1,15 +1,15 @@
 //! The search for a block that this node does not retain. Every validator stores blocks, so the
-//! block is `NotRetained` only if all of them lack it.
+//! block is `NotRetained` only if all of them, and the connected observers, lack it.
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
-use basalt_types::{FinalizedBlock, Height, ValidatorId};
+use basalt_types::{FinalizedBlock, Height, PeerId, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::replica::{BlockQuery, BlockReply};
+use crate::replica::{Audience, BlockQuery, BlockReply};
 use crate::{Gateway, routing::Route};
 
 /// Time for which a validator is not asked again about heights that it lacks. Only a restore from
@@ -21,10 +21,10 @@ const MAX_FAN_OUT: usize = 256;
 
 /// The latest range of heights that each validator has reported as missing.
 #[derive(Default)]
-pub(super) struct MissingRanges(Mutex<HashMap<ValidatorId, (Range<Height>, Instant)>>);
+pub(super) struct MissingRanges(Mutex<HashMap<PeerId, (Range<Height>, Instant)>>);
 
 impl MissingRanges {
-    fn remove_peers_without_block(&self, peers: &mut Vec<ValidatorId>, height: Height) {
+    fn remove_peers_without_block(&self, peers: &mut Vec<PeerId>, height: Height) {
         let (now, ranges) = (Instant::now(), self.0.lock());
         peers.retain(|peer| {
             ranges.get(peer).is_none_or(|(heights, reported_at)| {
@@ -40,10 +40,13 @@ impl Gateway {
         height: Height,
     ) -> Result<FinalizedBlock, Problem> {
         let missing_ranges = &self.block_cache.missing_ranges;
-        let peers = self.spec.iter_validators().filter(|&peer| Some(peer) != self.validator);
-        let mut unconfirmed_peers = Vec::from_iter(peers);
+        let iter_validators =
+            || self.spec.iter_validators().filter(|&peer| Some(peer) != self.validator);
+        let mut unconfirmed_peers = Vec::from_iter(iter_validators().map(PeerId::from));
+        unconfirmed_peers.extend(self.backend.list_connected_observers());
         missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);
-        let mut queue = self.rank_connected_peers(unconfirmed_peers.clone());
+        let mut queue = self.rank_peers(iter_validators(), Audience::Archives);
+        missing_ranges.remove_peers_without_block(&mut queue, height);
         let (mut fan_out, mut permit) = (1, None);
         while !queue.is_empty() {
             if fan_out > FAN_OUT_GROWTH_FACTOR && permit.is_none() {
@@ -75,16 +78,12 @@ impl Gateway {
             ),
             peer_count => Problem::new(
                 ErrorCode::HistoryUnavailable,
-                format!("only {peer_count} unavailable validators may retain height {height}"),
+                format!("only {peer_count} unavailable nodes may retain height {height}"),
             ),
         })
     }
 
-    async fn query_block(
-        self: &Arc<Self>,
-        peer: ValidatorId,
-        height: Height,
-    ) -> Option<BlockReply> {
+    async fn query_block(self: &Arc<Self>, peer: PeerId, height: Height) -> Option<BlockReply> {
         let is_valid = |reply: &BlockReply| match reply {
             BlockReply::Found(FinalizedBlock { block, commit }) => {
                 block.header.height == height
@@ -93,7 +92,7 @@ impl Gateway {
             }
             BlockReply::Missing(heights) => heights.contains(&height),
         };
-        let route = Route::new_to_peer(self, peer);
+        let route = Route::new_to_peer(self, ShardId(0), peer);
         route.fetch_valid_reply(&BlockQuery(height), is_valid).await.ok()
     }
 }

@@ -8,7 +8,7 @@ use basalt_types::{BatchId, Block, Chunk, ChunkHeader, FinalizedBlock, Height, S
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::block_search::MissingRanges;
+use super::{block_search::MissingRanges, remote_chunks::RemoteChunks};
 use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -20,6 +20,7 @@ pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
     views: Mutex<LruCache<Height, Arc<BlockView>>>,
     pub(super) missing_ranges: MissingRanges,
+    pub(super) remote_chunks: RemoteChunks,
 }
 
 impl Default for BlockCache {
@@ -28,6 +29,7 @@ impl Default for BlockCache {
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
             missing_ranges: MissingRanges::default(),
+            remote_chunks: RemoteChunks::default(),
         }
     }
 }
@@ -113,12 +115,20 @@ impl Gateway {
         shard: ShardId,
         height: Height,
     ) -> Result<Arc<Chunk>, Problem> {
+        self.fetch_chunk(Route::new(self, shard), height).await
+    }
+
+    pub(super) async fn fetch_chunk(
+        self: &Arc<Self>,
+        route: Route<'_>,
+        height: Height,
+    ) -> Result<Arc<Chunk>, Problem> {
         let block = self.load_block(height).await?.block;
-        let header = find_chunk_header(&block, shard)?;
+        let header = find_chunk_header(&block, route.shard)?;
         let is_valid = |chunk: &Arc<Chunk>| {
             chunk.header == *header && chunk.body.compute_hash() == header.body_hash
         };
-        Route::new(self, shard).fetch_valid_reply(&ChunkQuery(height), is_valid).await
+        route.fetch_valid_reply(&ChunkQuery(height), is_valid).await
     }
 
     pub(super) async fn prove_chunk(

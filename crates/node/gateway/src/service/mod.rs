@@ -4,8 +4,11 @@
 mod account;
 mod block_search;
 mod blocks;
-mod history;
+mod events;
+mod lookup;
 mod refusal;
+mod remote_chunks;
+mod statement;
 mod status;
 mod submit;
 
@@ -15,8 +18,8 @@ use basalt_api::{ErrorCode, Problem, limits::MIN_HEIGHT_WAIT_MS};
 use basalt_types::{AccountId, Height, ShardId};
 
 pub(crate) use blocks::BlockCache;
-pub(crate) use history::EventSource;
-pub(crate) use status::Confirmation;
+pub(crate) use events::EventSource;
+pub(crate) use lookup::Confirmation;
 
 use crate::{Gateway, chain_view::Head};
 

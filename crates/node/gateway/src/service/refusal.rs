@@ -5,14 +5,14 @@
 //! is derived again from the finalized history and from the proved account of the sender.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem, TransactionState, TransactionStatus};
+use basalt_api::{Disposition, ErrorCode, Problem, TransactionState, TransactionStatus};
 use basalt_runtime::{Account, NonceError, TransactionError};
-use basalt_types::{AccountId, Height, SignedTransaction, TransactionId};
+use basalt_types::{AccountId, Height, SignedTransaction};
 use futures::{StreamExt, stream};
 
-use super::status::{Confirmation, build_unknown_problem};
+use super::Confirmation;
 use crate::{Gateway, chain_view::BlockView};
 
 const MAX_CONCURRENT_SENDER_READS: usize = 64;
@@ -22,15 +22,36 @@ type SenderRead = Result<(Height, Account), Problem>;
 type Explanations = Vec<Result<TransactionStatus, Problem>>;
 
 impl Gateway {
+    /// Returns whether `transactions` have one sender, whose shard this node does not store, and the
+    /// first of them is invalid for a reason such as a wrong key. A refusal can be `not_accepted`
+    /// only if it is found before another node has seen the transaction.
+    pub(super) async fn is_sender_suspect(
+        self: &Arc<Self>,
+        transactions: &[SignedTransaction],
+    ) -> bool {
+        let Some(first) = transactions.first() else { return false };
+        let sender = first.transaction.from;
+        if self.replicas.contains_key(&self.spec.get_shard(sender))
+            || transactions.iter().any(|signed| signed.transaction.from != sender)
+        {
+            return false;
+        }
+        let Ok(head) = self.chain.wait_for_head(Height(0), Duration::ZERO).await else {
+            return false;
+        };
+        let account = self.read_sender(sender, &head.view).await;
+        self.check_authority(first, &account).is_err_and(|problem| {
+            problem.disposition == Disposition::NotAccepted && !problem.retryable
+        })
+    }
+
     /// Returns the height of the answer, and the recorded outcome or the error of each transaction.
+    /// A valid transaction is `pending`.
     pub(super) async fn explain_refusals(
         self: &Arc<Self>,
         transactions: &[&SignedTransaction],
         min_height: Option<Height>,
     ) -> (Option<Height>, Explanations) {
-        if transactions.is_empty() {
-            return (None, Vec::new());
-        }
         match self.examine_transactions(transactions, min_height).await {
             Ok((height, explanations)) => (Some(height), explanations),
             Err(problem) => (None, vec![Err(problem); transactions.len()]),
@@ -78,41 +99,52 @@ impl Gateway {
             .iter()
             .map(|signed| signed.transaction.compute_id(self.spec.chain_id()))
             .collect();
-        let mut statuses = self.read_statuses(&ids, &view, Confirmation::EveryAbsence).await;
-        let pending = ids
-            .iter()
-            .zip(&statuses)
-            .filter(|(_, status)| status.state == TransactionState::Pending);
+        let mut explanations = self.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
+        let pending = ids.iter().zip(&explanations).filter(|(_, status)| {
+            status.as_ref().is_ok_and(|status| status.state == TransactionState::Pending)
+        });
         let senders = pending.map(|(id, _)| id.from).collect();
         let senders = self.read_senders(senders, &view).await;
-        // A used nonce rules a transaction out only if it is absent through the account's height.
+        // An account rules a transaction out only if that is absent through the account's height.
         let account_height = senders.values().flatten().map(|(height, _)| *height).max();
         if account_height > Some(view.height()) {
             view = self.select_head(account_height).await?.view;
-            statuses = self.read_statuses(&ids, &view, Confirmation::EveryAbsence).await;
+            explanations = self.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
         }
-
-        let mut explanations = Vec::with_capacity(ids.len());
-        for (index, (id, status)) in ids.iter().zip(statuses).enumerate() {
-            let problem = match (status.state, senders.get(&id.from)) {
-                (state, _) if state.is_executed() => None,
-                (TransactionState::Expired, _) => {
+        let mut invalid = Vec::new();
+        for (index, (id, status)) in ids.iter().zip(&mut explanations).enumerate() {
+            match (status.as_ref().map(|status| status.state), senders.get(&id.from)) {
+                (Ok(TransactionState::Expired), _) => {
                     let detail = format!(
                         "the transaction did not execute through expiry_height {}",
                         id.expiry_height
                     );
-                    Some(Problem::new(ErrorCode::Expired, detail))
+                    *status = Err(Problem::new(ErrorCode::Expired, detail));
                 }
-                (TransactionState::Pending, Some(sender)) => {
-                    Some(self.explain_pending(transactions[index], id, sender))
+                (Ok(TransactionState::Pending), Some(sender)) => {
+                    match self.check_authority(transactions[index], sender) {
+                        Err(problem) if problem.retryable => *status = Err(problem),
+                        result => invalid.extend(result.err().map(|problem| (index, problem))),
+                    }
                 }
-                _ => Some(build_unknown_problem(self.spec.get_shard(id.from))),
-            };
-            explanations.push(
-                problem.map_or(Ok(status), |problem| Err(problem.with_height(view.height()))),
-            );
+                _ => {}
+            }
             // Each item may cost a signature verification.
             tokio::task::coop::consume_budget().await;
+        }
+
+        // So far, `pending` is only a replica's claim, and an executed transaction is invalid too.
+        let invalid_ids = Vec::from_iter(invalid.iter().map(|(index, _)| ids[*index]));
+        let statuses = self.read_statuses(&invalid_ids, &view, Confirmation::EveryAbsence).await;
+        for ((index, problem), status) in invalid.into_iter().zip(statuses) {
+            explanations[index] =
+                status.and_then(
+                    |status| if status.state.is_executed() { Ok(status) } else { Err(problem) },
+                );
+        }
+        for problem in explanations.iter_mut().filter_map(|explanation| explanation.as_mut().err())
+        {
+            problem.height = Some(view.height());
         }
         Ok((view.height(), explanations))
     }
@@ -122,45 +154,43 @@ impl Gateway {
         senders: BTreeSet<AccountId>,
         view: &Arc<BlockView>,
     ) -> BTreeMap<AccountId, SenderRead> {
-        let reads = stream::iter(senders).map(|sender| async move {
-            if let Err(problem) = self.check_account_exists(sender, view) {
-                return (sender, Err(Problem::new(ErrorCode::UnknownSender, problem.detail)));
-            }
-            let result = self.fetch_account(sender, view.clone(), true).await;
-            (sender, result.map(|(view, proof)| (view.height(), proof.account)))
-        });
+        let reads = stream::iter(senders)
+            .map(|sender| async move { (sender, self.read_sender(sender, view).await) });
         reads.buffer_unordered(MAX_CONCURRENT_SENDER_READS).collect().await
     }
 
-    /// Returns the error of a transaction that has neither executed nor expired.
-    fn explain_pending(
+    async fn read_sender(self: &Arc<Self>, sender: AccountId, view: &Arc<BlockView>) -> SenderRead {
+        self.check_account_exists(sender, view)
+            .map_err(|problem| Problem::new(ErrorCode::UnknownSender, problem.detail))?;
+        let (view, proof) = self.fetch_account(sender, view.clone(), true).await?;
+        Ok((view.height(), proof.account))
+    }
+
+    /// Checks the nonce and the signature of `signed` against the account of its sender.
+    fn check_authority(
         &self,
         signed: &SignedTransaction,
-        id: &TransactionId,
         sender: &SenderRead,
-    ) -> Problem {
-        let (height, account) = match sender {
-            Ok(sender) => sender,
-            Err(problem) => return problem.clone(),
-        };
+    ) -> Result<(), Problem> {
+        let (height, account) = sender.as_ref().map_err(Problem::clone)?;
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
+        let hash = signed.transaction.compute_hash(self.spec.chain_id());
         match account.authority.nonces.validate(
             signed.transaction.nonce,
             height.next(),
             max_expiry_blocks,
         ) {
-            Err(error @ NonceError::Used { .. }) => Problem::new(ErrorCode::NonceUsed, error),
-            Err(error @ NonceError::TooHigh { .. }) => Problem::new(ErrorCode::NonceTooHigh, error),
-            _ if !account.public_key().verify(&id.hash, &signed.signature) => {
-                Problem::new(ErrorCode::InvalidSignature, TransactionError::InvalidSignature)
+            Err(error @ NonceError::Used { .. }) => Err(Problem::new(ErrorCode::NonceUsed, error)),
+            Err(error @ NonceError::TooHigh { .. }) => {
+                Err(Problem::new(ErrorCode::NonceTooHigh, error))
+            }
+            _ if !account.public_key().verify(&hash, &signed.signature) => {
+                Err(Problem::new(ErrorCode::InvalidSignature, TransactionError::InvalidSignature))
             }
             Err(error @ NonceError::TooManyGaps { .. }) => {
-                Problem::new(ErrorCode::Congested, error)
+                Err(Problem::new(ErrorCode::Congested, error))
             }
-            Ok(()) => Problem::new(
-                ErrorCode::NodeBehind,
-                "a replica with an outdated state refused a valid transaction",
-            ),
+            Ok(()) => Ok(()),
         }
     }
 }

@@ -1,15 +1,20 @@
 //! Submission of transactions to the replicas of their shards.
+//!
+//! No verdict of another node ends the routing by itself. An acceptance is followed by a copy to a
+//! random second replica, a refusal as invalid is examined, and a refusal as congested moves the
+//! replica behind the others.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
     BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionState,
     TransactionStatus,
 };
-use basalt_runtime::validate_transaction;
-use basalt_types::{Height, ShardId, SignedTransaction};
+use basalt_runtime::{TransactionError, validate_expiry, validate_transaction};
+use basalt_types::{Height, SignedTransaction};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::concurrency::check_item_count;
@@ -19,9 +24,87 @@ use crate::routing::{Route, truncate_detail};
 /// A replica admits transactions while it is at most this far behind the greatest known height.
 /// Waiting for that exact height could make the transactions miss the next chunk.
 const MAX_ADMISSION_LAG_BLOCKS: u64 = 2;
+/// Time for which a response waits for the second replica: about the longest round trip.
+const SECOND_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// The result of one transaction, or `None` if a replica considers it invalid.
-type Verdict = Option<Result<TransactionStatus, Problem>>;
+enum Verdict {
+    /// The transaction goes to the next replica, if there is one.
+    Undecided,
+    /// The transaction may be invalid, or may have executed.
+    Suspect,
+    /// The result of a suspect transaction. It depends on the height of the response.
+    Examined(Result<TransactionStatus, Problem>),
+    Accepted,
+    Refused(Problem),
+}
+
+struct Submission {
+    /// Position in the request.
+    index: usize,
+    signed: SignedTransaction,
+    verdict: Verdict,
+    /// Whether some node may hold the transaction, whatever it answered.
+    may_be_held: bool,
+}
+
+/// The transactions of one shard, and the replicas that they have not been sent to.
+struct ShardSubmission<'a> {
+    route: Route<'a>,
+    submissions: Vec<Submission>,
+}
+
+fn build_query(min_height: Height, submissions: &[&mut Submission]) -> SubmitQuery {
+    let transactions = submissions.iter().map(|submission| submission.signed.clone()).collect();
+    SubmitQuery { min_height, transactions }
+}
+
+impl ShardSubmission<'_> {
+    /// Sends the undecided transactions to further replicas.
+    async fn send_undecided(&mut self, min_height: Height) {
+        let Self { route, submissions } = self;
+        let mut open = Vec::from_iter(
+            submissions
+                .iter_mut()
+                .filter(|submission| matches!(submission.verdict, Verdict::Undecided)),
+        );
+        let (mut accepted_by_peer, mut is_congested) = (Vec::new(), false);
+        while !open.is_empty() {
+            let reply = route.fetch_next_reply(&build_query(min_height, &open)).await;
+            for submission in &mut open {
+                submission.may_be_held = route.may_have_hidden_effect();
+            }
+            let Some(admissions) = reply else { break };
+            if admissions.len() != open.len() {
+                route.reject_reply();
+                continue;
+            }
+            is_congested =
+                admissions.iter().any(|admission| matches!(admission, Admission::Congested(_)))
+                    && route.confirm_congestion();
+            for (submission, admission) in std::mem::take(&mut open).into_iter().zip(admissions) {
+                match admission {
+                    Admission::Accepted => {
+                        submission.verdict = Verdict::Accepted;
+                        accepted_by_peer.extend((!route.is_local()).then_some(submission));
+                    }
+                    Admission::Invalid => submission.verdict = Verdict::Suspect,
+                    Admission::Congested(detail) => {
+                        let problem = Problem::new(ErrorCode::Congested, truncate_detail(&detail));
+                        submission.verdict = Verdict::Refused(problem);
+                        open.extend((!is_congested).then_some(submission));
+                    }
+                    Admission::Unavailable => open.push(submission),
+                }
+            }
+        }
+        // The replicas of a congested shard are already asked in random order.
+        if !accepted_by_peer.is_empty() && !is_congested {
+            route.shuffle_remaining_peers();
+            let query = build_query(min_height, &accepted_by_peer);
+            let _ = timeout(SECOND_COPY_TIMEOUT, route.fetch_next_reply(&query)).await;
+        }
+    }
+}
 
 impl Gateway {
     pub(crate) async fn submit_batch(
@@ -35,90 +118,99 @@ impl Gateway {
             let detail = format!("chain_id is {chain_id}, expected {}", self.spec.chain_id());
             return Err(Problem::new(ErrorCode::WrongChain, detail));
         }
-        let check_static_rules = |signed: &SignedTransaction| {
-            let error = validate_transaction(&self.spec, &signed.transaction).err()?;
-            Some(Err(Problem::new(ErrorCode::InvalidTransaction, error)))
-        };
-        let mut verdicts: Vec<Verdict> = transactions.iter().map(check_static_rules).collect();
-
-        let senders = transactions.iter().map(|signed| signed.transaction.from).enumerate();
-        let groups = self.group_by_shard(senders.filter(|(index, _)| verdicts[*index].is_none()));
         let known_height = self.chain.get_head_height().max(min_height.unwrap_or_default());
-        let submissions = join_all(groups.iter().map(|(&shard, indexes)| {
-            let transactions = indexes.iter().map(|&index| transactions[index].clone()).collect();
-            let min_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
-            self.submit_to_shard(shard, SubmitQuery { min_height, transactions })
-        }));
-        let mut has_lost_reply = vec![false; transactions.len()];
-        for (indexes, (shard_verdicts, is_lost)) in groups.values().zip(submissions.await) {
-            for (&index, verdict) in indexes.iter().zip(shard_verdicts) {
-                (verdicts[index], has_lost_reply[index]) = (verdict, is_lost);
+        let is_suspect = Box::pin(self.is_sender_suspect(&transactions)).await;
+        let groups = self
+            .group_by_shard(transactions.iter().map(|signed| signed.transaction.from).enumerate());
+        let prepare_submission = |index: usize| {
+            let signed = transactions[index].clone();
+            let verdict = match self.check_stateless_rules(&signed, known_height) {
+                Err(problem) => Verdict::Refused(problem),
+                Ok(()) if is_suspect => Verdict::Suspect,
+                Ok(()) => Verdict::Undecided,
+            };
+            Submission { index, signed, verdict, may_be_held: false }
+        };
+        let mut shards =
+            Vec::from_iter(groups.into_iter().map(|(shard, indexes)| ShardSubmission {
+                route: Route::new(self, shard),
+                submissions: indexes.into_iter().map(prepare_submission).collect(),
+            }));
+
+        // Each further pass uses up an attempt of some route.
+        let admission_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
+        let mut height = None;
+        loop {
+            join_all(shards.iter_mut().map(|shard| shard.send_undecided(admission_height))).await;
+            match Box::pin(self.examine_suspects(&mut shards, min_height)).await {
+                Some(examined_height) => height = examined_height,
+                None => break,
             }
         }
 
-        let refused = transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_none());
-        let refused: Vec<_> = refused.map(|(signed, _)| signed).collect();
-        let (height, explanations) = Box::pin(self.explain_refusals(&refused, min_height)).await;
-        let mut explanations = explanations.into_iter();
-
-        let results = transactions.iter().zip(verdicts).zip(has_lost_reply).map(
-            |((signed, verdict), is_lost)| {
-                let id = signed.transaction.compute_id(&chain_id);
-                match verdict
-                    .or_else(|| explanations.next())
-                    .expect("each refusal has an explanation")
-                {
-                    Ok(status) => BatchItem { id, status, error: None },
-                    Err(mut problem) => {
-                        // A replica whose reply was lost may have accepted what the next one refused.
-                        if is_lost && problem.disposition == Disposition::NotAccepted {
-                            problem.disposition = Disposition::Unknown;
-                        }
-                        BatchItem {
-                            id,
-                            status: TransactionState::Refused.into(),
-                            error: Some(problem),
-                        }
+        let mut results = vec![None; transactions.len()];
+        for ShardSubmission { route, submissions } in shards {
+            for Submission { index, signed, verdict, may_be_held } in submissions {
+                let result = match verdict {
+                    Verdict::Accepted => Ok(TransactionState::Accepted.into()),
+                    Verdict::Examined(result) => result,
+                    Verdict::Refused(problem) => Err(problem),
+                    Verdict::Undecided | Verdict::Suspect => Err(route.build_problem()),
+                };
+                let status = *result.as_ref().unwrap_or(&TransactionState::Refused.into());
+                let error = result.err().map(|problem| match problem.disposition {
+                    Disposition::NotAccepted if may_be_held => {
+                        Problem { disposition: Disposition::Unknown, ..problem }
                     }
-                }
-            },
-        );
-        Ok(BatchResponse { height, results: results.collect() })
+                    _ => problem,
+                });
+                let id = signed.transaction.compute_id(&chain_id);
+                results[index] = Some(BatchItem { id, status, error });
+            }
+        }
+        Ok(BatchResponse { height, results: results.into_iter().flatten().collect() })
     }
 
-    /// Returns a verdict per transaction, and whether any replica's reply was lost.
-    async fn submit_to_shard(
-        self: &Arc<Self>,
-        shard: ShardId,
-        query: SubmitQuery,
-    ) -> (Vec<Verdict>, bool) {
-        let mut admissions = vec![Admission::Unavailable; query.transactions.len()];
-        let mut route = Route::new(self, shard);
-        while admissions.contains(&Admission::Unavailable)
-            && let Some(reply) = route.fetch_next_reply(&query).await
-        {
-            if reply.len() != admissions.len() {
-                route.reject_reply();
-                continue;
-            }
-            let undecided = admissions
-                .iter_mut()
-                .zip(reply)
-                .filter(|(slot, _)| **slot == Admission::Unavailable);
-            undecided.for_each(|(slot, admission)| *slot = admission);
-        }
-        let (has_lost_reply, route_problem) = (route.has_lost_reply(), route.into_problem());
-        let verdicts = admissions.into_iter().map(|admission| match admission {
-            Admission::Accepted => Some(Ok(TransactionState::Accepted.into())),
-            Admission::Invalid => None,
-            Admission::ExpiryTooFar => {
+    fn check_stateless_rules(
+        &self,
+        signed: &SignedTransaction,
+        known_height: Height,
+    ) -> Result<(), Problem> {
+        validate_transaction(&self.spec, &signed.transaction)
+            .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
+        match validate_expiry(&self.spec, signed.transaction.expiry_height, known_height.next()) {
+            Err(TransactionError::ExpiryTooFar { .. }) => {
                 let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
-                let detail = format!("expiry_height must be at most max_expiry_blocks {max_expiry_blocks} above the next height");
-                Some(Err(Problem::new(ErrorCode::ExpiryTooFar, detail)))
+                let detail = format!(
+                    "expiry_height must be at most max_expiry_blocks {max_expiry_blocks} above the next height"
+                );
+                Err(Problem::new(ErrorCode::ExpiryTooFar, detail))
             }
-            Admission::Congested(detail) => Some(Err(Problem::new(ErrorCode::Congested, truncate_detail(&detail)))),
-            Admission::Unavailable => Some(Err(route_problem.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Examines the suspect transactions, if there are any, and returns the height of the results.
+    /// Those of earlier passes are examined again, so that all results describe that height.
+    async fn examine_suspects(
+        self: &Arc<Self>,
+        shards: &mut [ShardSubmission<'_>],
+        min_height: Option<Height>,
+    ) -> Option<Option<Height>> {
+        let mut selected =
+            Vec::from_iter(shards.iter_mut().flat_map(|shard| &mut shard.submissions));
+        selected.retain(|submission| {
+            matches!(submission.verdict, Verdict::Suspect | Verdict::Examined(_))
         });
-        (verdicts.collect(), has_lost_reply)
+        selected.iter().find(|submission| matches!(submission.verdict, Verdict::Suspect))?;
+        let transactions = Vec::from_iter(selected.iter().map(|submission| &submission.signed));
+        let (height, explanations) = self.explain_refusals(&transactions, min_height).await;
+        for (submission, explanation) in selected.into_iter().zip(explanations) {
+            submission.verdict = match explanation {
+                Ok(status) if status.state == TransactionState::Pending => Verdict::Undecided,
+                result => Verdict::Examined(result),
+            };
+        }
+        Some(height)
     }
 }

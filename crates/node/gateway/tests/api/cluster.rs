@@ -27,6 +27,10 @@ pub struct Network {
     pub mempool: Vec<Arc<VerifiedTransaction>>,
     /// Replaces the admission checks of every replica.
     pub admission_result: Option<Result<(), AdmissionError>>,
+    /// Replaces the admission checks of single nodes, which then queue nothing.
+    pub false_admissions: BTreeMap<usize, Result<(), AdmissionError>>,
+    /// The observers that validators can query.
+    pub connected_observers: Vec<usize>,
     pub barrier_height: Option<Height>,
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
@@ -37,6 +41,7 @@ pub struct Network {
 }
 
 struct TestBackend {
+    node: usize,
     spec: Arc<ChainSpec>,
     network: Arc<Mutex<Network>>,
     state: RwLock<(Height, BTreeMap<ShardId, ShardState>)>,
@@ -48,7 +53,8 @@ impl Backend for TestBackend {
         shard: ShardId,
         transactions: Vec<SignedTransaction>,
     ) -> BoxFuture<'_, Option<Vec<Result<(), AdmissionError>>>> {
-        if let Some(result) = self.network.lock().admission_result.clone() {
+        let false_admission = self.network.lock().false_admissions.get(&self.node).cloned();
+        if let Some(result) = false_admission.or(self.network.lock().admission_result.clone()) {
             return std::future::ready(Some(vec![result; transactions.len()])).boxed();
         }
         let (height, states) = &*self.state.read();
@@ -84,6 +90,15 @@ impl Backend for TestBackend {
 
     fn is_peer_connected(&self, peer: PeerId) -> bool {
         !self.network.lock().disconnected_nodes.contains(&peer.as_index())
+    }
+
+    fn list_connected_observers(&self) -> Vec<PeerId> {
+        let observers = &self.network.lock().connected_observers;
+        observers
+            .iter()
+            .filter(|&&node| node != self.node)
+            .map(|&node| PeerId(node as u16))
+            .collect()
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {
@@ -171,8 +186,12 @@ impl Cluster {
             store.get_shard(shard).unwrap().snapshots().write(&state.freeze()).unwrap();
         }
         let state = RwLock::new((self.ledger.ledger().height(), states));
-        let backend =
-            Arc::new(TestBackend { spec: spec.clone(), network: self.network.clone(), state });
+        let backend = Arc::new(TestBackend {
+            node: self.nodes.len(),
+            spec: spec.clone(),
+            network: self.network.clone(),
+            state,
+        });
         let setup = GatewaySetup {
             spec,
             backend: backend.clone(),
@@ -200,6 +219,16 @@ impl Cluster {
             _index_directory: index_directory,
         });
         self.nodes.len() - 1
+    }
+
+    /// Gives a paused node the current state without the chunks between, as a snapshot sync does.
+    pub fn skip_to_head(&mut self, node: usize) {
+        self.nodes[node].is_paused = false;
+        let (height, states) = &mut *self.nodes[node].backend.state.write();
+        *height = self.ledger.ledger().height();
+        for (shard, state) in states {
+            *state = self.ledger.states[shard.as_index()].clone();
+        }
     }
 
     /// Finalizes a block with `transactions` and the mempool, without chunks of `omitted_shards`.

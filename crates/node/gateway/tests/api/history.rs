@@ -10,7 +10,7 @@ use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
 
 use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
 
-const ACCOUNT: AccountId = AccountId(2);
+pub const ACCOUNT: AccountId = AccountId(2);
 
 /// Finalizes heights 2 to 5 with each kind of activity of [`ACCOUNT`].
 fn finalize_activity(cluster: &mut Cluster) {
@@ -39,7 +39,7 @@ fn finalize_activity(cluster: &mut Cluster) {
     cluster.finalize_block(&[ledger.sign_transfer(AccountId(4), ACCOUNT, 1, 0)], &[]);
 }
 
-async fn get_statement(
+pub async fn get_statement(
     cluster: &Cluster,
     node: usize,
     query: &str,
@@ -49,7 +49,7 @@ async fn get_statement(
         .await
 }
 
-async fn list_entries(cluster: &Cluster, node: usize, query: &str) -> Vec<StatementEntry> {
+pub async fn list_entries(cluster: &Cluster, node: usize, query: &str) -> Vec<StatementEntry> {
     let mut page = get_statement(cluster, node, query).await.unwrap();
     let mut entries = page.entries;
     while let Some(cursor) = page.next_cursor {
@@ -60,7 +60,7 @@ async fn list_entries(cluster: &Cluster, node: usize, query: &str) -> Vec<Statem
 }
 
 /// Reads a stream through `last_height`, or until its `problem` event.
-async fn read_events(
+pub async fn read_events(
     request: reqwest::RequestBuilder,
     last_height: u64,
 ) -> Result<Vec<LedgerEvent>, Problem> {
@@ -93,7 +93,7 @@ async fn read_events(
     }
 }
 
-fn request_events(cluster: &Cluster, node: usize, query: &str) -> reqwest::RequestBuilder {
+pub fn request_events(cluster: &Cluster, node: usize, query: &str) -> reqwest::RequestBuilder {
     cluster.client.get(cluster.format_url(node, &format!("{}?{query}", routes::EVENTS)))
 }
 
@@ -188,7 +188,8 @@ async fn reports_pruned_history_instead_of_skipping_it() {
             .prune(|height| height.0 > 2)
             .unwrap();
     }
-    let statement = get_statement(&cluster, OBSERVER, "").await.unwrap();
+    assert_eq!(get_error_code(get_statement(&cluster, OBSERVER, "").await), ErrorCode::NotRetained);
+    let statement = get_statement(&cluster, OBSERVER, "from_height=3").await.unwrap();
     assert_eq!((statement.from_height, statement.entries[0].balance), (Height(3), Amount(999_920)));
     for query in ["from_height=2", "cursor=2-0"] {
         assert_eq!(
@@ -222,7 +223,7 @@ async fn reports_not_retained_only_if_every_replica_does() {
         let problem = get_statement(&cluster, node, "from_height=2").await.unwrap_err();
         assert_eq!((problem.code, problem.retryable), (ErrorCode::HistoryUnavailable, true));
         cluster.network.lock().disconnected_nodes.clear();
-        assert_eq!(get_statement(&cluster, node, "from_height=2").await.unwrap().entries, expected);
+        assert_eq!(list_entries(&cluster, node, "from_height=2").await, expected);
     }
 }
 

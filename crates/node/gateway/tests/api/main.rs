@@ -1,11 +1,13 @@
 //! Tests of the HTTP API over sockets, with routing between nodes.
 
 mod cluster;
+mod coalitions;
 mod history;
 mod limits;
 mod past_reads;
 mod reads;
 mod requests;
+mod retention;
 mod routing;
 mod transactions;
 

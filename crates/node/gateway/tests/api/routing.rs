@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use basalt_api::{
-    AccountResponse, BlockResponse, ChunkResponse, Disposition, ErrorCode, Problem,
-    TransactionState, routes,
+    AccountResponse, BlockResponse, ChunkResponse, Disposition, ErrorCode, Problem, routes,
 };
 use basalt_mempool::AdmissionError;
 use basalt_types::encoding::{decode, encode};
@@ -81,25 +80,6 @@ async fn returns_the_true_answer_whichever_byte_of_a_reply_is_altered() {
 }
 
 #[tokio::test]
-async fn one_replica_cannot_make_an_executed_transaction_expire() {
-    let mut cluster = start_cluster();
-    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
-    cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
-    cluster.finalize_blocks(10);
-    let absent_without_chunks = Ok::<_, Problem>((vec![true], Vec::<u8>::new()));
-    replace_replies(&cluster, 0, Some(encode(&absent_without_chunks)));
-    assert_eq!(
-        cluster.get_transaction(OBSERVER, &transfer, "").await.unwrap().status.state,
-        TransactionState::Credited
-    );
-    cluster.network.lock().disconnected_nodes.extend([2, 4]);
-    assert_eq!(
-        get_error_code(cluster.get_transaction(OBSERVER, &transfer, "").await),
-        ErrorCode::HistoryUnavailable
-    );
-}
-
-#[tokio::test]
 async fn does_not_pass_on_a_rejection_from_a_replica() {
     let cluster = start_cluster();
     replace_replies_with_error(&cluster, &[0, 2, 4], ErrorCode::NonceUsed);
@@ -114,7 +94,9 @@ async fn does_not_pass_on_a_rejection_from_a_replica() {
 #[tokio::test]
 async fn reports_an_unknown_outcome_if_a_refusal_follows_a_lost_reply() {
     let cluster = start_cluster();
-    replace_replies(&cluster, 0, None);
+    let acceptance = encode(&Ok::<_, Problem>(vec![0_u8]));
+    let drop_acceptance = move |reply| (reply != acceptance).then_some(reply);
+    cluster.network.lock().reply_faults.insert(0, Arc::new(drop_acceptance));
     replace_replies_with_error(&cluster, &[2, 4], ErrorCode::Overloaded);
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
     let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
@@ -147,12 +129,15 @@ async fn answers_arbitrary_peer_queries_without_panicking() {
 }
 
 #[tokio::test]
-async fn fails_over_from_an_unavailable_replica_but_not_from_a_congested_one() {
+async fn asks_every_replica_of_a_congested_shard_only_once() {
     let cluster = start_cluster();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    // Each count includes one read of the sender's account.
     let cases = [
-        (AdmissionError::Overloaded, ErrorCode::Congested, 1),
-        (AdmissionError::Unavailable, ErrorCode::ShardUnavailable, 3),
+        (AdmissionError::Overloaded, ErrorCode::Congested, 4),
+        (AdmissionError::Overloaded, ErrorCode::Congested, 2),
+        (AdmissionError::Overloaded, ErrorCode::Congested, 2),
+        (AdmissionError::Unavailable, ErrorCode::ShardUnavailable, 4),
     ];
     for (error, expected_code, expected_query_count) in cases {
         cluster.network.lock().admission_result = Some(Err(error));

@@ -272,14 +272,10 @@ async fn lagging_replica_does_not_call_a_new_key_or_a_new_sender_wrong() {
             get_error_code(cluster.submit_transaction(0, &transfer, "min_height=1").await),
             ErrorCode::NodeBehind
         );
-        assert_eq!(
-            get_error_code(cluster.submit_transaction(OBSERVER, &transfer, "").await),
-            ErrorCode::NodeBehind
-        );
-        assert_eq!(
-            cluster.submit_transaction(2, &transfer, "").await.unwrap().status.state,
-            Accepted
-        );
+        for node in [OBSERVER, 2] {
+            let response = cluster.submit_transaction(node, &transfer, "").await.unwrap();
+            assert_eq!(response.status.state, Accepted);
+        }
     }
 }
 

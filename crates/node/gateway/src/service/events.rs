@@ -1,0 +1,133 @@
+//! Event streams. Each event from another node is verified against its chunk. That node is trusted
+//! for listing every event.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use basalt_api::{
+    Cursor, EventKind, HeightRange, LedgerEvent, OperationJson, Problem, TransactionStatus,
+};
+use basalt_types::{AccountId, ChainSpec, Height, Operation, Outcome, ShardId};
+use tokio::time::{Instant, sleep};
+
+use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
+use crate::{Gateway, routing::Route};
+
+/// Time without progress after which a stream ends with its latest error.
+const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Limits the gap that `problem` names, if any, to the `required` heights, and states it in the detail.
+pub(super) fn describe_gap(
+    mut problem: Problem,
+    shard: ShardId,
+    required: RangeInclusive<Height>,
+) -> Problem {
+    let Some(gap) = problem.missing_heights.take() else { return problem };
+    let (first, last) = (gap.first.max(*required.start()), gap.last.min(*required.end()));
+    if first <= last {
+        let nodes = if problem.retryable { "available node" } else { "replica" };
+        problem.detail = format!(
+            "no {nodes} retains heights {first} through {last} of shard {shard}; from_height {} starts after them",
+            last.next()
+        );
+        problem.missing_heights = Some(Box::new(HeightRange { first, last }));
+    }
+    problem
+}
+
+impl ChunkEvent {
+    pub(crate) fn to_ledger_event(&self, spec: &ChainSpec) -> LedgerEvent {
+        let Self { cursor, account, is_credit, ref transaction, outcome } = *self;
+        let kind = match (outcome, &transaction.operation) {
+            _ if is_credit => EventKind::Credit,
+            (Outcome::Declined(_), _) => EventKind::Declined,
+            (Outcome::Opened(_), _) => EventKind::AccountOpened,
+            (Outcome::Applied, Operation::Transfer { .. }) => EventKind::Debit,
+            (Outcome::Applied, _) => EventKind::KeyRotated,
+        };
+        let status = TransactionStatus::from_outcome(outcome, false, cursor.height, None);
+        LedgerEvent {
+            cursor,
+            height: cursor.height,
+            kind,
+            account,
+            id: transaction.compute_id(spec.chain_id()),
+            from: transaction.from,
+            operation: OperationJson::from_operation(spec, &transaction.operation),
+            decline_reason: status.decline_reason,
+            opened_account: status.opened_account,
+        }
+    }
+}
+
+/// A reader's position in the finalized log. The reader pulls pages, so no queue can overflow: a
+/// slow reader only falls behind, until it leaves the retained range and gets `not_retained`.
+pub(crate) struct EventSource {
+    pub gateway: Arc<Gateway>,
+    pub shard: ShardId,
+    pub account: Option<AccountId>,
+    pub cursor: Cursor,
+}
+
+impl EventSource {
+    /// Advances the cursor, and returns the events that it passed.
+    pub async fn fetch_next_page(&mut self) -> Result<Vec<ChunkEvent>, Problem> {
+        let deadline = Instant::now() + STREAM_STALL_TIMEOUT;
+        loop {
+            match self.try_fetch_page().await {
+                Err(problem) if problem.retryable && Instant::now() < deadline => {
+                    sleep(STREAM_RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the cursor's height, if the cursor is after every event of that height.
+    pub fn get_completed_height(&self) -> Option<Height> {
+        (self.cursor == Cursor::from_height_end(self.cursor.height)).then_some(self.cursor.height)
+    }
+
+    async fn try_fetch_page(&mut self) -> Result<Vec<ChunkEvent>, Problem> {
+        let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
+        let view = self.gateway.chain.wait_for_head(next_height, STREAM_STALL_TIMEOUT).await?.view;
+        let chunk_height = view.get_chunk_height(self.shard);
+        let (after, chunk_end) = (self.cursor, Cursor::from_height_end(chunk_height));
+        let (mut events, mut through) = (Vec::new(), chunk_end);
+        if after < chunk_end && chunk_height > Height(0) {
+            let query = EventsQuery { account: self.account, after, chunk_height };
+            let reply = self.fetch_reply(&query).await?;
+            (events, through) = (reply.events, reply.through);
+        }
+        self.cursor =
+            if through == chunk_end { Cursor::from_height_end(view.height()) } else { through };
+        Ok(events)
+    }
+
+    async fn fetch_reply(&self, query: &EventsQuery) -> Result<EventsReply, Problem> {
+        let (after, chunk_end) = (query.after, Cursor::from_height_end(query.chunk_height));
+        let is_ordered = |reply: &EventsReply| {
+            let cursors = reply.events.iter().map(|event| event.cursor);
+            after < reply.through
+                && [after]
+                    .into_iter()
+                    .chain(cursors.clone())
+                    .is_sorted_by(|left, right| left < right)
+                && cursors.chain([reply.through, chunk_end]).is_sorted()
+        };
+        let mut route = Route::new(&self.gateway, self.shard);
+        while let Some(reply) = route.fetch_next_reply(query).await {
+            let events = reply.events.iter().collect();
+            if is_ordered(&reply) && self.gateway.verify_events(&route, self.account, events).await
+            {
+                return Ok(reply);
+            }
+            route.reject_reply();
+        }
+        Err(describe_gap(
+            route.build_problem(),
+            self.shard,
+            get_resume_height(after)..=query.chunk_height,
+        ))
+    }
+}

@@ -1,0 +1,197 @@
+//! The search for the executions of transactions on the replicas of one shard.
+//!
+//! Another node must prove each execution. Its claim of absence is enough for `pending`, but a final
+//! answer rests only on this node's own index, or on the chunks of the whole validity window.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use basalt_api::Problem;
+use basalt_trie::compute_root;
+use basalt_types::{Height, ShardId, TransactionId};
+
+use crate::index::{Execution, Lookup};
+use crate::replica::{OutcomesQuery, ProvedChunk};
+use crate::{Gateway, chain_view::BlockView, routing::Route};
+
+/// The absences that the caller turns into final answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Confirmation {
+    ExpiredOnly,
+    EveryAbsence,
+}
+
+/// What the replicas of one shard know about some of its transactions.
+pub(super) struct ShardLookups {
+    /// Has no entry for an unknown transaction.
+    executions: HashMap<TransactionId, Option<Execution>>,
+    /// The verified proofs of the executions.
+    pub proved_chunks: Vec<ProvedChunk>,
+    /// Why a transaction is unknown.
+    problem: Problem,
+}
+
+impl ShardLookups {
+    /// Returns the execution of `id`, or `None` if it is absent.
+    pub fn get_execution(&self, id: &TransactionId) -> Result<Option<Execution>, Problem> {
+        self.executions.get(id).copied().ok_or_else(|| self.problem.clone())
+    }
+
+    fn add_executions(&mut self, gateway: &Gateway, chunks: Vec<ProvedChunk>) {
+        for ProvedChunk { height, transactions, .. } in &chunks {
+            for (index, transaction, outcome) in transactions {
+                let execution = Execution::new(
+                    *height,
+                    *index,
+                    transaction,
+                    *outcome,
+                    gateway.spec.shard_count(),
+                );
+                let id = transaction.compute_id(gateway.spec.chain_id());
+                self.executions.insert(id, Some(execution));
+            }
+        }
+        self.proved_chunks.extend(chunks);
+    }
+}
+
+impl Gateway {
+    /// Returns a lookup for each of `ids`, without the cost of proofs if the local index has them.
+    pub(super) async fn find_transactions(
+        self: &Arc<Self>,
+        shard: ShardId,
+        ids: Arc<[TransactionId]>,
+        view: &BlockView,
+        confirmation: Confirmation,
+    ) -> Vec<Result<Option<Execution>, Problem>> {
+        let local = self.search_local_index(shard, ids.clone(), view.get_chunk_height(shard)).await;
+        let mut route = Route::new(self, shard);
+        let lookups = local.unwrap_or_else(|problem| {
+            route.skip_local_replica(problem);
+            vec![Lookup::Unknown; ids.len()]
+        });
+        let unknown = ids.iter().zip(&lookups).filter(|(_, lookup)| **lookup == Lookup::Unknown);
+        let unknown_ids = unknown.map(|(id, _)| *id).collect();
+        let found = self.search_replicas(route, unknown_ids, view, confirmation).await;
+        let results = ids.iter().zip(lookups).map(|(id, lookup)| match lookup {
+            Lookup::Executed(execution) => Ok(Some(execution)),
+            Lookup::Absent => Ok(None),
+            Lookup::Unknown => found.get_execution(id),
+        });
+        results.collect()
+    }
+
+    /// Asks one replica after another until each of `ids` is proved or absent.
+    pub(super) async fn search_replicas(
+        self: &Arc<Self>,
+        mut route: Route<'_>,
+        ids: Vec<TransactionId>,
+        view: &BlockView,
+        confirmation: Confirmation,
+    ) -> ShardLookups {
+        let shard = route.shard;
+        let mut query = OutcomesQuery { chunk_height: view.get_chunk_height(shard), ids };
+        let (executions, problem) = (HashMap::new(), route.build_problem());
+        let mut found = ShardLookups { executions, proved_chunks: Vec::new(), problem };
+        let mut scan_problem = None;
+        while !query.ids.is_empty()
+            && let Some(reply) = route.fetch_next_reply(&query).await
+        {
+            if !route.is_local() {
+                match self.verify_outcomes(shard, &query, &reply.chunks).await {
+                    Ok(true) => {}
+                    Ok(false) => {
+                        route.reject_reply();
+                        continue;
+                    }
+                    Err(problem) => {
+                        route.record_problem(problem);
+                        continue;
+                    }
+                }
+            }
+            let mut unproved_ids = Vec::new();
+            for (id, _) in query.ids.iter().zip(reply.is_absent).filter(|(_, is_absent)| *is_absent)
+            {
+                let is_final =
+                    confirmation == Confirmation::EveryAbsence || id.expiry_height <= view.height();
+                if is_final && !route.is_local() {
+                    unproved_ids.push(*id);
+                } else {
+                    found.executions.insert(*id, None);
+                }
+            }
+            if !unproved_ids.is_empty() && scan_problem.is_none() {
+                match Box::pin(self.scan_validity_windows(shard, &unproved_ids, query.chunk_height))
+                    .await
+                {
+                    Ok(chunks) => {
+                        found.executions.extend(unproved_ids.iter().map(|id| (*id, None)));
+                        found.add_executions(self, chunks);
+                        if unproved_ids.iter().any(|id| found.executions[id].is_some()) {
+                            route.reject_reply();
+                        }
+                    }
+                    Err(problem) => {
+                        scan_problem = Some(Problem { missing_heights: None, ..problem })
+                    }
+                }
+            }
+            found.add_executions(self, reply.chunks);
+            if let Some(problem) = reply.problem {
+                route.record_problem(problem);
+            }
+            query.ids.retain(|id| !found.executions.contains_key(id));
+        }
+        ShardLookups { problem: scan_problem.unwrap_or_else(|| route.build_problem()), ..found }
+    }
+
+    async fn search_local_index(
+        &self,
+        shard: ShardId,
+        ids: Arc<[TransactionId]>,
+        chunk_height: Height,
+    ) -> Result<Vec<Lookup>, Problem> {
+        let Some(replica) = self.replicas.get(&shard) else {
+            return Ok(vec![Lookup::Unknown; ids.len()]);
+        };
+        replica.wait_for_index(chunk_height).await?;
+        let index = replica.index.clone();
+        self.limits
+            .disk_reads
+            .run_blocking(move || Ok(index.find_transactions(&ids, chunk_height)))
+            .await
+    }
+
+    /// Returns whether `chunks` have only transactions of `query`, each once, and match this node's
+    /// finalized headers.
+    async fn verify_outcomes(
+        self: &Arc<Self>,
+        shard: ShardId,
+        query: &OutcomesQuery,
+        chunks: &[ProvedChunk],
+    ) -> Result<bool, Problem> {
+        let mut unproved: HashSet<_> = query.ids.iter().copied().collect();
+        for ProvedChunk { height, transactions, proof } in chunks {
+            if transactions.is_empty() || !(Height(1)..=query.chunk_height).contains(height) {
+                return Ok(false);
+            }
+            let mut leaves = Vec::with_capacity(transactions.len());
+            for (index, transaction, outcome) in transactions {
+                let id = transaction.compute_id(self.spec.chain_id());
+                if !unproved.remove(&id) {
+                    return Ok(false);
+                }
+                leaves.push((*index, outcome.compute_leaf_hash(&id.hash)));
+            }
+            let block = self.load_block(*height).await?.block;
+            if block.body.find_chunk(shard).is_none_or(|chunk| {
+                compute_root(chunk.header.transaction_count, &leaves, proof)
+                    != Ok(chunk.header.outcomes_root)
+            }) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,172 @@
+//! Statements. A page comes from whichever replica or archive has its heights.
+//!
+//! Each entry from another node is verified against its chunk. That node is trusted for the
+//! balances, and for listing every entry.
+
+use std::sync::Arc;
+
+use basalt_api::limits::{DEFAULT_STATEMENT_ENTRIES, MAX_STATEMENT_ENTRIES};
+use basalt_api::{
+    Cursor, Direction, ErrorCode, Problem, StatementEntry, StatementOrder, StatementResponse,
+    get_currency_code,
+};
+use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation};
+
+use super::events::describe_gap;
+use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
+use crate::{Gateway, routing::Route};
+
+/// Maximum number of replicas' ranges and gaps between the head and a page.
+const MAX_HISTORY_RANGES: usize = 32;
+
+impl Gateway {
+    pub(crate) async fn read_statement(
+        self: &Arc<Self>,
+        account: AccountId,
+        parameters: basalt_api::StatementQuery,
+    ) -> Result<StatementResponse, Problem> {
+        let (view, shard) =
+            (self.select_head(parameters.min_height).await?.view, self.spec.get_shard(account));
+        self.check_account_exists(account, &view)?;
+        // A replica below the cursor would omit entries from a descending page.
+        let view = match parameters.cursor.filter(|cursor| cursor.height > view.height()) {
+            Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
+            None => view,
+        };
+        let from_height = parameters.from_height.unwrap_or_default().max(Height(1));
+        let mut query = StatementQuery {
+            account,
+            min_chunk_height: view.get_chunk_height(shard),
+            from_height,
+            cursor: parameters.cursor,
+            order: parameters.order.unwrap_or_default(),
+            limit: parameters.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES),
+            anchor: None,
+        };
+        let mut height = view.height();
+        for _ in 0..MAX_HISTORY_RANGES {
+            let reply = match self.fetch_statement_reply(&query).await {
+                Ok(reply) => reply,
+                Err(problem) => {
+                    let last_height = query.anchor.as_ref().map_or(height, |anchor| anchor.height);
+                    let problem =
+                        describe_gap(problem, shard, query.get_first_height()..=last_height);
+                    query.anchor =
+                        Some(Box::pin(self.find_anchor_below_gap(&query, problem)).await?);
+                    continue;
+                }
+            };
+            height = height.max(reply.last_height);
+            if reply.lower_anchor.is_some() {
+                query.anchor = reply.lower_anchor;
+                continue;
+            }
+            // The entries above an anchor are on another node.
+            let anchor = query.anchor.filter(|_| query.order == StatementOrder::Ascending);
+            let next_cursor =
+                reply.next_cursor.or(anchor.map(|anchor| Cursor::from_height_end(anchor.height)));
+            let entries = reply.entries.iter();
+            let entries = entries
+                .filter_map(|(event, balance)| build_statement_entry(&self.spec, event, *balance))
+                .collect();
+            return Ok(StatementResponse { account, height, from_height, entries, next_cursor });
+        }
+        let detail = format!("the history of shard {shard} has over {MAX_HISTORY_RANGES} ranges");
+        Err(Problem::new(ErrorCode::HistoryUnavailable, detail))
+    }
+
+    async fn fetch_statement_reply(
+        self: &Arc<Self>,
+        query: &StatementQuery,
+    ) -> Result<StatementReply, Problem> {
+        let mut route = Route::new(self, self.spec.get_shard(query.account));
+        while let Some(reply) = route.fetch_next_reply(query).await {
+            // A false height would make the client's later requests fail.
+            if self.select_head(Some(reply.last_height)).await.is_err() {
+                continue;
+            }
+            let events = reply.entries.iter().map(|(event, _)| event).collect();
+            if is_well_formed(query, &reply)
+                && self.verify_events(&route, Some(query.account), events).await
+            {
+                return Ok(reply);
+            }
+            route.reject_reply();
+        }
+        Err(route.build_problem())
+    }
+
+    /// Returns the proved balances just below the gap that `problem` names, if the page starts
+    /// there or lower. Otherwise it returns `problem`.
+    async fn find_anchor_below_gap(
+        self: &Arc<Self>,
+        query: &StatementQuery,
+        problem: Problem,
+    ) -> Result<Anchor, Problem> {
+        let Some(gap) =
+            problem.missing_heights.as_ref().filter(|gap| query.starts_below(gap.first))
+        else {
+            return Err(problem);
+        };
+        let read_anchor = async {
+            let view = self.load_view(gap.first.saturating_sub(1)).await?;
+            self.check_account_exists(query.account, &view)?;
+            let (view, proof) = self.fetch_account(query.account, view, false).await?;
+            Ok(Anchor { height: view.height(), balances: proof.account.balances })
+        };
+        read_anchor.await.map_err(|cause: Problem| if cause.retryable { cause } else { problem })
+    }
+}
+
+/// Returns whether `reply` advances in the order of `query`, and stays within its heights.
+fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
+    let has_expected_height = match &query.anchor {
+        Some(anchor) => reply.last_height == anchor.height,
+        None => reply.last_height >= query.min_chunk_height,
+    };
+    let mut cursors = Vec::from_iter(reply.entries.iter().map(|(event, _)| event.cursor));
+    let last_cursor = cursors.last().copied();
+    cursors.extend(reply.next_cursor.filter(|cursor| Some(*cursor) != last_cursor));
+    if query.order == StatementOrder::Descending {
+        cursors.reverse();
+    }
+    let heights = query.get_first_height()..=reply.last_height;
+    has_expected_height
+        && reply.entries.len() <= MAX_STATEMENT_ENTRIES as usize
+        && reply.entries.iter().all(|(event, _)| event.outcome == basalt_types::Outcome::Applied)
+        && reply
+            .lower_anchor
+            .as_ref()
+            .is_none_or(|anchor| (*heights.start()..*heights.end()).contains(&anchor.height))
+        && cursors.is_sorted_by(|left, right| left < right)
+        && cursors
+            .iter()
+            .all(|&cursor| query.is_after_cursor(cursor) && heights.contains(&cursor.height))
+}
+
+fn build_statement_entry(
+    spec: &ChainSpec,
+    event: &ChunkEvent,
+    balance: Amount,
+) -> Option<StatementEntry> {
+    let Operation::Transfer { to, currency, amount, ref reference } = event.transaction.operation
+    else {
+        return None;
+    };
+    let (direction, counterparty) = if event.is_credit {
+        (Direction::Credit, event.transaction.from)
+    } else {
+        (Direction::Debit, to)
+    };
+    Some(StatementEntry {
+        cursor: event.cursor,
+        height: event.cursor.height,
+        id: event.transaction.compute_id(spec.chain_id()),
+        direction,
+        counterparty,
+        currency: get_currency_code(spec, currency),
+        amount,
+        reference: reference.to_string(),
+        balance,
+    })
+}

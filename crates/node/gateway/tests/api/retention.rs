@@ -1,0 +1,172 @@
+//! Answers when the nodes retain different parts of the history, and ids that match nothing.
+
+use std::ops::RangeInclusive;
+
+use basalt_api::TransactionState::{Credited, Expired, Unknown};
+use basalt_api::{
+    Disposition, ErrorCode, Problem, StatementResponse, StatusResponse, TransactionResponse, routes,
+};
+use basalt_types::{AccountId, Operation, SecretKey, ShardId};
+
+use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
+use crate::{Cluster, OBSERVER, get_error_code, send_request, start_cluster};
+
+/// Finalizes each of `heights` with one debit of [`ACCOUNT`].
+fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
+    for height in heights {
+        cluster.finalize_block(
+            &[cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), height, height)],
+            &[],
+        );
+    }
+}
+
+/// Deletes the chunks of shard 0 through the even `last_height` on all its validators.
+pub fn prune_replicas(cluster: &Cluster, last_height: u64) {
+    for node in [0, 2, 4] {
+        let chunks = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().chunks();
+        chunks.prune(|height| height.0 > last_height).unwrap();
+    }
+}
+
+fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
+    let gap = problem.missing_heights.unwrap();
+    assert!(problem.detail.contains(&format!("heights {} through {}", gap.first, gap.last)));
+    (problem.code, gap.first.0..=gap.last.0)
+}
+
+#[tokio::test]
+async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
+    let mut cluster = start_cluster();
+    let archive = cluster.add_node(None, &[ShardId(0)]);
+    cluster.network.lock().connected_observers = vec![OBSERVER, archive];
+    finalize_debits(&mut cluster, 2..=6);
+    cluster.nodes[archive].is_paused = true;
+    finalize_debits(&mut cluster, 7..=10);
+    let synced_node = cluster.add_node(None, &[ShardId(0)]);
+    finalize_debits(&mut cluster, 11..=12);
+    let expected = list_entries(&cluster, 0, "").await;
+    assert_eq!(
+        (expected.len(), list_entries(&cluster, synced_node, "").await),
+        (11, expected.clone())
+    );
+
+    // The archive has heights 2 to 6, the validators 7 to 12, and the synced node 11 and 12.
+    prune_replicas(&cluster, 6);
+    let reversed = Vec::from_iter(expected.iter().rev().cloned());
+    let filters =
+        ["shard=0", &format!("account={ACCOUNT}")].map(|filter| format!("{filter}&from_height=2"));
+    for node in [0, OBSERVER, synced_node] {
+        for limit in [2, 100] {
+            let query = format!("from_height=2&limit={limit}");
+            assert_eq!(list_entries(&cluster, node, &query).await, expected);
+            assert_eq!(
+                list_entries(&cluster, node, &format!("{query}&order=descending")).await,
+                reversed
+            );
+        }
+        for (filter, expected_count) in filters.iter().zip([22, 11]) {
+            let events = read_events(request_events(&cluster, node, filter), 12).await.unwrap();
+            assert_eq!(events.len(), expected_count);
+        }
+    }
+
+    // The archive skips to height 12, as after a snapshot sync, and nobody has heights 7 and 8.
+    prune_replicas(&cluster, 8);
+    cluster.skip_to_head(archive);
+    finalize_debits(&mut cluster, 13..=13);
+    for node in [0, OBSERVER, archive] {
+        let problem = get_statement(&cluster, node, "").await.unwrap_err();
+        assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=1));
+        let page = get_statement(&cluster, node, "from_height=2").await.unwrap();
+        assert_eq!(page.entries, expected[..5]);
+        for query in
+            [&format!("cursor={}", page.next_cursor.unwrap()), "order=descending&cursor=9-0"]
+        {
+            let problem = get_statement(&cluster, node, query).await.unwrap_err();
+            assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 7..=8));
+        }
+        for filter in &filters {
+            let problem =
+                read_events(request_events(&cluster, node, filter), 13).await.unwrap_err();
+            assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 7..=8));
+        }
+    }
+}
+
+#[tokio::test]
+async fn needs_no_history_from_before_an_account_was_opened() {
+    let mut cluster = start_cluster();
+    cluster.finalize_blocks(3);
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    let opening =
+        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
+    cluster.finalize_block(&[opening], &[]);
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    cluster.finalize_blocks(3);
+    let path = routes::format_statement_path(AccountId(32));
+    prune_replicas(&cluster, 4);
+    let page: StatementResponse = cluster.get_json(OBSERVER, &path).await.unwrap();
+    assert_eq!((page.from_height.0, page.entries.len(), page.next_cursor), (1, 1, None));
+    prune_replicas(&cluster, 6);
+    let problem = cluster.get_json::<StatementResponse>(OBSERVER, &path).await.unwrap_err();
+    assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=6));
+}
+
+#[tokio::test]
+async fn answers_410_for_a_transfer_whose_history_is_pruned() {
+    let mut cluster = start_cluster();
+    let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
+    cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
+    cluster.finalize_blocks(12);
+    let synced_node = cluster.add_node(None, &[ShardId(0)]);
+    cluster.finalize_blocks(1);
+    prune_replicas(&cluster, 10);
+    for node in [0, OBSERVER, synced_node] {
+        let read = cluster.get_transaction(node, &transfer, "wait=credit").await;
+        for result in [read, cluster.submit_transaction(node, &transfer, "").await] {
+            match result {
+                Ok(response) => assert_eq!((node, response.status.state), (0, Credited)),
+                Err(problem) => {
+                    assert_eq!((problem.status, problem.disposition), (410, Disposition::Unknown))
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn never_calls_a_mistyped_id_expired() {
+    let mut cluster = start_cluster();
+    let transfers =
+        [0, 1].map(|nonce| cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, nonce));
+    cluster.finalize_block(&transfers[..1], &[]);
+    cluster.finalize_blocks(12);
+    let [paid_id, unsent_id] = transfers.map(|transfer| cluster.compute_id(&transfer).to_string());
+    let get_status = async |id: &str| {
+        let path = format!("{}/{id}?min_height=1", routes::TRANSACTIONS);
+        cluster
+            .get_json::<TransactionResponse>(0, &path)
+            .await
+            .map(|response| response.status.state)
+    };
+    for id in [&paid_id[..], &paid_id[..96]] {
+        assert_eq!(get_status(id).await, Ok(Credited));
+        for (index, digit) in id.char_indices() {
+            let digit = if digit == '3' { '4' } else { '3' };
+            let problem = get_status(&format!("{}{digit}{}", &id[..index], &id[index + 1..]))
+                .await
+                .unwrap_err();
+            assert!(problem.detail.contains("check the id"), "index={index} problem={problem}");
+        }
+    }
+    let body = serde_json::json!({"ids": [&paid_id[..96], &unsent_id[..96], unsent_id]});
+    let request =
+        cluster.client.post(cluster.format_url(0, routes::TRANSACTION_STATUS)).json(&body);
+    let response: StatusResponse = send_request(request).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(response.statuses.iter().map(|status| status.state)),
+        [Credited, Unknown, Expired]
+    );
+    assert_eq!(get_error_code(get_status(&unsent_id[..96]).await), ErrorCode::TransactionNotFound);
+}
