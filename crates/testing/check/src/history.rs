@@ -9,10 +9,11 @@ use crate::{
     CheckError, Report,
     listing::Listings,
     ordering::{Scope, TimedAnswer},
+    payment_id::{PaymentAnswer, PaymentAnswers, PaymentKey},
     record::{Record, RecordType, RequestKind, Response, read_records},
     report::require,
     transfer::Transfer,
-    values::{Account, Currency, Decimal, Hash, Height, Payment, TransactionId},
+    values::{Account, Currency, Decimal, Hash, Height, TransactionId},
 };
 
 #[derive(Deserialize)]
@@ -27,6 +28,8 @@ pub struct AccountRead {
 pub struct ShardHistory {
     /// The transfers whose sender is in the shard.
     pub transfers: FxHashMap<TransactionId, Transfer>,
+    /// The payment ids of those senders about which some answer made a claim.
+    pub payments: FxHashMap<PaymentKey, PaymentAnswers>,
     pub reads: Vec<AccountRead>,
 }
 
@@ -85,12 +88,17 @@ impl History {
         self.shards[shard].transfers.entry(id).or_default()
     }
 
+    fn add_payment_answer(&mut self, key: PaymentKey, answer: PaymentAnswer) {
+        if answer.has_claim() {
+            let shard = key.from.get_shard(self.shards.len());
+            self.shards[shard].payments.entry(key).or_default().answers.push(answer);
+        }
+    }
+
     fn add_request(&mut self, request: &Record) {
         self.request_count += 1;
         for transfer in &request.transfers {
-            let payment =
-                Payment { to: transfer.to, currency: transfer.currency, amount: transfer.amount.0 };
-            self.get_transfer(transfer.id).add_submission(payment);
+            self.get_transfer(transfer.id).add_submission(transfer.to_payment());
         }
     }
 
@@ -138,8 +146,29 @@ impl History {
                     return Err("the response does not have one status for each transaction");
                 }
                 let ids = request.transfers.iter().map(|transfer| &transfer.id).chain(&request.ids);
-                for (id, status) in ids.zip(response.statuses) {
+                for (index, (id, status)) in ids.zip(response.statuses).enumerate() {
+                    if let Some(transfer) = request.transfers.get(index)
+                        && let Some(payment_id) = transfer.payment_id
+                    {
+                        let (height, terms) = (response.height, Some(transfer.to_payment()));
+                        let key = PaymentKey { from: id.from, payment_id };
+                        self.add_payment_answer(key, PaymentAnswer { status, height, terms });
+                        if status.debit_height.is_some() {
+                            continue;
+                        }
+                    }
                     self.get_transfer(*id).add_status(id, status, response.height, report);
+                }
+            }
+            RequestKind::Payments => {
+                if response.payments.len() != request.payments.len() {
+                    return Err("the response does not have one status for each payment");
+                }
+                for (key, item) in request.payments.iter().zip(response.payments) {
+                    let terms = item.operation.and_then(|operation| operation.to_payment());
+                    let answer =
+                        PaymentAnswer { status: item.status, height: Some(height?), terms };
+                    self.add_payment_answer(*key, answer);
                 }
             }
             RequestKind::Account => {

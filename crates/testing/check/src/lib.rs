@@ -9,6 +9,7 @@ mod listing;
 mod network;
 mod options;
 mod ordering;
+mod payment_id;
 mod record;
 mod replay;
 mod report;

@@ -15,7 +15,11 @@ use serde::Deserialize;
 use crate::{
     CheckError,
     listing::{Event, StatementEntry},
-    values::{Account, Currency, Decimal, DeclineReason, Hash, Height, TransactionId},
+    payment_id::PaymentKey,
+    values::{
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, PaymentId,
+        TransactionId,
+    },
 };
 
 /// The file is parsed in segments of this size, extended to the end of a line.
@@ -33,6 +37,7 @@ pub enum RecordType {
 pub enum RequestKind {
     Submit,
     Status,
+    Payments,
     Account,
     Head,
     Block,
@@ -56,6 +61,8 @@ pub struct Record {
     pub transfers: Vec<SubmittedTransfer>,
     #[serde(default)]
     pub ids: Vec<TransactionId>,
+    #[serde(default)]
+    pub payments: Vec<PaymentKey>,
     pub account: Option<Account>,
     pub shard: Option<usize>,
     pub from_height: Option<Height>,
@@ -71,6 +78,20 @@ pub struct SubmittedTransfer {
     pub to: Account,
     pub currency: Currency,
     pub amount: Decimal,
+    pub payment_id: Option<PaymentId>,
+}
+
+impl SubmittedTransfer {
+    pub fn to_payment(&self) -> Payment {
+        Payment { to: self.to, currency: self.currency, amount: self.amount.0 }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct PaymentStatus {
+    #[serde(flatten)]
+    pub status: Status,
+    pub operation: Option<Operation>,
 }
 
 #[derive(Default, Deserialize)]
@@ -80,6 +101,7 @@ pub struct Response {
     pub hash: Option<Hash>,
     #[serde(alias = "results")]
     pub statuses: Vec<Status>,
+    pub payments: Vec<PaymentStatus>,
     pub balances: BTreeMap<Currency, Decimal>,
     pub entries: Vec<StatementEntry>,
     pub next_cursor: Option<String>,
@@ -111,14 +133,16 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Problem {
     pub disposition: Disposition,
-    code: Option<ErrorCode>,
+    pub code: Option<ErrorCode>,
     height: Option<Height>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum ErrorCode {
+pub enum ErrorCode {
     AccountNotFound,
+    PaymentConflict,
+    PaymentExpired,
     #[serde(other)]
     Other,
 }

@@ -15,10 +15,12 @@ use crate::{
     history::{AccountRead, ShardHistory},
     listing::{Entry, EntryKind, Subject},
     network::Network,
+    payment_id::{FirstUse, PaymentKey},
     report::require,
     transfer::Execution,
     values::{
-        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, TransactionId,
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, PaymentId,
+        TransactionId,
     },
 };
 
@@ -56,7 +58,8 @@ struct ExecutedTransaction {
 #[derive(Deserialize)]
 struct Transaction {
     from: Account,
-    nonce: Decimal,
+    nonce: Option<Decimal>,
+    payment_id: Option<PaymentId>,
     operation: Operation,
 }
 
@@ -129,7 +132,7 @@ struct ShardModel<'a> {
     shard_count: usize,
     history: &'a mut ShardHistory,
     balances: FxHashMap<(Account, Currency), Balance>,
-    used_nonces: FxHashSet<(Account, Decimal)>,
+    used_replay_keys: FxHashSet<(Account, Option<Decimal>, Option<PaymentId>)>,
     replay: ShardReplay,
 }
 
@@ -146,7 +149,7 @@ pub fn replay_shard(
         shard_count: network.get_shard_count(),
         history,
         balances: FxHashMap::default(),
-        used_nonces: FxHashSet::default(),
+        used_replay_keys: FxHashSet::default(),
         replay: ShardReplay { shard, ..ShardReplay::default() },
     };
     let get_header = |height| Some((height, chain.get_chunk_header(shard, height)?));
@@ -176,6 +179,10 @@ pub fn replay_shard(
         }
     }
     model.check_reads_below(chain.heights.end() + 1);
+    let ShardHistory { payments, transfers, .. } = model.history;
+    for (key, answers) in payments {
+        answers.check_first_use(key, *chain.heights.start(), transfers, report);
+    }
     model.replay.total_change = model.balances.values().map(|balance| balance.change).sum();
     Ok(model.replay)
 }
@@ -246,14 +253,14 @@ impl ShardModel<'_> {
 
     fn apply_transaction(&mut self, height: Height, executed: &ExecutedTransaction) {
         let ExecutedTransaction { id, decline_reason, .. } = *executed;
-        let Transaction { from, nonce, operation } = executed.transaction;
+        let Transaction { from, nonce, payment_id, operation } = executed.transaction;
         self.replay.transaction_count += 1;
         require!(
             self.report,
             P4,
-            self.used_nonces.insert((from, nonce)),
-            "{id:?} uses nonce {} of {from} again at height {height}",
-            nonce.0
+            nonce.is_some() != payment_id.is_some()
+                && self.used_replay_keys.insert((from, nonce, payment_id)),
+            "{id:?} at height {height} needs either an unused nonce or an unused payment_id, and has {nonce:?} and {payment_id:?}"
         );
         let is_valid = from == id.from
             && from.get_shard(self.shard_count) == self.replay.shard
@@ -265,6 +272,11 @@ impl ShardModel<'_> {
             "{id:?} has the wrong sender, shard or expiry at height {height}"
         );
         let payment = operation.to_payment();
+        if let Some(payment_id) = payment_id
+            && let Some(answers) = self.history.payments.get_mut(&PaymentKey { from, payment_id })
+        {
+            answers.first_use.get_or_insert(FirstUse { id, height, terms: payment });
+        }
         let kind = match (decline_reason, payment) {
             (Some(_), _) => EntryKind::Declined,
             (None, Some(_)) => EntryKind::Debit,

@@ -60,6 +60,10 @@ pub fn run_check(options: &CheckOptions) -> Result<Report, CheckError> {
     history.shards.par_iter().flat_map_iter(|shard| &shard.transfers).for_each(|(id, transfer)| {
         transfer.check_answers(id, shard_count, &report);
     });
+    let payments = history.shards.iter().flat_map(|shard| &shard.payments);
+    payments.clone().for_each(|(key, answers)| answers.check_answers(key, &report));
+    let answer_count: usize = payments.map(|(_, answers)| answers.answers.len()).sum();
+    report.add_coverage(format!("payment ids: {answer_count} repeats, conflicts and look-ups"));
     match result {
         Err(error) if report.has_passed() => return Err(error),
         Err(error) => report.add_coverage(format!("stopped early: {error}")),

@@ -34,7 +34,7 @@ macro_rules! deserialize_from_text {
     )*};
 }
 
-deserialize_from_text!(Account, Currency, Decimal, Hash, TransactionId);
+deserialize_from_text!(Account, Currency, Decimal, Hash, PaymentId, TransactionId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Account(pub u64);
@@ -131,6 +131,22 @@ impl ParseText for TransactionId {
 impl fmt::Debug for TransactionId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:016x}{:016x}{:?}", self.expiry_height, self.from.0, self.hash)
+    }
+}
+
+/// The bytes of a UUID.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct PaymentId([u8; 16]);
+
+impl ParseText for PaymentId {
+    fn parse_text(text: &str) -> Option<Self> {
+        const_hex::decode_to_array(text.replace('-', "")).ok().map(Self)
+    }
+}
+
+impl fmt::Debug for PaymentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&const_hex::encode(self.0))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Each test alters a correct chain or history and compares the set of violated promises.
 
 mod fixture;
+mod payment_ids;
 
 use basalt_check::Promise::{self, Listings, P1, P2, P3, P4, P5, P6};
 use fixture::*;
