@@ -83,6 +83,11 @@ fn log_event(event: &Event) {
         }
         Event::PeerBanned { peer, reason } => warn!(peer = peer.0, reason, "peer banned"),
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
+        Event::HistoryUnavailable { kind, shard, heights } => {
+            let (kind, shard) = (<&str>::from(kind), shard.map(|shard| shard.0));
+            let (first_height, last_height) = (heights.start().0, heights.end().0);
+            warn!(kind, shard, first_height, last_height, "no peer has supplied missing history");
+        }
         Event::SnapshotInstalled { shard, height } => {
             info!(shard = shard.0, height = height.0, "snapshot installed")
         }

@@ -31,3 +31,4 @@ pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
 };
 pub use recovery::{SILENT_BLOCK_COUNT, VotingState};
+pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};

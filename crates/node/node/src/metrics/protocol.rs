@@ -4,11 +4,12 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_mempool::AdmissionError;
-use basalt_protocol::{Event, NodeStatus};
+use basalt_protocol::{Event, HistoryStatus, NodeStatus};
 use basalt_types::FinalizedBlock;
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        family::Family,
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
     },
@@ -16,6 +17,8 @@ use prometheus_client::{
 };
 
 use super::{Labeled, jobs::create_duration_histogram, register_metric};
+
+type HistoryGauges = Family<[(&'static str, String); 2], Gauge>;
 
 /// Returns a histogram for times within a height, with 25 ms buckets up to 1.2 s.
 fn create_step_histogram() -> Histogram {
@@ -72,6 +75,9 @@ define_protocol_metrics! {
     accepted_transactions: Counter, "Submitted transactions that the mempool accepted";
     refused_transactions: Labeled<Counter>, "Submitted transactions that the mempool refused";
     undecodable_messages: Counter, "Peer messages that failed to decode";
+    history_first_height: HistoryGauges, "First height of the newest range of history without a gap";
+    history_missing_heights: HistoryGauges, "Heights that the node should retain and lacks";
+    corrupt_records: Counter, "Stored records that a read or the scrubber found corrupt";
     peer_bans: Counter, "Bans of peers that violated the protocol";
     installed_snapshots: Counter, "Snapshots downloaded from peers";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
@@ -82,6 +88,8 @@ impl ProtocolMetrics {
     pub fn record_event(&self, event: &Event) {
         let counter = match event {
             Event::BlockFinalized { block, head } => return self.record_block(block, head),
+            Event::HistorySurveyed(status) => return self.record_history(status),
+            Event::HistoryUnavailable { .. } => return,
             Event::Status(status) => return self.record_status(status),
             Event::StepReached { step, elapsed } => {
                 let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
@@ -147,6 +155,19 @@ impl ProtocolMetrics {
                 );
             }
         }
+    }
+
+    fn record_history(&self, status: &HistoryStatus) {
+        let shard = status.shard.map(|shard| shard.to_string()).unwrap_or_default();
+        let labels = &[("kind", <&str>::from(status.kind).into()), ("shard", shard)];
+        let first_height =
+            status.gaps.last().map_or(*status.heights.start(), |gap| gap.end().next());
+        self.history_first_height.get_or_create(labels).set(first_height.0 as i64);
+        let lengths =
+            status.gaps.iter().map(|gap| gap.end().next().count_blocks_since(*gap.start()));
+        self.history_missing_heights.get_or_create(labels).set(lengths.sum::<u64>() as i64);
+        self.corrupt_records
+            .inc_by(status.corrupt_record_count.saturating_sub(self.corrupt_records.get()));
     }
 
     pub fn record_readiness(&self, is_ready: bool) {

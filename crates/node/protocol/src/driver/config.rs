@@ -2,8 +2,11 @@
 
 use std::num::NonZeroU64;
 
-use basalt_types::ed25519::has_ifma;
+use basalt_types::{Height, ed25519::has_ifma};
 use serde::{Deserialize, Serialize};
+
+/// Of older snapshots, one in this many stays, as a starting point for historical reads.
+const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 
 /// The `[protocol]` table of a node's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,23 @@ impl Default for ProtocolConfig {
 }
 
 impl ProtocolConfig {
+    /// Returns the first height that a node with the head `head_height` keeps.
+    pub fn get_retention_start(&self, head_height: Height) -> Height {
+        if self.archive { Height(0) } else { head_height.saturating_sub(self.retention_blocks) }
+    }
+
+    /// Returns the length of the aligned windows of which pruning keeps the first snapshot each.
+    pub fn get_snapshot_window_blocks(&self) -> u64 {
+        let sparse_blocks =
+            self.snapshot_interval_blocks.get().saturating_mul(SPARSE_SNAPSHOT_RATIO);
+        sparse_blocks.min(self.retention_blocks / 2).max(1)
+    }
+
+    /// Returns the largest number of heights between two kept snapshots of a running shard.
+    pub(crate) fn get_max_snapshot_distance(&self) -> u64 {
+        self.get_snapshot_window_blocks().saturating_add(self.snapshot_interval_blocks.get())
+    }
+
     /// Returns the number of missing heights from which a checkpoint or snapshot replaces replay.
     pub(crate) fn get_max_replay_blocks(&self) -> u64 {
         if self.archive { u64::MAX } else { self.snapshot_interval_blocks.get().saturating_mul(4) }

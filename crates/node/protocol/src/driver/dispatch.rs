@@ -111,6 +111,9 @@ impl Node {
                     });
                 }
             }
+            (Message::History { shard, records }, Some(from)) => {
+                self.backfill.handle_records(context, &self.replicas, from, shard, records)
+            }
             (Message::SnapshotOffer { shard, summary }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
                     if context.chain.spec.get_replicas(shard).contains(&from) {

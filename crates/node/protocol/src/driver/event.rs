@@ -1,12 +1,12 @@
 //! What a node reports to indexes, metrics and logs.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_runtime::BuildError;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId};
 
-use crate::VotingState;
+use crate::{HistoryKind, HistoryStatus, VotingState};
 
 /// A report from the node.
 #[derive(Clone, Debug)]
@@ -39,6 +39,14 @@ pub enum Event {
     RollbackDetected,
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },
+    /// The node compared its store with the history that it should have.
+    HistorySurveyed(HistoryStatus),
+    /// No peer has supplied the missing records at `heights`. The node keeps asking.
+    HistoryUnavailable {
+        kind: HistoryKind,
+        shard: Option<ShardId>,
+        heights: RangeInclusive<Height>,
+    },
     /// A committee certified an invalid chunk. If it does not execute, the node stops following the
     /// shard.
     InvalidChunkFinalized { shard: ShardId, height: Height, reason: String },

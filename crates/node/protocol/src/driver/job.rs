@@ -11,7 +11,7 @@ use crate::Message;
 use crate::chunk::{DurableEndorsements, PreparedChunk, ValidatedChunk};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
 use crate::replica::job::ReplicaJobResult;
-use crate::sync::block_sync::VerifiedBlocks;
+use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
 
 /// Where a job runs.
 ///
@@ -103,6 +103,7 @@ pub(crate) enum JobResult {
         peer: PeerId,
         answer: Option<Message>,
     },
+    BackfillStepped(Option<ShardId>, StepResult),
     StorePruned,
 }
 

@@ -29,6 +29,9 @@ impl Node {
             JobResult::RequestServed { peer, answer } => {
                 self.server.finish_request(context, peer, answer)
             }
+            JobResult::BackfillStepped(shard, result) => {
+                self.backfill.finish_step(context, &mut self.replicas, shard, result)
+            }
             JobResult::StorePruned => self.retention.finish_pruning(),
         }
     }

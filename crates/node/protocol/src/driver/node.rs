@@ -14,8 +14,8 @@ use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
     Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
     VotingState, driver::context::Context, driver::early_messages::EarlyMessages,
-    peer::stall_detector::StallDetector, replica::Replica, sync::block_sync::BlockSync,
-    sync::retention::Retention, sync::server::Server,
+    peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
+    sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
 };
 
 /// The node is polled at least this often.
@@ -98,6 +98,7 @@ pub struct Node {
     pub(crate) read_barrier: ReadBarrier,
     pub(crate) block_sync: BlockSync,
     pub(crate) server: Server,
+    pub(crate) backfill: Backfill,
     pub(crate) retention: Retention,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The parts of the last reported status whose change triggers a new report.
@@ -134,6 +135,7 @@ impl Node {
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
             server: Server::default(),
+            backfill: Backfill::default(),
             retention: Retention::default(),
             reported_status: None,
             context,
@@ -232,6 +234,7 @@ impl Node {
             self.block_sync.poll(context);
         }
         self.read_barrier.poll(context);
+        self.backfill.poll(context, &self.replicas);
         self.retention.poll(context);
         self.write_ahead.poll(context);
         self.report_status();

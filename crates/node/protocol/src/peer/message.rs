@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{VotingState, WitnessPart};
+use crate::{HistoryRecords, HistoryRequest, VotingState, WitnessPart};
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
@@ -101,6 +101,8 @@ pub enum Request {
     SnapshotOffer { shard: ShardId },
     /// One part of the snapshot at `height`.
     SnapshotPart { shard: ShardId, height: Height, index: u32 },
+    /// Past records, for a backfill. An empty answer lets the requester move on to another peer.
+    History(HistoryRequest),
 }
 
 /// A validator's answer to [`Message::HeadQuery`].
@@ -158,6 +160,11 @@ pub enum Message {
         index: u32,
         bytes: Vec<u8>,
     },
+    /// Answers a [`Request::History`].
+    History {
+        shard: Option<ShardId>,
+        records: HistoryRecords,
+    },
     /// Asks a validator for an immediate reply, to measure its round trip and its clock.
     Ping {
         nonce: u64,
@@ -187,6 +194,7 @@ impl Message {
             Self::Blocks(_)
             | Self::Checkpoint { .. }
             | Self::ChunkHeaders(_)
+            | Self::History { .. }
             | Self::SnapshotOffer { .. }
             | Self::SnapshotPart { .. } => Priority::Sync,
         }

@@ -23,7 +23,6 @@ const MAX_ATTEMPT_COUNT: u32 = 60;
 /// The other replicas store their details at about the same time as this one.
 const FIRST_DELAY_MS: u32 = 100;
 const REQUEST_TIMEOUT_MS: u32 = 400;
-const SCAN_INTERVAL_BLOCKS: u64 = 16;
 
 struct IncompleteChunk {
     details: CreditDetails,
@@ -41,9 +40,6 @@ pub(crate) struct DetailsCollector {
     incomplete: BTreeMap<Height, IncompleteChunk>,
     missing: BTreeMap<BatchId, MissingBatch>,
     retry: Retry,
-    next_scan_height: Height,
-    /// Scans skip the chunks through this height, whose details no peer supplied.
-    abandoned_height: Height,
 }
 
 impl DetailsCollector {
@@ -53,35 +49,15 @@ impl DetailsCollector {
             incomplete: BTreeMap::new(),
             missing: BTreeMap::new(),
             retry: Retry::default(),
-            next_scan_height: Height(0),
-            abandoned_height: Height(0),
         }
     }
 
-    /// Periodically looks for stored chunks through `applied_height` that lack their details,
-    /// because an earlier process did not complete them or a read has found them corrupt.
-    pub(super) fn scan_store(&mut self, outbox: &mut Outbox, applied_height: Height) {
-        if applied_height < self.next_scan_height || !self.incomplete.is_empty() {
-            return;
+    /// Collects the details of `chunks`, which the backfill could not copy from another replica.
+    /// It ignores them while it has other work, and the backfill offers them again.
+    pub fn add_stored_chunks(&mut self, outbox: &mut Outbox, chunks: &[Chunk]) {
+        if self.incomplete.is_empty() {
+            chunks.iter().for_each(|chunk| self.add_chunk(outbox, chunk, |_| None));
         }
-        self.next_scan_height = applied_height.saturating_add(SCAN_INTERVAL_BLOCKS);
-        let floor =
-            applied_height.saturating_sub(MAX_INCOMPLETE_CHUNKS as u64).max(self.abandoned_height);
-        let (shard, heights) = (self.shard, floor.next()..applied_height.max(floor).next());
-        let work = move |store: &Store| {
-            let stored = get_shard_store(store, shard);
-            let mut chunks = Vec::new();
-            for height in stored.chunks().list_keys(heights) {
-                if !stored.credit_details().contains(&height)
-                    && let Some(mut chunk) = stored.chunks().get(&height)?
-                {
-                    chunk.body.transactions = Vec::new();
-                    chunks.push(chunk);
-                }
-            }
-            Ok(ReplicaJobResult::MissingDetailsFound(chunks))
-        };
-        spawn_replica_job(outbox, shard, Lane::ShardDisk, "find_missing_details", work);
     }
 
     pub(super) fn is_missing(&self, id: BatchId) -> bool {
@@ -169,9 +145,7 @@ impl DetailsCollector {
     }
 
     fn abandon_oldest(&mut self) {
-        let oldest = std::iter::from_fn(|| self.incomplete.pop_first()).take(MAX_REQUEST_ITEMS);
-        self.abandoned_height =
-            oldest.map(|(height, _)| height).fold(self.abandoned_height, Height::max);
+        (0..MAX_REQUEST_ITEMS).for_each(|_| drop(self.incomplete.pop_first()));
         self.missing.retain(|_, batch| self.incomplete.contains_key(&batch.applied_height));
     }
 

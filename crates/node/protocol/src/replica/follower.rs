@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_runtime::{FrozenState, ShardState};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{
-    ChainSpec, Chunk, ChunkHeader, ChunkPointer, Hash, Height, ShardId, ValidatorId,
+    ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, ShardId, ValidatorId,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
@@ -86,7 +86,7 @@ impl Follower {
         self.position.map(|position| position.view_height)
     }
 
-    pub(super) fn get_applied_height(&self) -> Option<Height> {
+    pub fn get_applied_height(&self) -> Option<Height> {
         self.position.map(|position| position.chunk.height)
     }
 
@@ -97,14 +97,19 @@ impl Follower {
         })
     }
 
-    /// Returns whether replaying chunks is impossible, failing or too slow.
+    /// Returns whether the requests for the next chunks remain unanswered.
+    pub fn is_replay_failing(&self) -> bool {
+        self.retry.attempt_count.max(self.headers.retry.attempt_count) > MAX_REPLAY_ATTEMPTS
+    }
+
+    /// Returns whether replaying chunks is impossible, failing or too slow. The backfill later
+    /// fetches the chunks that a snapshot skips.
     pub(super) fn needs_snapshot(&self, chain: &HeightContext) -> bool {
         let target_height = self.headers.get_head_summary(chain).last_chunk.height;
         self.get_applied_height().is_none_or(|height| {
-            let is_failing = self.retry.attempt_count.max(self.headers.retry.attempt_count)
-                > MAX_REPLAY_ATTEMPTS;
             let block_count = target_height.count_blocks_since(height);
-            block_count > chain.config.get_max_replay_blocks() || (block_count > 0 && is_failing)
+            block_count > chain.config.get_max_replay_blocks()
+                || (block_count > 0 && self.is_replay_failing())
         })
     }
 
@@ -280,6 +285,9 @@ fn apply_chunks(
                 }
             };
         stored.chunks().put(height, &chunk)?;
+        if chunk.body.incoming.is_empty() {
+            stored.credit_details().put(height, &CreditDetails::default())?;
+        }
         let transaction_hashes = update.transaction_hashes().into();
         let mut guard = view.write();
         let view = guard.as_mut().expect(HAS_STATE);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use basalt_runtime::ShardState;
 use basalt_store::{Store, StoreError};
-use basalt_types::{Chunk, CreditDetails, Height, ShardId, ValidatorId};
+use basalt_types::{CreditDetails, Height, ShardId, ValidatorId};
 
 use super::follower::{AppliedChunks, Position};
 use super::{Replica, ingress::Verification};
@@ -21,8 +21,6 @@ pub(crate) enum ReplicaJobResult {
     ChunksSynced {
         view_height: Height,
     },
-    /// Stored chunks that lack their credit details.
-    MissingDetailsFound(Vec<Chunk>),
     DetailsWritten {
         height: Height,
         details: Arc<CreditDetails>,
@@ -66,11 +64,6 @@ impl Replica {
             }
             ReplicaJobResult::ChunksSynced { view_height } => {
                 self.follower.durable_height = Some(view_height)
-            }
-            ReplicaJobResult::MissingDetailsFound(chunks) => {
-                for chunk in &chunks {
-                    self.details.add_chunk(&mut context.outbox, chunk, |_| None);
-                }
             }
             ReplicaJobResult::DetailsWritten { height, details } => {
                 let event = Event::CreditDetailsStored { shard: self.shard, height, details };

@@ -108,9 +108,6 @@ impl Replica {
         self.follower.poll(context);
         self.snapshots.poll(context, &mut self.follower);
         self.receipts.poll(context);
-        if let Some(applied_height) = self.follower.get_applied_height() {
-            self.details.scan_store(&mut context.outbox, applied_height);
-        }
         self.details.poll(context);
         self.ingress.poll(context, &self.follower, self.planner.lead_time());
     }

@@ -31,6 +31,8 @@ struct Download {
     /// Distinguishes the jobs of this download from those of abandoned ones.
     id: u64,
     summary: ShardSummary,
+    /// Whether the snapshot only serves reads at past heights, and so is not installed.
+    is_backfill: bool,
     /// `None` until the store has listed them.
     missing_indexes: Option<Vec<u32>>,
     /// The source and time of each request, or `None` while the part is being written.
@@ -69,7 +71,9 @@ impl Snapshots {
     }
 
     pub(super) fn write_snapshot(&mut self, outbox: &mut Outbox, frozen: FrozenState) {
-        if self.download.is_some() || std::mem::replace(&mut self.is_busy, true) {
+        if self.download.as_ref().is_some_and(|download| !download.is_backfill)
+            || std::mem::replace(&mut self.is_busy, true)
+        {
             return;
         }
         self.written_height = frozen.summary().last_chunk.height;
@@ -158,8 +162,11 @@ impl Snapshots {
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &mut Follower) {
         if let Some(download) = &mut self.download {
-            let is_obsolete =
-                follower.get_applied_height() >= Some(download.summary.last_chunk.height);
+            let is_obsolete = if download.is_backfill {
+                follower.needs_snapshot(&context.chain)
+            } else {
+                follower.get_applied_height() >= Some(download.summary.last_chunk.height)
+            };
             if is_obsolete {
                 self.download = None;
             } else if download.has_failed(&mut context.timers) {
@@ -183,7 +190,9 @@ impl Snapshots {
         if self.offer_retry.attempt_count > 1
             && let Some(summary) = self.choose_offer(context, follower)
         {
-            return self.start_download(context, summary);
+            let offers = self.offers.iter().filter(|(_, offer)| **offer == summary);
+            let sources = offers.map(|(&source, _)| source).collect();
+            return self.start_download(context, summary, sources, false);
         }
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
             let replicas = context.chain.spec.get_replicas(self.shard).to_vec();
@@ -233,15 +242,36 @@ impl Snapshots {
         }
     }
 
-    fn start_download(&mut self, context: &mut Context, summary: ShardSummary) {
+    /// Downloads the old snapshot with the authentic `summary`. Returns false if other work is active.
+    pub fn start_backfill(
+        &mut self,
+        context: &mut Context,
+        source: ValidatorId,
+        summary: ShardSummary,
+    ) -> bool {
+        let is_idle =
+            self.download.is_none() && !self.is_busy && self.offer_retry.attempt_count == 0;
+        if is_idle {
+            self.start_download(context, summary, vec![source], true);
+        }
+        is_idle
+    }
+
+    fn start_download(
+        &mut self,
+        context: &mut Context,
+        summary: ShardSummary,
+        sources: Vec<ValidatorId>,
+        is_backfill: bool,
+    ) {
         self.download_count += 1;
         let (shard, id) = (self.shard, self.download_count);
-        let sources = self.offers.iter().filter(|(_, offer)| **offer == summary);
-        let timeout_counts = sources.map(|(&source, _)| (source, 0)).collect();
+        let timeout_counts = sources.into_iter().map(|source| (source, 0)).collect();
         let (in_flight, progressed_at) = (BTreeMap::new(), context.timers.now());
         self.download = Some(Download {
             id,
             summary,
+            is_backfill,
             missing_indexes: None,
             in_flight,
             timeout_counts,
@@ -267,6 +297,9 @@ impl Snapshots {
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
             stored.snapshots().finish(height)?;
+            if download.is_backfill {
+                return Ok(ReplicaJobResult::SnapshotWritten);
+            }
             stored.load_state(&spec, height).map(ReplicaJobResult::SnapshotLoaded)
         };
         spawn_replica_job(&mut context.outbox, shard, Lane::Maintenance, "load_snapshot", work);
@@ -299,7 +332,8 @@ impl Download {
         let min_timeout_count = self.timeout_counts.values().min();
         let sources =
             self.timeout_counts.iter().filter(|(_, count)| Some(*count) == min_timeout_count);
-        while self.in_flight.len() < MAX_PARTS_IN_FLIGHT
+        let max_in_flight = if self.is_backfill { 1 } else { MAX_PARTS_IN_FLIGHT };
+        while self.in_flight.len() < max_in_flight
             && let Some(source) = context.choose_peer(sources.clone().map(|(&source, _)| source), 0)
             && let Some(index) = missing_indexes.pop()
         {

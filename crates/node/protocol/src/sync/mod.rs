@@ -1,5 +1,6 @@
 //! Fetching, serving and pruning of finalized data.
 
+pub(crate) mod backfill;
 pub(crate) mod block_sync;
 pub(crate) mod retention;
 pub(crate) mod server;

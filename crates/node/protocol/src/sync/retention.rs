@@ -14,8 +14,6 @@ const PRUNE_INTERVAL_BLOCKS: u64 = 16;
 const MIN_ENDORSED_RETENTION_BLOCKS: u64 = 64;
 /// The newest snapshots serve restarts and peers' downloads.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
-/// Of older snapshots, one in this many stays, as a starting point for historical reads.
-const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Retention {
@@ -58,16 +56,20 @@ fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Resu
             || pending_chunks.contains(&(pointer.height, shard))
     })?;
 
-    let retention_start = head.height().saturating_sub(if config.archive {
-        u64::MAX
-    } else {
-        config.retention_blocks
-    });
+    // The marker keeps one start without the setting from deleting the only copy of the history.
+    if config.archive {
+        store.mark_archive()?;
+    }
+    let retention_start =
+        if store.is_archive()? { Height(0) } else { config.get_retention_start(head.height()) };
     let mut first_needed = retention_start;
     for shard in spec.iter_shards() {
         let Some(stored) = store.get_shard(shard) else { continue };
         let Some(base_height) = prune_snapshots(stored, retention_start, config)? else { continue };
-        let first_height = base_height.min(retention_start);
+        // Without an early enough snapshot, the backfill needs the chunks that follow a peer's.
+        let first_height = Some(base_height)
+            .filter(|&height| height <= retention_start)
+            .unwrap_or(retention_start.saturating_sub(config.get_max_snapshot_distance()));
         stored
             .chunks()
             .prune(|&height| height >= first_height || pending_chunks.contains(&(height, shard)))?;
@@ -95,8 +97,7 @@ fn prune_snapshots(
         .map(|summary| summary.last_chunk.height)
         .collect();
     let (older, recent) = heights.split_at(heights.len().saturating_sub(RECENT_SNAPSHOT_COUNT));
-    let sparse_blocks = config.snapshot_interval_blocks.get().saturating_mul(SPARSE_SNAPSHOT_RATIO);
-    let window_blocks = sparse_blocks.min(config.retention_blocks / 2).max(1);
+    let window_blocks = config.get_snapshot_window_blocks();
     let mut kept = older.to_vec();
     kept.dedup_by_key(|height| height.0 / window_blocks);
     let sparse_count = kept.len();

@@ -11,6 +11,7 @@ use basalt_types::{
 };
 use borsh::BorshSerialize;
 
+use super::backfill::{MAX_HISTORY_RECORDS, read_history};
 use crate::driver::job::JobResult;
 use crate::{Lane, Message, Request, driver::context::Context};
 
@@ -47,6 +48,7 @@ impl Server {
             Request::ChunkHeaders { newest, floor, .. } => {
                 newest.height.count_blocks_since(*floor).min(MAX_REQUEST_ITEMS as u64) as usize
             }
+            Request::History(_) => MAX_HISTORY_RECORDS,
             _ => 1,
         };
         if item_count > MAX_REQUEST_ITEMS
@@ -138,6 +140,10 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
                 heights.into_iter().map(|height| read_applied_receipts(store, shard, height));
             collect_answer(lists, |lists| Message::Receipts(lists.concat()))
         }
+        Request::History(request) => {
+            let shard = request.shard;
+            Ok(read_history(store, request)?.map(|records| Message::History { shard, records }))
+        }
         Request::SnapshotOffer { shard } => {
             let summary =
                 store.get_shard(shard).and_then(|stored| stored.snapshots().list_complete().pop());
@@ -152,9 +158,16 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
 }
 
 fn collect_answer<T: BorshSerialize>(
-    mut results: impl Iterator<Item = Result<T, StoreError>>,
+    results: impl Iterator<Item = Result<T, StoreError>>,
     build_message: impl FnOnce(Vec<T>) -> Message,
 ) -> Answer {
+    collect_items(results).map(|items| (!items.is_empty()).then(|| build_message(items)))
+}
+
+/// Reads as many of `results` as fit one answer.
+pub(super) fn collect_items<T: BorshSerialize>(
+    mut results: impl Iterator<Item = Result<T, StoreError>>,
+) -> Result<Vec<T>, StoreError> {
     let (mut items, mut byte_count) = (Vec::new(), 0);
     while byte_count < MAX_ANSWER_BYTES
         && let Some(item) = results.next().transpose()?
@@ -162,7 +175,7 @@ fn collect_answer<T: BorshSerialize>(
         byte_count += count_encoded_bytes(&item);
         items.push(item);
     }
-    Ok((!items.is_empty()).then(|| build_message(items)))
+    Ok(items)
 }
 
 fn read_blocks(store: &Store, first_height: Height, min_skipped_blocks: u64) -> Answer {

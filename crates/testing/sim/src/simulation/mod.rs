@@ -2,6 +2,7 @@
 
 mod clients;
 mod faults;
+mod history;
 mod machine;
 mod network;
 mod progress;

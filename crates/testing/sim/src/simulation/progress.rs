@@ -122,7 +122,7 @@ impl Simulation {
         require!(hash.is_none(), "accepted transaction {hash:?} is not executed");
         let request = self.find_unanswered_request();
         require!(request.is_none(), "request {request:?} has no answer");
-        Ok(())
+        self.check_history()
     }
 
     fn check_node(&self, node: PeerId, min_height: Height) -> Result<(), String> {

@@ -5,6 +5,7 @@ mod clocks;
 mod congestion;
 mod delivery;
 mod flooding;
+mod history;
 mod mutation;
 mod planning;
 mod recovery;

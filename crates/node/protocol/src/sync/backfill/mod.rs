@@ -1,0 +1,211 @@
+//! Keeps the history that a node claims complete: its retention window, or all of it on an archive.
+//!
+//! The chain and each stored shard have one task. A task alternates between a disk job, which
+//! stores the last answer, scrubs and looks for gaps, and one request to a random peer. Gaps from a
+//! snapshot, a checkpoint, a restore and corruption are all repaired in this way.
+//!
+//! The current height never waits for a task: jobs run on [`Lane::Maintenance`] and write to their
+//! own segments, and answers have the lowest priority.
+
+mod records;
+mod step;
+mod survey;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use basalt_types::{Height, ShardId, ValidatorId};
+
+pub use self::records::{HistoryKind, HistoryRecords, HistoryRequest};
+pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
+pub(crate) use self::step::StepResult;
+pub use self::survey::HistoryStatus;
+use self::{step::Step, survey::Scope};
+use crate::driver::{context::Context, job::JobResult};
+use crate::{Event, Lane, Message, Request, replica::Replica};
+
+/// Time between a task's requests while they succeed. An answer has about 1 MiB at most.
+const REQUEST_INTERVAL_MS: u32 = 250;
+/// Time between the steps of a task that lacks nothing, or whose requests keep failing.
+const IDLE_INTERVAL_MS: u32 = 1000;
+/// Time between the surveys of such a task.
+const SURVEY_INTERVAL_MS: u32 = 5000;
+/// Number of requests without progress after which a task slows down.
+const MAX_FAST_ATTEMPTS: u32 = 8;
+const REQUEST_TIMEOUT_MS: u32 = 1000;
+/// Failures multiply the timeout by up to this factor, so that slow links make progress.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// Number of tasks that may await an answer at once, which bounds the rate of an archive.
+const MAX_PENDING_REQUESTS: usize = 8;
+
+enum Phase {
+    /// A job is running.
+    Working,
+    /// The next request, or the next job if nothing is missing, starts at this time.
+    Waiting(Duration),
+    Requesting {
+        peer: ValidatorId,
+        request: HistoryRequest,
+        deadline: Duration,
+    },
+}
+
+struct Task {
+    phase: Phase,
+    /// The requests for everything that the last survey found missing.
+    requests: Vec<HistoryRequest>,
+    /// Advances with each failure, so that an unavailable range does not block the others.
+    request_index: usize,
+    /// Number of requests since the last stored record.
+    failure_count: u32,
+    next_survey_at: Duration,
+    /// Chunks without credit details are inspected from below this height, or from the newest.
+    inspected_height: Option<Height>,
+    /// The end of the range in the last [`Event::HistoryUnavailable`].
+    reported_height: Option<Height>,
+}
+
+/// The tasks, by shard. `None` is the chain.
+#[derive(Default)]
+pub(crate) struct Backfill(BTreeMap<Option<ShardId>, Task>);
+
+type Replicas = BTreeMap<ShardId, Replica>;
+
+impl Backfill {
+    pub fn poll(&mut self, context: &mut Context, replicas: &Replicas) {
+        let is_requesting = |task: &&Task| matches!(task.phase, Phase::Requesting { .. });
+        let mut pending_count = self.0.values().filter(is_requesting).count();
+        for shard in [None].into_iter().chain(replicas.keys().copied().map(Some)) {
+            let task = self.0.entry(shard).or_insert_with(Task::new);
+            let (Phase::Waiting(deadline) | Phase::Requesting { deadline, .. }) = task.phase else {
+                continue;
+            };
+            if context.timers.poll_deadline(deadline).is_pending() {
+                continue;
+            }
+            if matches!(task.phase, Phase::Waiting(_))
+                && pending_count < MAX_PENDING_REQUESTS
+                && task.send_request(context, shard).is_some()
+            {
+                pending_count += 1;
+            } else {
+                task.start_step(context, Scope::new(&context.chain, replicas, shard), None);
+            }
+        }
+    }
+
+    pub fn handle_records(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        from: ValidatorId,
+        shard: Option<ShardId>,
+        records: HistoryRecords,
+    ) {
+        if let Some(task) = self.0.get_mut(&shard)
+            && matches!(task.phase, Phase::Requesting { peer, .. } if peer == from)
+        {
+            let scope = Scope::new(&context.chain, replicas, shard);
+            task.start_step(context, scope, Some(records));
+        }
+    }
+
+    pub fn finish_step(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        shard: Option<ShardId>,
+        result: StepResult,
+    ) {
+        let task = self.0.get_mut(&shard).expect("the task has started the job");
+        let mut has_progressed = result.stored_count > 0;
+        if let Some(replica) = shard.and_then(|shard| replicas.get_mut(&shard)) {
+            replica.details.add_stored_chunks(&mut context.outbox, &result.incomplete_chunks);
+            has_progressed |= result.snapshot.is_some_and(|(source, summary)| {
+                replica.snapshots.start_backfill(context, source, summary)
+            });
+        }
+        task.inspected_height = result.inspected_height;
+        if has_progressed || task.requests.is_empty() {
+            task.failure_count = 0;
+        } else if result.had_request {
+            task.failure_count = task.failure_count.wrapping_add(1);
+            task.request_index += 1;
+        }
+        if let Some(survey) = result.survey {
+            task.requests = survey.requests;
+            task.next_survey_at = context.timers.compute_deadline(SURVEY_INTERVAL_MS);
+            task.report_statuses(context, survey.statuses, survey.is_replay_failing);
+        }
+        let is_surveying = context.timers.has_passed(task.next_survey_at);
+        let delay_ms =
+            if task.is_active() || is_surveying { REQUEST_INTERVAL_MS } else { IDLE_INTERVAL_MS };
+        task.phase = Phase::Waiting(context.timers.compute_deadline(delay_ms));
+    }
+}
+
+impl Task {
+    fn new() -> Self {
+        Self {
+            phase: Phase::Waiting(Duration::ZERO),
+            requests: Vec::new(),
+            request_index: 0,
+            failure_count: 0,
+            next_survey_at: Duration::ZERO,
+            inspected_height: None,
+            reported_height: None,
+        }
+    }
+
+    fn is_active(&self) -> bool {
+        !self.requests.is_empty() && self.failure_count < MAX_FAST_ATTEMPTS
+    }
+
+    /// Returns `None` if nothing is missing or no peer can be asked.
+    fn send_request(&mut self, context: &mut Context, shard: Option<ShardId>) -> Option<()> {
+        self.request_index = self.request_index.checked_rem(self.requests.len())?;
+        let request = self.requests[self.request_index].clone();
+        let peer = match shard {
+            Some(shard) => context.choose_replica(shard, self.failure_count)?,
+            None => {
+                context.choose_peer(context.chain.spec.iter_validators(), self.failure_count)?
+            }
+        };
+        context.send([peer], Message::Request(Request::History(request.clone())));
+        let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);
+        let deadline = context.timers.compute_deadline(timeout_ms);
+        self.phase = Phase::Requesting { peer, request, deadline };
+        Some(())
+    }
+
+    fn start_step(&mut self, context: &mut Context, scope: Scope, records: Option<HistoryRecords>) {
+        let request = match std::mem::replace(&mut self.phase, Phase::Working) {
+            Phase::Requesting { peer, request, .. } => Some((peer, request)),
+            Phase::Working | Phase::Waiting(_) => None,
+        };
+        let should_survey = self.is_active() || context.timers.has_passed(self.next_survey_at);
+        let (shard, inspected_height) = (scope.shard, self.inspected_height);
+        let step = Step { scope, request, records, should_survey, inspected_height };
+        context.outbox.spawn_job(Lane::Maintenance, "backfill_history", move |store| {
+            Ok(JobResult::BackfillStepped(shard, step.run_job(store)?))
+        });
+    }
+
+    fn report_statuses(
+        &mut self,
+        context: &mut Context,
+        statuses: Vec<HistoryStatus>,
+        is_replay_failing: bool,
+    ) {
+        let newest_gap =
+            statuses.iter().find_map(|status| Some((status, status.gaps.last()?.clone())));
+        if let Some((&HistoryStatus { kind, shard, .. }, heights)) = newest_gap
+            && (is_replay_failing || self.failure_count >= MAX_FAST_ATTEMPTS)
+            && self.reported_height.replace(*heights.end()) != Some(*heights.end())
+        {
+            context.outbox.report_event(Event::HistoryUnavailable { kind, shard, heights });
+        }
+        for status in statuses {
+            context.outbox.report_event(Event::HistorySurveyed(status));
+        }
+    }
+}

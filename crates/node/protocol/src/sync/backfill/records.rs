@@ -1,0 +1,94 @@
+//! Requests for ranges of history, and their answers.
+
+use std::collections::BTreeMap;
+
+use basalt_store::{RecordLog, Store, StoreError};
+use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardId, ShardSummary};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::sync::server::collect_items;
+
+/// Maximum number of ranges in a request, and of records in an answer.
+pub(crate) const MAX_HISTORY_RECORDS: usize = 32;
+
+/// A kind of record of the history.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum HistoryKind {
+    Blocks,
+    Checkpoints,
+    Chunks,
+    CreditDetails,
+    Snapshots,
+}
+
+/// Asks for the newest records that a peer has in some ranges of heights.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryRequest {
+    /// The kind of the records.
+    pub kind: HistoryKind,
+    /// `None` for blocks and checkpoints.
+    pub shard: Option<ShardId>,
+    /// The first and the last height of each range, newest range first.
+    pub ranges: Vec<(Height, Height)>,
+}
+
+impl HistoryRequest {
+    pub(super) fn contains_height(&self, height: Height) -> bool {
+        self.ranges.iter().any(|&(first, last)| (first..=last).contains(&height))
+    }
+
+    fn read_records<V: BorshSerialize + BorshDeserialize>(
+        &self,
+        log: &RecordLog<Height, V>,
+    ) -> Result<BTreeMap<Height, V>, StoreError> {
+        let heights =
+            self.ranges.iter().flat_map(|&(first, last)| log.iter_keys_descending(first..=last));
+        let read_record = |height| Some(log.get(&height).transpose()?.map(|value| (height, value)));
+        Ok(collect_items(heights.take(MAX_HISTORY_RECORDS).filter_map(read_record))?
+            .into_iter()
+            .collect())
+    }
+}
+
+/// The unverified answer to a [`HistoryRequest`]. It is empty if the peer has none of the records.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum HistoryRecords {
+    Blocks(BTreeMap<Height, FinalizedBlock>),
+    Checkpoints(BTreeMap<Height, Vec<u8>>),
+    Chunks(BTreeMap<Height, Chunk>),
+    CreditDetails(BTreeMap<Height, CreditDetails>),
+    /// The parts are requested separately.
+    Snapshot(Option<Box<ShardSummary>>),
+}
+
+/// Answers `request`, unless this node does not store its shard.
+pub(crate) fn read_history(
+    store: &Store,
+    mut request: HistoryRequest,
+) -> Result<Option<HistoryRecords>, StoreError> {
+    request.ranges.truncate(MAX_HISTORY_RECORDS);
+    Ok(Some(match (request.kind, request.shard.and_then(|shard| store.get_shard(shard))) {
+        (HistoryKind::Blocks, _) => HistoryRecords::Blocks(request.read_records(store.blocks())?),
+        (HistoryKind::Checkpoints, _) => {
+            HistoryRecords::Checkpoints(request.read_records(store.checkpoints())?)
+        }
+        (_, None) => return Ok(None),
+        (HistoryKind::Chunks, Some(stored)) => {
+            HistoryRecords::Chunks(request.read_records(stored.chunks())?)
+        }
+        (HistoryKind::CreditDetails, Some(stored)) => {
+            HistoryRecords::CreditDetails(request.read_records(stored.credit_details())?)
+        }
+        (HistoryKind::Snapshots, Some(stored)) => {
+            let mut summaries = stored.snapshots().list_complete().into_iter();
+            let summary =
+                summaries.rfind(|summary| request.contains_height(summary.last_chunk.height));
+            HistoryRecords::Snapshot(summary.map(Box::new))
+        }
+    }))
+}

@@ -1,0 +1,212 @@
+//! The disk job of a backfill task.
+//!
+//! A block is authenticated by its commit, and every other record by stored records. A record that
+//! fails is dropped without a ban, because the local record that proves it may be missing too.
+
+use std::collections::BTreeMap;
+
+use basalt_chain::ChainHead;
+use basalt_runtime::{LedgerState, compute_details_hash};
+use basalt_store::{RecordLog, Result, ShardStore, Store};
+use basalt_types::{
+    Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Height, ShardSummary, ValidatorId,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::survey::{Scope, Survey};
+use super::{HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS};
+
+pub(super) struct Step {
+    pub scope: Scope,
+    /// The request that preceded this step, and its recipient.
+    pub request: Option<(ValidatorId, HistoryRequest)>,
+    /// The answer, unless the request timed out.
+    pub records: Option<HistoryRecords>,
+    pub should_survey: bool,
+    pub inspected_height: Option<Height>,
+}
+
+#[derive(Default)]
+pub(crate) struct StepResult {
+    pub(super) had_request: bool,
+    pub(super) stored_count: usize,
+    /// An authentic snapshot that the store lacks, and the peer that offers it.
+    pub(super) snapshot: Option<(ValidatorId, ShardSummary)>,
+    /// Chunks, without their transactions, whose credit details a replica did not supply.
+    pub(super) incomplete_chunks: Vec<Chunk>,
+    pub(super) inspected_height: Option<Height>,
+    pub(super) survey: Option<Survey>,
+}
+
+impl Step {
+    pub fn run_job(self, store: &Store) -> Result<StepResult> {
+        let Self { scope, request, records, should_survey, inspected_height } = self;
+        let stored = scope.shard.and_then(|shard| store.get_shard(shard));
+        let had_request = request.is_some();
+        let mut result = StepResult { had_request, inspected_height, ..StepResult::default() };
+        if let Some((peer, request)) = &request {
+            let verifier = Verifier { head: &scope.head, store, request };
+            match (records, stored) {
+                (Some(HistoryRecords::Snapshot(Some(summary))), Some(stored)) => {
+                    let is_useful = verifier.is_missing_snapshot(stored, &summary)?;
+                    result.snapshot = is_useful.then_some((*peer, *summary));
+                }
+                (Some(records), _) => {
+                    result.stored_count = verifier.store_answer(stored, records)?
+                }
+                (None, _) => {}
+            }
+            if let Some(stored) = stored
+                && (request.kind, result.stored_count) == (HistoryKind::CreditDetails, 0)
+            {
+                result.inspect_chunks(&scope, stored)?;
+            }
+        }
+        match stored {
+            _ if result.stored_count > 0 => {}
+            Some(stored) => stored.scrub_records()?,
+            None => {
+                store.blocks().scrub_records().and_then(|()| store.checkpoints().scrub_records())?
+            }
+        }
+        if should_survey || result.stored_count > 0 {
+            result.survey = scope.survey_store(store)?;
+        }
+        Ok(result)
+    }
+}
+
+impl StepResult {
+    /// Reads the next chunks that lack credit details. A chunk without incoming batches needs only
+    /// an empty record, and the details of the others can be derived from their source shards.
+    fn inspect_chunks(&mut self, scope: &Scope, stored: &ShardStore) -> Result<()> {
+        let end = self.inspected_height.unwrap_or(Height(u64::MAX));
+        let gaps = scope.list_detail_gaps(stored).into_iter();
+        let heights = gaps.flat_map(|gap| gap.start().0..gap.end().next().min(end).0).map(Height);
+        let heights: Vec<_> = heights.rev().take(MAX_HISTORY_RECORDS).collect();
+        self.inspected_height = heights.get(MAX_HISTORY_RECORDS - 1).copied();
+        let mut empty_details = BTreeMap::new();
+        for height in heights {
+            let Some(mut chunk) = stored.chunks().get(&height)? else { continue };
+            if chunk.body.incoming.is_empty() {
+                empty_details.insert(height, CreditDetails::default());
+            } else {
+                chunk.body.transactions = Vec::new();
+                self.incomplete_chunks.push(chunk);
+            }
+        }
+        self.stored_count = stored.credit_details().backfill_records(empty_details)?;
+        Ok(())
+    }
+}
+
+/// Authenticates and stores the answer to `request`.
+struct Verifier<'a> {
+    head: &'a ChainHead,
+    store: &'a Store,
+    request: &'a HistoryRequest,
+}
+
+impl Verifier<'_> {
+    /// Returns the number of stored records.
+    fn store_answer(&self, stored: Option<&ShardStore>, records: HistoryRecords) -> Result<usize> {
+        let (store, spec) = (self.store, self.head.spec());
+        match (records, stored) {
+            (HistoryRecords::Blocks(records), None) => self.store_records(
+                store.blocks(),
+                records,
+                |height, FinalizedBlock { block, commit }| {
+                    Ok(block.header.height == height
+                        && block.header.body_hash == block.body.compute_hash()
+                        && spec.verify_commit(&block.header, commit).is_ok())
+                },
+            ),
+            (HistoryRecords::Checkpoints(records), None) => {
+                self.store_records(store.checkpoints(), records, |height, state| {
+                    Ok(store.blocks().get(&height)?.is_some_and(|finalized| {
+                        ChainHead::from_checkpoint(spec.clone(), &finalized.block.header, state)
+                            .is_ok()
+                    }))
+                })
+            }
+            (HistoryRecords::Chunks(records), Some(stored)) => {
+                let mut previous = None;
+                self.store_records(stored.chunks(), records, |height, Chunk { header, body }| {
+                    let pointer = header.compute_pointer();
+                    let is_authentic = (header.height, header.body_hash)
+                        == (height, body.compute_hash())
+                        && (previous == Some(pointer)
+                            || self.is_finalized_chunk(stored, pointer)?);
+                    previous = is_authentic.then_some(header.previous);
+                    Ok(is_authentic)
+                })
+            }
+            (HistoryRecords::CreditDetails(records), Some(stored)) => {
+                self.store_records(stored.credit_details(), records, |height, details| {
+                    let hashes =
+                        details.batches.iter().map(|batch| compute_details_hash(spec, batch));
+                    Ok(stored.chunks().get(&height)?.is_some_and(|chunk| {
+                        hashes.eq(chunk.body.incoming.iter().map(|batch| batch.details_hash))
+                    }))
+                })
+            }
+            _ => Ok(0),
+        }
+    }
+
+    /// Stores the requested `records` for which `is_authentic` holds. It is called newest first.
+    fn store_records<V: BorshSerialize + BorshDeserialize>(
+        &self,
+        log: &RecordLog<Height, V>,
+        records: BTreeMap<Height, V>,
+        mut is_authentic: impl FnMut(Height, &V) -> Result<bool>,
+    ) -> Result<usize> {
+        let mut authentic = BTreeMap::new();
+        for (height, value) in records.into_iter().rev().take(MAX_HISTORY_RECORDS) {
+            if self.request.contains_height(height) && is_authentic(height, &value)? {
+                authentic.insert(height, value);
+            }
+        }
+        log.backfill_records(authentic)
+    }
+
+    /// Returns whether the head, a snapshot, the next stored chunk or a block refers to `pointer`.
+    fn is_finalized_chunk(&self, stored: &ShardStore, pointer: ChunkPointer) -> Result<bool> {
+        let mut summaries = stored.snapshots().list_complete();
+        summaries.push(self.head.ledger().shards()[stored.shard().as_index()]);
+        if summaries.iter().any(|summary| summary.last_chunk == pointer) {
+            return Ok(true);
+        }
+        if let (_, Some(next_height)) = stored.chunks().find_adjacent_keys(&pointer.height)
+            && stored
+                .chunks()
+                .get(&next_height)?
+                .is_some_and(|next| next.header.previous == pointer)
+        {
+            return Ok(true);
+        }
+        Ok(self.store.blocks().get(&pointer.height)?.is_some_and(|finalized| {
+            let included = finalized.block.body.find_chunk(stored.shard());
+            included.is_some_and(|chunk| chunk.header.compute_pointer() == pointer)
+        }))
+    }
+
+    /// Returns whether `summary` is requested, authentic and not stored.
+    fn is_missing_snapshot(&self, stored: &ShardStore, summary: &ShardSummary) -> Result<bool> {
+        let height = summary.last_chunk.height;
+        if !self.request.contains_height(height)
+            || stored.snapshots().list_complete().contains(summary)
+        {
+            return Ok(false);
+        }
+        if height == Height(0) {
+            return Ok(LedgerState::from_genesis(self.head.spec()).shards()
+                [stored.shard().as_index()]
+                == *summary);
+        }
+        Ok(stored
+            .chunks()
+            .get(&height)?
+            .is_some_and(|chunk| chunk.header.compute_summary() == *summary))
+    }
+}

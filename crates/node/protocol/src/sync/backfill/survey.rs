@@ -1,0 +1,191 @@
+//! Compares the store with the history that the node should have.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use basalt_chain::ChainHead;
+use basalt_store::{ShardStore, Store, StoreError};
+use basalt_types::{Height, ShardId};
+
+use super::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, Replicas};
+use crate::{ProtocolConfig, driver::height_context::HeightContext};
+
+type Heights = RangeInclusive<Height>;
+
+/// What a node has of one kind of record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryStatus {
+    /// The kind. A gap of snapshots consists of the heights whose state no snapshot leads to.
+    pub kind: HistoryKind,
+    /// `None` for blocks.
+    pub shard: Option<ShardId>,
+    /// The heights that the node should have.
+    pub heights: Heights,
+    /// The parts of `heights` that it lacks, in ascending order.
+    pub gaps: Vec<Heights>,
+    /// Number of records of any kind that this process has found corrupt.
+    pub corrupt_record_count: u64,
+}
+
+/// The history for which one task is responsible.
+pub(super) struct Scope {
+    pub head: Arc<ChainHead>,
+    /// `None` for the chain.
+    pub shard: Option<ShardId>,
+    config: ProtocolConfig,
+    /// Height of the shard's latest applied chunk, or `None` without state.
+    applied_height: Option<Height>,
+    is_replay_failing: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub statuses: Vec<HistoryStatus>,
+    pub requests: Vec<HistoryRequest>,
+    /// Whether no peer serves the chunks that follow the shard's state.
+    pub is_replay_failing: bool,
+    corrupt_record_count: u64,
+}
+
+impl Survey {
+    fn add_requests(&mut self, kind: HistoryKind, shard: Option<ShardId>, gaps: &[Heights]) {
+        self.requests.extend(gaps.rchunks(MAX_HISTORY_RECORDS).map(|gaps| {
+            let ranges = gaps.iter().rev().cloned().map(Heights::into_inner).collect();
+            HistoryRequest { kind, shard, ranges }
+        }));
+    }
+
+    fn add_status(
+        &mut self,
+        kind: HistoryKind,
+        shard: Option<ShardId>,
+        heights: Heights,
+        gaps: &[Heights],
+    ) {
+        let gaps = gaps.iter().map(|gap| *gap.start().max(heights.start())..=*gap.end());
+        let gaps = gaps.filter(|gap| !gap.is_empty()).collect();
+        self.statuses.push(HistoryStatus {
+            kind,
+            shard,
+            heights,
+            gaps,
+            corrupt_record_count: self.corrupt_record_count,
+        });
+    }
+}
+
+impl Scope {
+    pub fn new(chain: &HeightContext, replicas: &Replicas, shard: Option<ShardId>) -> Self {
+        let follower = shard.and_then(|shard| Some(&replicas.get(&shard)?.follower));
+        Self {
+            head: chain.head.clone(),
+            shard,
+            config: chain.config.clone(),
+            applied_height: follower.and_then(|follower| follower.get_applied_height()),
+            is_replay_failing: follower.is_some_and(|follower| follower.is_replay_failing()),
+        }
+    }
+
+    fn get_retention_start(&self) -> Height {
+        self.config.get_retention_start(self.head.height())
+    }
+
+    /// Returns the heights of the retention window through `last_height`.
+    fn get_window(&self, last_height: Height) -> Heights {
+        self.get_retention_start().max(Height(1))..=last_height
+    }
+
+    pub fn list_detail_gaps(&self, stored: &ShardStore) -> Vec<Heights> {
+        stored.list_credit_detail_gaps(self.get_window(self.applied_height.unwrap_or_default()))
+    }
+
+    /// Returns `None` if the survey needs another step.
+    pub fn survey_store(&self, store: &Store) -> Result<Option<Survey>, StoreError> {
+        let mut survey = Survey {
+            is_replay_failing: self.is_replay_failing,
+            corrupt_record_count: store.get_corrupt_record_count(),
+            ..Survey::default()
+        };
+        if let Some(shard) = self.shard {
+            return store
+                .get_shard(shard)
+                .map_or(Ok(None), |stored| self.survey_shard(stored, survey));
+        }
+        let last_height = store.blocks().get_last_key().unwrap_or_default().min(self.head.height());
+        let heights = self.get_window(last_height);
+        let gaps = store.blocks().list_gaps(heights.clone());
+        survey.add_requests(HistoryKind::Blocks, None, &gaps);
+        survey.add_status(HistoryKind::Blocks, None, heights.clone(), &gaps);
+        let mut gaps = store.checkpoints().list_gaps(heights);
+        let interval_blocks = self.config.snapshot_interval_blocks.get();
+        gaps.retain(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks);
+        survey.add_requests(HistoryKind::Checkpoints, None, &gaps);
+        Ok(Some(survey))
+    }
+
+    fn survey_shard(
+        &self,
+        stored: &ShardStore,
+        mut survey: Survey,
+    ) -> Result<Option<Survey>, StoreError> {
+        let (shard, retention_start) = (self.shard, self.get_retention_start());
+        let applied_height = self.applied_height.unwrap_or_default();
+        let summaries = stored.snapshots().list_complete();
+        let snapshots: Vec<_> = summaries.iter().map(|summary| summary.last_chunk.height).collect();
+        // The state at `retention_start` needs a snapshot at or below it, and the chunks from there.
+        let (older, newer) =
+            snapshots.split_at(snapshots.partition_point(|&height| height <= retention_start));
+        let floor = older.last().copied().unwrap_or_default();
+        let Some(mut chunk_gaps) = stored.find_chunk_gaps(floor.max(Height(1))..=applied_height)?
+        else {
+            return Ok(None);
+        };
+        let has_base = !older.is_empty()
+            && !chunk_gaps
+                .iter()
+                .any(|gap| floor.next().max(*gap.start()) <= retention_start.min(*gap.end()));
+        let detail_gaps = self.list_detail_gaps(stored);
+
+        if self.applied_height.is_some() {
+            survey.add_requests(HistoryKind::Chunks, shard, &chunk_gaps);
+            survey.add_requests(HistoryKind::CreditDetails, shard, &detail_gaps);
+            let base_height = if has_base { floor } else { retention_start };
+            let base_gap = older.last().map_or(Height(0), |height| height.next())..=retention_start;
+            let mut gaps = Vec::from_iter((!has_base).then_some(base_gap));
+            let neighbors = [base_height].into_iter().chain(newer.iter().copied()).zip(newer);
+            gaps.extend(
+                neighbors.filter_map(|(lower, &higher)| self.find_empty_windows(lower, higher)),
+            );
+            survey.add_requests(HistoryKind::Snapshots, shard, &gaps);
+        }
+
+        let mut heights = self.get_window(applied_height);
+        if self.is_replay_failing || self.applied_height.is_none() {
+            let last_chunk = self.head.ledger().shards()[stored.shard().as_index()].last_chunk;
+            heights = self.get_window(last_chunk.height.max(applied_height));
+            // A shard that has stalled for longer than the retention still needs these chunks.
+            if self.is_replay_failing {
+                heights = applied_height.next().min(*heights.start())..=*heights.end();
+            }
+            chunk_gaps.push(applied_height.next()..=last_chunk.height);
+        }
+        let last_stateless_height =
+            newer.first().map_or(*heights.end(), |height| height.saturating_sub(1));
+        let state_gap = (!has_base).then_some(retention_start..=last_stateless_height);
+        survey.add_status(HistoryKind::Chunks, shard, heights.clone(), &chunk_gaps);
+        survey.add_status(HistoryKind::CreditDetails, shard, heights.clone(), &detail_gaps);
+        survey.add_status(HistoryKind::Snapshots, shard, heights, state_gap.as_slice());
+        Ok(Some(survey))
+    }
+
+    /// Returns the whole snapshot windows between two adjacent snapshots, if pruning alone does not
+    /// explain their distance. Pruning keeps a snapshot that is added there.
+    fn find_empty_windows(&self, lower: Height, higher: Height) -> Option<Heights> {
+        let window_blocks = self.config.get_snapshot_window_blocks();
+        (higher.count_blocks_since(lower) > self.config.get_max_snapshot_distance())
+            .then(|| {
+                Height(lower.next().0.next_multiple_of(window_blocks))
+                    ..=higher.saturating_sub(higher.0 % window_blocks + 1)
+            })
+            .filter(|heights| !heights.is_empty())
+    }
+}
