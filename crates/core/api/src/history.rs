@@ -84,6 +84,9 @@ pub struct StatementEntry {
     /// Height at which the balance changed.
     #[schema(value_type = u64)]
     pub height: Height,
+    /// Unix time of the block at `height`, unless that block is unavailable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<u64>,
     /// The transfer.
     #[schema(value_type = schema::TransactionId)]
     pub id: TransactionId,
@@ -149,6 +152,9 @@ pub struct LedgerEvent {
     /// Height of the chunk that caused the event.
     #[schema(value_type = u64)]
     pub height: Height,
+    /// Unix time of the block at `height`, unless that block is unavailable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<u64>,
     /// What happened.
     pub kind: EventKind,
     /// The recipient for a credit, otherwise the sender.

@@ -130,7 +130,7 @@ pub struct StatementQuery {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<u64>)]
     pub min_height: Option<Height>,
-    /// The lowest height to list. The default is the start of the retained history.
+    /// The lowest height to list. The default is the account's whole history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<u64>)]
     pub from_height: Option<Height>,

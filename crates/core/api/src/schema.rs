@@ -1,6 +1,6 @@
-//! OpenAPI schemas of the values that JSON carries as strings.
+//! OpenAPI schemas of the values that JSON carries as strings, and of binary bodies.
 
-use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::openapi::{KnownFormat, ObjectBuilder, RefOr, Schema, SchemaFormat, Type};
 
 macro_rules! define_text_schema {
     ($($name:ident, $pattern:literal, $description:literal;)*) => {$(
@@ -30,3 +30,16 @@ define_text_schema! {
     Cursor, "^[0-9]+-[0-9]+$", "A position in the history of a shard. It is valid on every node.";
     DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full)$", "Why a transaction only used its nonce.";
 }
+
+/// A body in the canonical binary encoding.
+pub struct Binary;
+
+impl utoipa::PartialSchema for Binary {
+    fn schema() -> RefOr<Schema> {
+        let bytes = ObjectBuilder::new().schema_type(Type::String);
+        let bytes = bytes.format(Some(SchemaFormat::KnownFormat(KnownFormat::Binary)));
+        bytes.description(Some("The canonical Borsh encoding of the value.")).into()
+    }
+}
+
+impl utoipa::ToSchema for Binary {}

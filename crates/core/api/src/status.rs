@@ -91,6 +91,9 @@ pub struct TransactionStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]
     pub opened_account: Option<AccountId>,
+    /// Unix time of the block at `debit_height`, unless that block is unavailable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<u64>,
 }
 
 impl From<TransactionState> for TransactionStatus {
@@ -101,6 +104,7 @@ impl From<TransactionState> for TransactionStatus {
             credit_height: None,
             decline_reason: None,
             opened_account: None,
+            timestamp_ms: None,
         }
     }
 }

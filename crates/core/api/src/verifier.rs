@@ -168,7 +168,9 @@ impl ProofVerifier {
             debit.height,
             credit_height,
         );
-        check_field("status", response.status == status)?;
+        let timestamp_ms =
+            response.status.timestamp_ms.and(Some(proof.debit.shard.header.0.timestamp_ms));
+        check_field("status", response.status == TransactionStatus { timestamp_ms, ..status })?;
         check_field("height", response.height >= credit_height.or(Some(debit.height)))?;
         let operation = crate::OperationJson::from_operation(&self.spec, &transaction.operation);
         check_field(

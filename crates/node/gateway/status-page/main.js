@@ -133,13 +133,27 @@ async function describeTransaction(id) {
   return [fields];
 }
 
-async function describeStatement(id) {
-  const parameters = { min_height: state.height, order: "descending", limit: STATEMENT_ENTRY_COUNT };
-  const statement = await fetchJson(`accounts/${id}/statement`, parameters);
-  const range = `since height ${statement.from_height}`;
-  if (!statement.entries.length) {
-    return createElement("p", [statement.next_cursor ? "No recent transfers." : `No transfers ${range}.`]);
+// A page may be short or empty. An error after some entries names the heights that are missing.
+async function fetchLatestEntries(id) {
+  const parameters = { min_height: state.height, order: "descending" };
+  const entries = [];
+  try {
+    do {
+      parameters.limit = STATEMENT_ENTRY_COUNT - entries.length;
+      const page = await fetchJson(`accounts/${id}/statement`, parameters);
+      entries.push(...page.entries);
+      parameters.cursor = page.next_cursor;
+    } while (parameters.cursor && entries.length < STATEMENT_ENTRY_COUNT);
+    return { entries, errors: [] };
+  } catch (error) {
+    return { entries, errors: [error] };
   }
+}
+
+async function describeStatement(id) {
+  const statement = await fetchLatestEntries(id);
+  const errorMessages = statement.errors.map(createErrorMessage);
+  if (!statement.entries.length) return errorMessages[0] ?? createElement("p", ["No transfers."]);
   const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, [cell])));
   const rows = statement.entries.map((entry) =>
     createRow("td", [
@@ -153,8 +167,9 @@ async function describeStatement(id) {
     ]),
   );
   const titles = ["Height", "Direction", "Counterparty", "Amount", "Balance", "Reference", "Id"];
-  const caption = createElement("caption", [`Latest transfers ${range}`]);
-  return createElement("table", [caption, createRow("th", titles), ...rows]);
+  const caption = createElement("caption", ["Latest transfers"]);
+  const table = createElement("table", [caption, createRow("th", titles), ...rows]);
+  return createElement("div", [table, ...errorMessages]);
 }
 
 async function describeAccount(id) {
@@ -166,7 +181,7 @@ async function describeAccount(id) {
     Balances: balances.join(" · "),
     "Public key": account.public_key,
   });
-  return [fields, await describeStatement(id).catch(createErrorMessage)];
+  return [fields, await describeStatement(id)];
 }
 
 async function describeId(id) {

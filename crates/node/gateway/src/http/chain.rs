@@ -5,7 +5,7 @@ use axum::{Json, extract::State};
 use basalt_api::limits::MAX_RANGE_BLOCKS;
 use basalt_api::{
     BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse,
-    Encoded, ErrorCode, HeadQuery, HeadResponse, IncludedChunkJson, routes,
+    Encoded, ErrorCode, HeadQuery, HeadResponse, IncludedChunkJson, routes, schema,
 };
 use basalt_types::{ChainSpec, FinalizedBlock, Height};
 
@@ -100,7 +100,7 @@ fn summarize_block(
 /// Get a finalized block
 #[utoipa::path(get, path = routes::BLOCK, tag = "chain", params(("height" = u64, Path, example = 1)),
     responses((status = 200, description = "The block",
-        content((BlockResponse = "application/json"), ("application/octet-stream")))),
+        content((BlockResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_block(
     State(gateway): GatewayState,
@@ -153,7 +153,7 @@ pub(super) async fn list_checkpoints(State(gateway): GatewayState) -> Json<Check
 
 /// Download the chain state whose hash is a block's `chain_state_hash`
 #[utoipa::path(get, path = routes::CHECKPOINT, tag = "archive", params(("height" = u64, Path)),
-    responses((status = 200, description = "The state", content_type = "application/octet-stream")),
+    responses((status = 200, description = "The state", content((schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_checkpoint(
     State(gateway): GatewayState,

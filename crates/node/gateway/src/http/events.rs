@@ -65,8 +65,9 @@ pub(super) async fn stream_events(
             }
         };
         let spec = source.gateway.spec.clone();
-        let events = events.into_iter().map(move |event| {
-            build_event("transaction", &event.to_ledger_event(&spec)).id(event.cursor.to_string())
+        let events = events.into_iter().map(move |(event, timestamp_ms)| {
+            build_event("transaction", &event.to_ledger_event(&spec, timestamp_ms))
+                .id(event.cursor.to_string())
         });
         let progress = source.get_completed_height().map(|height| {
             build_event("height", &HeightEvent { height }).id(source.cursor.to_string())

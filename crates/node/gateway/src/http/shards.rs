@@ -4,7 +4,7 @@ use axum::{Json, extract::State, response::Response};
 use basalt_api::{
     ChunkResponse, CreditJson, ErrorCode, ExecutedTransaction, ReadQuery, ReceiptBatchJson,
     ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse, TransactionJson,
-    TransactionStatus, get_currency_code, routes,
+    TransactionStatus, get_currency_code, routes, schema,
 };
 use basalt_runtime::count_snapshot_parts;
 use basalt_types::{ChainSpec, Chunk, Height, ShardId};
@@ -53,7 +53,7 @@ pub(super) async fn list_shards(
 #[utoipa::path(get, path = routes::CHUNK, tag = "chain",
     params(("shard" = u16, Path, example = 0), ("height" = u64, Path, example = 2)),
     responses((status = 200, description = "The chunk",
-        content((ChunkResponse = "application/json"), ("application/octet-stream")))),
+        content((ChunkResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_chunk(
     State(gateway): GatewayState,
@@ -132,7 +132,7 @@ pub(super) async fn list_snapshots(
         ("height" = u64, Path, example = 0),
         ("index" = u32, Path, example = 0),
     ),
-    responses((status = 200, description = "The part", content_type = "application/octet-stream")),
+    responses((status = 200, description = "The part", content((schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_snapshot_part(
     State(gateway): GatewayState,

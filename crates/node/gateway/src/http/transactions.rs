@@ -39,7 +39,7 @@ fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Instant)> {
 ///
 /// Submitting the same transaction again is always safe, and returns its recorded outcome.
 #[utoipa::path(post, path = routes::TRANSACTIONS, tag = "transactions", params(TransactionQuery),
-    request_body = SubmitRequest,
+    request_body(content((SubmitRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
     responses(
         (status = 200, description = "The transaction has executed or expired", body = TransactionResponse),
         (status = 202, description = "The transaction is accepted or pending", body = TransactionResponse),
@@ -80,8 +80,9 @@ pub(super) async fn submit_transaction(
 ///
 /// With `application/octet-stream` in `Content-Type` or `Accept`, that body is binary.
 #[utoipa::path(post, path = routes::TRANSACTION_BATCH, tag = "transactions", params(ReadQuery),
-    request_body = BatchRequest,
-    responses((status = 200, description = "A result per transaction", body = BatchResponse)),
+    request_body(content((BatchRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses((status = 200, description = "A result per transaction",
+        content((BatchResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn submit_batch(
     State(gateway): GatewayState,
@@ -105,8 +106,9 @@ pub(super) async fn submit_batch(
 ///
 /// With `application/octet-stream` in `Content-Type` or `Accept`, that body is binary.
 #[utoipa::path(post, path = routes::TRANSACTION_STATUS, tag = "transactions", params(ReadQuery),
-    request_body = StatusRequest,
-    responses((status = 200, description = "A status per id", body = StatusResponse)),
+    request_body(content((StatusRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses((status = 200, description = "A status per id",
+        content((StatusResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_statuses(
     State(gateway): GatewayState,

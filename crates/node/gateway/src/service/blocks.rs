@@ -69,6 +69,20 @@ impl Gateway {
         Ok(block)
     }
 
+    /// Returns the timestamp of the block at `height`, unless no available node retains that block.
+    pub(super) async fn find_timestamp_ms(
+        self: &Arc<Self>,
+        height: Height,
+    ) -> Result<Option<u64>, Problem> {
+        match self.load_block(height).await {
+            Ok(finalized) => Ok(Some(finalized.block.header.timestamp_ms)),
+            Err(Problem {
+                code: ErrorCode::NotRetained | ErrorCode::HistoryUnavailable, ..
+            }) => Ok(None),
+            Err(problem) => Err(problem),
+        }
+    }
+
     /// Returns the block at `height` with the summary of every shard.
     pub(crate) async fn load_view(
         self: &Arc<Self>,

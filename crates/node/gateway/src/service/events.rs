@@ -36,7 +36,11 @@ pub(super) fn describe_gap(
 }
 
 impl ChunkEvent {
-    pub(crate) fn to_ledger_event(&self, spec: &ChainSpec) -> LedgerEvent {
+    pub(crate) fn to_ledger_event(
+        &self,
+        spec: &ChainSpec,
+        timestamp_ms: Option<u64>,
+    ) -> LedgerEvent {
         let Self { cursor, account, is_credit, ref transaction, outcome } = *self;
         let kind = match (outcome, &transaction.operation) {
             _ if is_credit => EventKind::Credit,
@@ -49,6 +53,7 @@ impl ChunkEvent {
         LedgerEvent {
             cursor,
             height: cursor.height,
+            timestamp_ms,
             kind,
             account,
             id: transaction.compute_id(spec.chain_id()),
@@ -70,8 +75,8 @@ pub(crate) struct EventSource {
 }
 
 impl EventSource {
-    /// Advances the cursor, and returns the events that it passed.
-    pub async fn fetch_next_page(&mut self) -> Result<Vec<ChunkEvent>, Problem> {
+    /// Advances the cursor, and returns the events that it passed, with their blocks' timestamps.
+    pub async fn fetch_next_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
         let deadline = Instant::now() + STREAM_STALL_TIMEOUT;
         loop {
             match self.try_fetch_page().await {
@@ -88,7 +93,7 @@ impl EventSource {
         (self.cursor == Cursor::from_height_end(self.cursor.height)).then_some(self.cursor.height)
     }
 
-    async fn try_fetch_page(&mut self) -> Result<Vec<ChunkEvent>, Problem> {
+    async fn try_fetch_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
         let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
         let view = self.gateway.chain.wait_for_head(next_height, STREAM_STALL_TIMEOUT).await?.view;
         let chunk_height = view.get_chunk_height(self.shard);
@@ -99,9 +104,14 @@ impl EventSource {
             let reply = self.fetch_reply(&query).await?;
             (events, through) = (reply.events, reply.through);
         }
+        let mut page = Vec::with_capacity(events.len());
+        for event in events {
+            let timestamp_ms = self.gateway.find_timestamp_ms(event.cursor.height).await?;
+            page.push((event, timestamp_ms));
+        }
         self.cursor =
             if through == chunk_end { Cursor::from_height_end(view.height()) } else { through };
-        Ok(events)
+        Ok(page)
     }
 
     async fn fetch_reply(&self, query: &EventsQuery) -> Result<EventsReply, Problem> {

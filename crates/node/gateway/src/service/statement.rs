@@ -10,7 +10,7 @@ use basalt_api::{
     Cursor, Direction, ErrorCode, Problem, StatementEntry, StatementOrder, StatementResponse,
     get_currency_code,
 };
-use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation};
+use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
 use super::events::describe_gap;
 use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
@@ -65,10 +65,11 @@ impl Gateway {
             let anchor = query.anchor.filter(|_| query.order == StatementOrder::Ascending);
             let next_cursor =
                 reply.next_cursor.or(anchor.map(|anchor| Cursor::from_height_end(anchor.height)));
-            let entries = reply.entries.iter();
-            let entries = entries
-                .filter_map(|(event, balance)| build_statement_entry(&self.spec, event, *balance))
-                .collect();
+            let mut entries = Vec::with_capacity(reply.entries.len());
+            for (event, balance) in reply.entries {
+                let timestamp_ms = self.find_timestamp_ms(event.cursor.height).await?;
+                entries.extend(build_statement_entry(&self.spec, &event, timestamp_ms, balance));
+            }
             return Ok(StatementResponse { account, height, from_height, entries, next_cursor });
         }
         let detail = format!("the history of shard {shard} has over {MAX_HISTORY_RANGES} ranges");
@@ -133,7 +134,7 @@ fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
     let heights = query.get_first_height()..=reply.last_height;
     has_expected_height
         && reply.entries.len() <= MAX_STATEMENT_ENTRIES as usize
-        && reply.entries.iter().all(|(event, _)| event.outcome == basalt_types::Outcome::Applied)
+        && reply.entries.iter().all(|(event, _)| event.outcome == Outcome::Applied)
         && reply
             .lower_anchor
             .as_ref()
@@ -147,6 +148,7 @@ fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
 fn build_statement_entry(
     spec: &ChainSpec,
     event: &ChunkEvent,
+    timestamp_ms: Option<u64>,
     balance: Amount,
 ) -> Option<StatementEntry> {
     let Operation::Transfer { to, currency, amount, ref reference } = event.transaction.operation
@@ -161,6 +163,7 @@ fn build_statement_entry(
     Some(StatementEntry {
         cursor: event.cursor,
         height: event.cursor.height,
+        timestamp_ms,
         id: event.transaction.compute_id(spec.chain_id()),
         direction,
         counterparty,

@@ -27,11 +27,12 @@ pub(super) struct StatusBuilder<'a> {
     gateway: &'a Arc<Gateway>,
     view: &'a BlockView,
     credit_heights: HashMap<BatchId, Result<Option<Height>, Problem>>,
+    timestamps: HashMap<Height, Option<u64>>,
 }
 
 impl<'a> StatusBuilder<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, view: &'a BlockView) -> Self {
-        Self { gateway, view, credit_heights: HashMap::new() }
+        Self { gateway, view, credit_heights: HashMap::new(), timestamps: HashMap::new() }
     }
 
     pub async fn build_status(
@@ -49,7 +50,13 @@ impl<'a> StatusBuilder<'a> {
                 }
             };
         }
-        Ok(TransactionStatus::from_outcome(outcome, destination.is_some(), height, credit_height))
+        let timestamp_ms = match self.timestamps.entry(height) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => *entry.insert(self.gateway.find_timestamp_ms(height).await?),
+        };
+        let status =
+            TransactionStatus::from_outcome(outcome, destination.is_some(), height, credit_height);
+        Ok(TransactionStatus { timestamp_ms, ..status })
     }
 }
 

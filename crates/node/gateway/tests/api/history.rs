@@ -126,6 +126,9 @@ async fn lists_each_debit_and_credit_with_its_resulting_balance() {
         (5, Credit, 4, "USD", 999_951, ""),
     ];
     assert_eq!(Vec::from_iter(rows), expected_rows);
+    assert!(
+        statement.entries.iter().all(|entry| entry.timestamp_ms == Some(entry.height.0 * 1000))
+    );
 
     let reversed = Vec::from_iter(statement.entries.iter().rev().cloned());
     for limit in 1..=8 {
@@ -239,6 +242,7 @@ async fn resumes_a_stream_after_any_event_on_any_node() {
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), expected_kinds);
 
     for (index, event) in events.iter().enumerate() {
+        assert_eq!(event.timestamp_ms, Some(event.height.0 * 1000));
         let mut expected = events[index + 1..].to_vec();
         let request = request_events(&cluster, index % 7, "shard=0&cursor=1-0")
             .header("last-event-id", event.cursor.to_string());

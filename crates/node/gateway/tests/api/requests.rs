@@ -93,6 +93,16 @@ async fn documents_every_route_and_error_code() {
     for path in description["paths"].as_object().unwrap().keys() {
         assert!(manual.contains(&format!("{path}`")), "docs/api.md lacks {path}");
     }
+    for (path, item) in description["paths"].as_object().unwrap() {
+        if let Some(operation) = item.get("post") {
+            let get_binary_schema =
+                |body: &Value| body["content"][routes::BINARY_MEDIA_TYPE]["schema"]["$ref"].clone();
+            assert_eq!(get_binary_schema(&operation["requestBody"]), "#/components/schemas/Binary");
+            let has_binary_response = get_binary_schema(&operation["responses"]["200"]).is_string();
+            assert_eq!(has_binary_response, path != routes::TRANSACTIONS, "path={path}");
+        }
+    }
+    assert_eq!(description["components"]["schemas"]["Binary"]["format"], "binary");
     for code in ErrorCode::ALL {
         let disposition = serde_json::to_value(code.get_disposition()).unwrap();
         let retryable = if code.is_retryable() { "yes" } else { "no" };
