@@ -154,7 +154,7 @@ fn print_currencies(spec: &ChainSpec, issued_amounts: &[u128]) {
             "{:<11} {} in user accounts, {} in treasury account {}",
             format!("{}:", currency.code),
             format_amount(Amount(issued), currency),
-            format_amount(Amount(currency.supply.0 - issued), currency),
+            format_amount(Amount(currency.supply.0.strict_sub(issued)), currency),
             currency.treasury,
         );
     }
@@ -164,12 +164,13 @@ fn warn_about_concentrated_stake(validators: &[ValidatorPlan], spec: &ChainSpec)
     let mut domain_stakes = BTreeMap::<_, u64>::new();
     for ValidatorPlan { host, stake, .. } in validators {
         for domain in [("host", &host.name), ("region", &host.region)] {
-            *domain_stakes.entry(domain).or_default() += stake;
+            let domain_stake = domain_stakes.entry(domain).or_default();
+            *domain_stake = domain_stake.strict_add(*stake);
         }
     }
     for ((level, name), stake) in domain_stakes {
-        if spec.total_stake() - stake < spec.quorum_stake() {
-            let percentage = 100 * stake / spec.total_stake();
+        if spec.total_stake().strict_sub(stake) < spec.quorum_stake() {
+            let percentage = stake.strict_mul(100) / spec.total_stake();
             eprintln!(
                 "warning: {level} {name} has {percentage}% of stake; no block finalizes without it"
             );

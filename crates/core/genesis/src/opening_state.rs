@@ -64,7 +64,7 @@ impl OpeningState {
             if issued > supply.0.into() {
                 return Err(PlanError::SupplyExceeded { code: currency.code, issued, supply });
             }
-            let unissued = Amount(supply.0 - issued as u64);
+            let unissued = Amount(supply.0.strict_sub(issued as u64));
             system_accounts.push(Account::new(treasury_key, [(CurrencyId(index), unissued)]));
             currencies
                 .push(Currency { treasury: AccountId(user_count + u64::from(index)), ..currency });

@@ -9,8 +9,9 @@ pub(crate) fn draw_stakes(seed: u64, validator_count: u16) -> Vec<u64> {
     let mut stakes: Vec<u64> = (0..validator_count).map(|index| draw_stake(seed, index)).collect();
     // Capping lowers the total and so the cap, which must hold for the final stakes.
     loop {
-        let total_stake: u64 = stakes.iter().sum();
-        let max_stake = (total_stake / 100).max(2 * total_stake / u64::from(validator_count));
+        let total_stake = stakes.iter().copied().fold(0, u64::strict_add);
+        let max_stake =
+            (total_stake / 100).max(total_stake.strict_mul(2) / u64::from(validator_count));
         if stakes.iter().all(|&stake| stake <= max_stake) {
             return stakes;
         }

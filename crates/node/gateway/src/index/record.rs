@@ -185,7 +185,7 @@ pub(super) fn derive_activity(
     for (signed, outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
         match (&signed.transaction.operation, outcome) {
             (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
-                add_record(signed.transaction.from, currency, -amount.0.cast_signed());
+                add_record(signed.transaction.from, currency, amount.0.cast_signed().strict_neg());
                 if to.get_shard(shard_count) == chunk.header.shard {
                     add_record(to, currency, amount.0.cast_signed());
                 }

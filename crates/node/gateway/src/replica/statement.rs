@@ -194,8 +194,11 @@ impl Replica {
                     (&event.transaction.operation, event.outcome)
                 {
                     let sign = if event.is_credit { 1 } else { -1 };
-                    let balance =
-                        change_balance(&mut balances, currency, sign * amount.0.cast_signed());
+                    let balance = change_balance(
+                        &mut balances,
+                        currency,
+                        amount.0.cast_signed().strict_mul(sign),
+                    );
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
                 }
             },

@@ -22,10 +22,10 @@ struct HeightStakes(BTreeMap<Height, u64>);
 impl HeightStakes {
     /// Returns the lowest height that bounds the reports of a quorum.
     fn find_quorum_height(&self, chain: &HeightContext) -> Option<Height> {
-        let mut stake = 0;
+        let mut stake = 0_u64;
         self.0.iter().find_map(|(&height, &height_stake)| {
-            stake += height_stake;
-            (stake >= chain.spec.quorum_stake()).then_some(height)
+            stake = stake.strict_add(height_stake);
+            (stake >= chain.head.validators().quorum_stake()).then_some(height)
         })
     }
 }
@@ -67,17 +67,18 @@ impl Probe {
             return false;
         }
         self.voting_states.insert(from, reply.voting_state);
-        let stake = chain.spec.get_validator(from).stake;
+        let stake = chain.head.validators().get_validator(from).stake;
         for (minimum, stakes) in [
             (VotingState::Voting, &mut self.voting),
             (VotingState::Resumable, &mut self.voting_or_resumable),
         ] {
             if previous < Some(minimum) && reply.voting_state >= minimum {
-                *stakes.0.entry(reply.height).or_default() += stake;
+                let height_stake = stakes.0.entry(reply.height).or_default();
+                *height_stake = height_stake.strict_add(stake);
             }
         }
         if previous.is_none() && reply.voting_state != VotingState::Voting {
-            self.recovering_stake += stake;
+            self.recovering_stake = self.recovering_stake.strict_add(stake);
         }
         true
     }
@@ -94,7 +95,7 @@ impl Probe {
 
     pub fn poll(&mut self, context: &mut Context) {
         if self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_some() {
-            let validators = context.chain.spec.iter_validators();
+            let validators = context.chain.head.validators().iter_validators();
             let recipients =
                 validators.filter(|id| self.voting_states.get(id) != Some(&VotingState::Voting));
             context.send(recipients, Message::HeadQuery { nonce: self.nonce });
