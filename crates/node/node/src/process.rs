@@ -99,9 +99,8 @@ impl RunningNode {
         let backend = Arc::new(NodeBackend {
             client_requests: request_sender,
             network: network.clone(),
-            observers: (spec.validator_count()..)
-                .take(home.config.network.allowed_observers.len())
-                .map(|index| basalt_types::PeerId(index as u16))
+            observers: (0..home.config.network.allowed_observers.len() as u16)
+                .map(basalt_types::PeerId::from_observer_index)
                 .collect(),
             shard_views: node.get_shard_views(),
             phase: Arc::default(),
