@@ -53,6 +53,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::Certificate(certificate),
         HeightMessage::CandidateRequest { block_hash },
         HeightMessage::Candidate(block),
+        HeightMessage::ProposalRequest { round: Round(1) },
     ]
 }
 
@@ -90,7 +91,7 @@ pub fn build_message_seeds() -> Seeds {
         Message::HeadReply(reply),
         Message::Head(height),
         Message::Ping { nonce: 1 },
-        Message::Pong { nonce: 1, unix_ms: 2000 },
+        Message::Pong { nonce: 1, unix_ms: 2000, can_propose: true },
         Message::Blocks(vec![block.clone()]),
         Message::Checkpoint { block, state: chain::build_checkpoint_seeds().remove(0) },
         Message::SnapshotOffer { shard, summary: LEDGER.states[0].summary() },

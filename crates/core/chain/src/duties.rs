@@ -1,8 +1,9 @@
 //! The assignment of validators to the duties of one height.
 //!
 //! The duties of height `h` follow from the state after block `h - 2`, so every node knows them
-//! one height in advance. The base proposer and the committees depend on the seed alone. All
-//! other duties pass over absent validators.
+//! one height in advance. Proposers and committees depend on the seed alone, because nobody can
+//! check the absences that a block records. Absences only add collectors, and move the duties around
+//! a chunk until the next honest block ends them.
 
 use std::sync::{Arc, OnceLock};
 
@@ -73,8 +74,11 @@ impl Duties {
         };
         duties.chunk_producers =
             spec.iter_shards().map(|shard| duties.predict_chunk_producer(shard, height)).collect();
-        let region = &duties.present_by_region
-            [duties.topology.get_region_index(duties.get_proposer(Round(0)))];
+        let mut proposers =
+            (0..DISTINCT_PROPOSER_ROUNDS).map(|round| duties.get_proposer(Round(round)));
+        let region = proposers.find(|&id| duties.is_present(id)).map_or(&duties.present, |id| {
+            &duties.present_by_region[duties.topology.get_region_index(id)]
+        });
         let fractions = generate_spaced_fractions(&duties.input.seed, Purpose::Aggregators);
         duties.regional_aggregators = fractions
             .take(spec.shard_count().into())
@@ -113,35 +117,42 @@ impl Duties {
         self.draw_proposer(round, &failed)
     }
 
-    /// Draws the proposer of `round`, avoiding the `failed` proposers of earlier rounds.
+    /// Draws the proposer of `round`, avoiding the `failed` proposers of earlier rounds. Regions
+    /// play no part, because validators could choose labels that favor them.
     fn draw_proposer(&self, round: Round, failed: &[ValidatorId]) -> ValidatorId {
-        let draws = || self.draw_present(Purpose::Proposer(round));
-        let get_region = |id| self.topology.get_region_index(id);
-        let preferred = match round.0 {
-            0 => Some(self.get_base_proposer()).filter(|&base| self.is_present(base)),
-            // Round 0 may have failed because its proposer's whole region is unreachable.
-            1 => draws().find(|&id| get_region(id) != get_region(failed[0])),
-            _ => None,
-        };
-        let untried = preferred.or_else(|| draws().find(|id| !failed.contains(id)));
-        untried.or_else(|| draws().next()).expect("two-thirds of stake is always present")
+        if round == Round(0) {
+            return self.get_base_proposer();
+        }
+        let draws = || self.draw_validators(Purpose::Proposer(round));
+        let untried = draws().find(|id| !failed.contains(id));
+        untried.or_else(|| draws().next()).expect("MAX_REDRAW_COUNT is positive")
     }
 
-    /// Returns the validators that aggregate the votes of `round`: the proposer and one validator
-    /// in each other large region. Voters act on the first certificate that reaches them.
+    /// Returns the validators that aggregate the votes of `round`: the proposer, one validator in
+    /// each other large region, and an additional one for each of those that is absent. Voters act
+    /// on the first certificate that reaches them.
     pub fn get_collectors(&self, round: Round) -> Vec<ValidatorId> {
         let proposer = self.get_proposer(round);
         let mut collectors = vec![proposer];
         let fraction = draw_fraction(&self.input.seed, Purpose::Collectors(round));
-        for (index, region) in self.present_by_region.iter().enumerate().take(MAX_COLLECTOR_REGIONS)
+        for (index, region) in self.topology.regions.iter().enumerate().take(MAX_COLLECTOR_REGIONS)
         {
-            if index != self.topology.get_region_index(proposer) && region.total_stake() > 0 {
+            if index != self.topology.get_region_index(proposer) {
                 collectors.push(region.select_validator(fraction));
             }
         }
-        for validator in self.draw_present(Purpose::Collectors(round)) {
+        for validator in self.draw_validators(Purpose::Collectors(round)) {
             if collectors.len() < MIN_COLLECTOR_COUNT && !collectors.contains(&validator) {
                 collectors.push(validator);
+            }
+        }
+        for index in 0..collectors.len() {
+            let region = &self.present_by_region[self.topology.get_region_index(collectors[index])];
+            if !self.is_present(collectors[index]) && region.total_stake() > 0 {
+                let backup = region.select_validator(fraction);
+                if !collectors.contains(&backup) {
+                    collectors.push(backup);
+                }
             }
         }
         collectors
@@ -171,7 +182,7 @@ impl Duties {
     }
 
     /// Returns the validators that turn the endorsements of `shard` into a certificate: one in the
-    /// region of the first proposer, and the chunk producer as a backup. They may coincide.
+    /// region of the first present proposer, and the chunk producer as a backup. They may coincide.
     pub fn get_aggregators(&self, shard: ShardId) -> [ValidatorId; 2] {
         [self.regional_aggregators[shard.as_index()], self.get_chunk_producer(shard)]
     }
@@ -218,8 +229,8 @@ impl Duties {
         self.present.select_validator(fraction)
     }
 
-    fn draw_present(&self, purpose: Purpose) -> impl Iterator<Item = ValidatorId> + '_ {
+    fn draw_validators(&self, purpose: Purpose) -> impl Iterator<Item = ValidatorId> + '_ {
         let fractions = generate_fractions(&self.input.seed, purpose).take(MAX_REDRAW_COUNT);
-        fractions.map(|fraction| self.select_present(fraction))
+        fractions.map(|fraction| self.topology.all_validators.select_validator(fraction))
     }
 }

@@ -103,6 +103,11 @@ impl ChainHead {
         &self.duties[0]
     }
 
+    /// Duties of the height after the next.
+    pub fn following_duties(&self) -> &Arc<Duties> {
+        &self.duties[1]
+    }
+
     /// Returns the chunk producer of `shard` at a `height` above this block. The result is exact
     /// for the next two heights and a prediction beyond them.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {

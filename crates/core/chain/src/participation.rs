@@ -1,8 +1,9 @@
-//! Which validators acknowledge blocks, and which of them are passed over for duties.
+//! Which validators acknowledge blocks, and which of them are passed over for chunk duties.
 //!
 //! A block counts a miss against a validator only if it shows timely acknowledgements from more
 //! than two-thirds of stake and its proposer did not count the previous misses. Absence takes two
-//! misses, so one faulty proposer cannot cause it, and one timely acknowledgement ends it.
+//! misses, and one timely acknowledgement ends it. Two faulty proposers in a row can therefore make
+//! honest validators absent, but only until the next honest block, whose turn they cannot affect.
 
 use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -33,7 +33,25 @@ fn blocks_without_a_quorum_of_acknowledgements_count_no_miss() {
 }
 
 #[test]
-fn an_absent_validator_loses_duties_keeps_seats_and_returns() {
+fn absences_of_two_proposers_change_no_proposer_and_only_add_collectors() {
+    let [mut honest, mut falsified] = [(); 2].map(|()| TestChain::new(build_genesis(2, 4)));
+    for _ in 0..8 {
+        append_without(&mut honest, &[0, 1, 0], &[]);
+        append_without(&mut falsified, &[0, 1, 0], &[SILENT]);
+        let (expected, actual) = (honest.head.duties(), falsified.head.duties());
+        assert!(!actual.is_present(SILENT));
+        for round in (0..10).map(Round) {
+            assert_eq!(actual.get_proposer(round), expected.get_proposer(round));
+            let mut collectors = expected.get_collectors(round);
+            // Validator 4 is the other one in the region.
+            collectors.extend(collectors.contains(&SILENT).then_some(ValidatorId(4)));
+            assert_eq!(actual.get_collectors(round), collectors);
+        }
+    }
+}
+
+#[test]
+fn an_absent_validator_loses_chunk_duties_keeps_seats_and_returns() {
     let mut chain = TestChain::new(build_genesis(2, 4));
     let mut seat_count = 0;
     for _ in 0..8 {
@@ -41,7 +59,6 @@ fn an_absent_validator_loses_duties_keeps_seats_and_returns() {
         let (duties, shard) = (chain.head.duties(), ShardId(1));
         assert!(!duties.get_aggregators(shard).contains(&SILENT));
         assert!(!duties.get_relays(shard, 64).contains(&SILENT));
-        assert!((0..4).all(|round| !duties.get_collectors(Round(round)).contains(&SILENT)));
         seat_count += duties.find_committee(shard, 12).unwrap().count_seats(SILENT);
     }
     assert!(seat_count > 0);

@@ -1,6 +1,6 @@
 //! Turning one chunk's endorsements into a certificate for the block proposers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use basalt_chain::Committee;
 use basalt_types::{
@@ -88,10 +88,11 @@ impl Aggregator {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context, round: Round) {
+    /// Sends the certificate, once there is one, to the proposers of `rounds`.
+    pub fn poll(&mut self, context: &mut Context, rounds: RangeInclusive<u32>) {
         if let Some(chunk) = &self.certified {
-            self.first_unsent_round = self.first_unsent_round.max(round);
-            while self.first_unsent_round <= round.next() {
+            self.first_unsent_round = self.first_unsent_round.max(Round(*rounds.start()));
+            while rounds.contains(&self.first_unsent_round.0) {
                 let proposer = context.chain.head.duties().get_proposer(self.first_unsent_round);
                 context.send_at_height(
                     [proposer],

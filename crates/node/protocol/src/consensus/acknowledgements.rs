@@ -54,6 +54,11 @@ impl AcknowledgementPool {
         self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
     }
 
+    /// Returns whether an aggregate exists, and no quorum waits for a newer one.
+    pub fn is_aggregated(&self, chain: &HeightContext) -> bool {
+        self.latest.is_some() && !self.is_quorum_pending(chain)
+    }
+
     pub fn has_share(&self, signer: ValidatorId) -> bool {
         self.tally.has_share(signer)
     }

@@ -16,16 +16,19 @@
 //!   and again on entering the round, which replaces gossip.
 //! - Timeouts grow with each round that had a proposal, even a late one. A round without one says
 //!   little about the network's delay, so only every fourth round adds to them as well.
-//! - A round whose proposer has not answered a query times out at once.
+//! - The rounds of proposers that do not answer pings time out together, as the height starts.
+//! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
 
 mod acknowledgements;
 mod assembler;
 mod candidates;
 mod collector;
+mod delivery;
 mod malachite;
 mod monitor;
 mod proposal;
 pub(crate) mod tally;
+mod timeout;
 mod voter;
 pub(crate) mod write_ahead;
 
@@ -44,8 +47,12 @@ use basalt_types::{
 pub(crate) use self::{
     acknowledgements::AcknowledgementPool,
     assembler::{Assembler, Offer},
+    monitor::{ProposerMonitor, can_spare_reveal},
 };
-use self::{candidates::Candidates, collector::Collector, monitor::ProposerMonitor};
+use self::{
+    candidates::Candidates, collector::Collector, delivery::OwnProposal,
+    monitor::MONITORED_ROUND_COUNT,
+};
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
 use crate::driver::height_context::HeightContext;
@@ -53,21 +60,6 @@ use crate::{
     Event, HeightMessage, HeightStep, SignedVote, driver::context::Context, peer::retry::Retry,
 };
 pub use voter::Voter;
-
-/// Time from the moment a proposal is due until a round without one times out.
-const PROPOSAL_TIMEOUT_MS: u32 = 400;
-/// Additional time for a round that has a proposal.
-const VOTING_TIMEOUT_MS: u32 = 900;
-/// The unit by which timeouts grow.
-const TIMEOUT_STEP_MS: u32 = 250;
-/// Number of rounds after which timeouts grow even without a proposal.
-const ROUNDS_PER_TIMEOUT_STEP: u32 = 4;
-const MAX_TIMEOUT_STEPS: u32 = 6;
-const WRITES_BEFORE_PROPOSAL: u32 = 1;
-const WRITES_PER_ROUND: u32 = 4;
-const MAX_WRITE_ALLOWANCE_MS: u32 = 1500;
-/// Interval between repetitions of a timeout vote, before backoff.
-const TIMEOUT_REPEAT_MS: u32 = 700;
 
 /// What this node knows about its current round.
 struct RoundState {
@@ -80,7 +72,8 @@ struct RoundState {
     has_relayed: bool,
     /// When the proposer noticed that its deadline had passed.
     overdue_since: Option<Duration>,
-    own_proposal: Option<(HeightMessage, Retry)>,
+    own_proposal: Option<OwnProposal>,
+    has_requested_proposal: bool,
     timeout_retry: Retry,
 }
 
@@ -94,6 +87,7 @@ impl RoundState {
             has_relayed: false,
             overdue_since: None,
             own_proposal: None,
+            has_requested_proposal: false,
             timeout_retry: Retry::default(),
         }
     }
@@ -102,15 +96,14 @@ impl RoundState {
 pub(crate) struct Consensus {
     voter: Voter,
     round_state: RoundState,
-    /// Rounds above 0 whose own proposer has sent a timeout vote.
-    declined_rounds: BTreeSet<Round>,
+    /// Every earlier round has had an early timeout vote, or has ended.
+    first_unskipped_round: Round,
     /// Rounds through the current one from which a signed proposal has arrived.
     proposed_rounds: BTreeSet<Round>,
     prevote_certificates: BTreeMap<Round, VoteCertificate>,
     commit_certificate: Option<VoteCertificate>,
     pub candidates: Candidates,
     collector: Collector,
-    pub monitor: ProposerMonitor,
     /// When the latest justified proposal arrived.
     pub proposal_received_at: Option<Duration>,
 }
@@ -118,6 +111,11 @@ pub(crate) struct Consensus {
 fn get_collectors(chain: &HeightContext, vote: Vote) -> Vec<ValidatorId> {
     let round = if vote.kind == VoteKind::Timeout { vote.round.next() } else { vote.round };
     chain.head.duties().get_collectors(round)
+}
+
+fn sign_vote(chain: &HeightContext, round: Round, kind: VoteKind) -> SignedVote {
+    let vote = Vote { height: chain.height(), round, kind };
+    SignedVote { vote, share: chain.identity().sign_payload(SigningPayload::Vote(vote)) }
 }
 
 impl Consensus {
@@ -133,11 +131,10 @@ impl Consensus {
             round_state: RoundState::new(context, record.voter.round(), record.entry_certificate),
             prevote_certificates: BTreeMap::new(),
             commit_certificate: None,
-            declined_rounds: BTreeSet::new(),
+            first_unskipped_round: Round(0),
             proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
-            monitor: ProposerMonitor::default(),
             proposal_received_at: None,
         };
         if let Some((certificate, block)) = record.lock {
@@ -174,14 +171,9 @@ impl Consensus {
 
     pub fn handle_vote(&mut self, context: &mut Context, from: ValidatorId, signed: SignedVote) {
         let vote = signed.vote;
-        if vote.height != context.chain.height() || vote.round > self.round().next() {
+        let max_lead = if vote.kind == VoteKind::Timeout { MONITORED_ROUND_COUNT } else { 1 };
+        if vote.height != context.chain.height() || vote.round.0 > self.round().0 + max_lead {
             return;
-        }
-        if vote.kind == VoteKind::Timeout
-            && vote.round.0 > 0
-            && from == context.chain.head.duties().get_proposer(vote.round)
-        {
-            self.declined_rounds.insert(vote.round);
         }
         if self.needs_certificate(vote) {
             self.collector.add_vote(context, from, signed);
@@ -235,6 +227,7 @@ impl Consensus {
         let proposal = self.round_state.proposal.filter(is_viable);
         if let Some((block_hash, prevoted_round)) = proposal
             && self.candidates.get(&block_hash).is_some()
+            && context.timers.poll_deadline(context.chain.height_start).is_ready()
             && let Some(kind) = self.voter.cast_prevote(block_hash, prevoted_round)
         {
             self.send_vote(&context.chain, write_ahead, kind);
@@ -246,20 +239,8 @@ impl Consensus {
         {
             self.send_vote(&context.chain, write_ahead, kind);
         }
+        self.request_proposal(context);
         self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time());
-    }
-
-    /// Announces that this validator may not propose in its round, so that nobody waits for it.
-    /// Round 0 is left to its timeout, because the chunks are certified meanwhile.
-    pub fn decline_round(&mut self, context: &mut Context) {
-        if self.round().0 > 0
-            && self.round_state.proposer == context.chain.identity().id
-            && self.declined_rounds.insert(self.round())
-        {
-            let signed = self.sign_vote(&context.chain, VoteKind::Timeout);
-            context
-                .send_at_height(context.chain.spec.iter_validators(), HeightMessage::Vote(signed));
-        }
     }
 
     fn needs_certificate(&self, vote: Vote) -> bool {
@@ -325,78 +306,13 @@ impl Consensus {
         });
     }
 
-    fn sign_vote(&self, chain: &HeightContext, kind: VoteKind) -> SignedVote {
-        let vote = Vote { height: chain.height(), round: self.round(), kind };
-        SignedVote { vote, share: chain.identity().sign_payload(SigningPayload::Vote(vote)) }
-    }
-
     fn send_vote(&self, chain: &HeightContext, write_ahead: &mut WriteAhead, kind: VoteKind) {
-        let signed = self.sign_vote(chain, kind);
+        let signed = sign_vote(chain, self.round(), kind);
         self.store_record(chain, write_ahead);
         write_ahead.send_after_sync(
             chain,
             get_collectors(chain, signed.vote),
             HeightMessage::Vote(signed),
         );
-    }
-
-    fn count_timeout_steps(&self) -> u32 {
-        let proposal_count = self.proposed_rounds.range(..self.round()).count() as u32;
-        let step_count = 1 + proposal_count + self.round().0 / ROUNDS_PER_TIMEOUT_STEP;
-        step_count.min(self.round().0).min(MAX_TIMEOUT_STEPS)
-    }
-
-    /// Returns when the round's proposer stops waiting: for certificates in round 0, and for the
-    /// locks of the slowest validators in later rounds. The first rounds do not wait for those,
-    /// because most locks arrive with the timeout votes.
-    fn get_proposal_deadline(&self, context: &Context) -> Duration {
-        if self.round().0 == 0 {
-            return context.chain.get_endorsement_deadline();
-        }
-        let step_count = MAX_TIMEOUT_STEPS.min(self.round().0 / ROUNDS_PER_TIMEOUT_STEP);
-        self.round_state.entered_at + context.timers.scale_ms(step_count * TIMEOUT_STEP_MS)
-    }
-
-    /// Round 0 lasts at least until the endorsement deadline, because round 1 needs its chunks.
-    fn is_proposer_unavailable(&self, context: &mut Context) -> bool {
-        self.declined_rounds.contains(&self.round())
-            || (self.monitor.is_unresponsive(&mut context.timers, self.round_state.proposer)
-                && (self.round().0 > 0
-                    || context
-                        .timers
-                        .poll_deadline(context.chain.get_endorsement_deadline())
-                        .is_ready()))
-    }
-
-    fn poll_timeout(&mut self, context: &mut Context, has_proposal: bool, write_time: Duration) {
-        let growth_ms = self.count_timeout_steps() * TIMEOUT_STEP_MS;
-        let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
-        let timeout_ms = PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms;
-        self.monitor.poll(context, self.round());
-        let is_skipped = !has_proposal && self.is_proposer_unavailable(context);
-        // The proposal and each vote wait for a write, and other disks may be as slow as this one.
-        let write_count = if has_proposal { WRITES_PER_ROUND } else { WRITES_BEFORE_PROPOSAL };
-        let disk_time =
-            write_count * write_time.min(context.timers.scale_ms(MAX_WRITE_ALLOWANCE_MS));
-        if (is_skipped
-            || context
-                .timers
-                .poll_delay(self.get_proposal_deadline(context) + disk_time, timeout_ms)
-                .is_ready())
-            && let Some(attempt_index) =
-                self.round_state.timeout_retry.poll(&mut context.timers, 0, TIMEOUT_REPEAT_MS)
-        {
-            if attempt_index > 0 {
-                self.monitor.cancel_queries();
-            }
-            self.monitor.query_proposers(context, self.round().next());
-            self.send_lock(context, self.round().next());
-            let signed = self.sign_vote(&context.chain, VoteKind::Timeout);
-            let recipients = match attempt_index {
-                0 => get_collectors(&context.chain, signed.vote),
-                _ => context.chain.spec.iter_validators().collect(),
-            };
-            context.send_at_height(recipients, HeightMessage::Vote(signed));
-        }
     }
 }

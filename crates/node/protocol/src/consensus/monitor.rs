@@ -1,60 +1,149 @@
-//! Detects stopped proposers ahead of their rounds, so that those rounds cost one round trip.
+//! Detects stopped and slow proposers before their rounds, from this validator's own pings.
 //!
-//! The chain needs several blocks to record a validator as absent, and until then any round may
-//! draw it. Queries are sent only shortly after a failed round or a restart. One reply exempts a
-//! proposer for the rest of the height, so a slow network cannot keep every round from starting.
+//! A validator pings the first proposers of a height one height in advance. It skips one that says
+//! that it cannot propose, or whose latency far exceeds that of the fastest other. The comparison
+//! is relative, so a slow network or a partitioned voter skips nobody. Recorded absences only make
+//! it ping further proposers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use basalt_types::{Round, ValidatorId};
+use basalt_chain::Duties;
+use basalt_types::{Height, Round, ValidatorId};
 
-use crate::driver::timers::Timers;
-use crate::{Message, driver::context::Context};
+use crate::driver::{context::Context, height_context::HeightContext};
 
-/// Number of consecutive rounds whose proposers are queried at once.
-const QUERIED_ROUND_COUNT: u32 = 4;
-const REPLY_TIMEOUT_MS: u32 = 400;
-/// Number of heights after a failed round or a restart that begin with queries.
-const MONITORED_HEIGHT_COUNT: usize = 6;
+/// Number of consecutive rounds whose proposers may be monitored.
+pub(super) const MONITORED_ROUND_COUNT: u32 = 8;
+/// The pings of a height end with this many proposers that appear to be available.
+const AVAILABLE_PROPOSER_COUNT: usize = 2;
+/// A proposer that is this much slower would miss most of its height's certificates.
+const SLOW_MARGIN_MS: u32 = 300;
+/// Replaces that margin while seed reveals are scarce.
+const SILENT_MARGIN_MS: u32 = 1000;
+/// Among the recent blocks.
+const MAX_MISSING_REVEALS: usize = 9;
+const CHECK_INTERVAL_MS: u32 = 50;
 
-/// The proposers queried at the current height.
+/// Returns whether a running proposer may be skipped. Each missing seed reveal enlarges the
+/// committees, which in an overloaded network would make further proposers slow.
+pub(crate) fn can_spare_reveal(chain: &HeightContext) -> bool {
+    let bodies = chain.recent_blocks.iter().map(|recent| &recent.finalized.block.body);
+    bodies.filter(|body| body.seed_reveal.is_none()).count() < MAX_MISSING_REVEALS
+}
+
+fn list_proposers(duties: &Duties, first_round: Round) -> Vec<ValidatorId> {
+    (0..MONITORED_ROUND_COUNT)
+        .map(|offset| duties.get_proposer(Round(first_round.0 + offset)))
+        .collect()
+}
+
 #[derive(Default)]
 pub(crate) struct ProposerMonitor {
-    /// The time of the query, or `None` once the proposer has replied that it votes.
-    query_times: BTreeMap<ValidatorId, Option<Duration>>,
+    /// The height, round and number of timeout votes at the last poll.
+    position: (Height, Round, u32),
+    /// The proposers from the current round on.
+    proposers: Vec<ValidatorId>,
+    /// The proposers of the following height.
+    following_proposers: Vec<ValidatorId>,
+    monitored: MonitoredPeers,
 }
 
 impl ProposerMonitor {
-    /// Sends the first queries of the height, if stopped validators may still have duties.
-    pub(super) fn poll(&mut self, context: &mut Context, round: Round) {
-        let recent = context.chain.recent_blocks.iter().rev();
-        let successes = recent.take_while(|recent| recent.finalized.commit.round == Round(0));
-        if self.query_times.is_empty() && successes.count() < MONITORED_HEIGHT_COUNT {
-            self.query_proposers(context, round);
+    /// Sends the pings that are due, and returns the first round from `round` on whose proposer
+    /// appears to be available.
+    pub fn poll(&mut self, context: &mut Context, round: Round, timeout_count: u32) -> Round {
+        self.update_position(context, round, timeout_count);
+        let min_latency = self.monitored.find_min_latency(context);
+        let margin_ms =
+            if can_spare_reveal(&context.chain) { SLOW_MARGIN_MS } else { SILENT_MARGIN_MS };
+        let max_latency = min_latency.unwrap_or_default() + context.timers.scale_ms(margin_ms);
+        self.monitored.ping_proposers(context, &self.proposers, max_latency, false);
+        self.monitored.ping_proposers(context, &self.following_proposers, max_latency, true);
+        let is_available =
+            |&id: &ValidatorId| self.monitored.is_available(context, id, max_latency);
+        let offset = self.proposers.iter().position(is_available).filter(|_| min_latency.is_some());
+        Round(round.0 + offset.unwrap_or(0) as u32)
+    }
+
+    fn update_position(&mut self, context: &mut Context, round: Round, timeout_count: u32) {
+        let (head, height) = (&context.chain.head, context.chain.height());
+        let previous = std::mem::replace(&mut self.position, (height, round, timeout_count));
+        if previous == self.position {
+            return;
+        }
+        self.proposers = list_proposers(head.duties(), round);
+        if previous.0 != height {
+            self.following_proposers = list_proposers(head.following_duties(), Round(0));
+            let pinged = std::mem::take(&mut self.monitored.pinged);
+            self.monitored.start_times.retain(|id, _| pinged.contains(id));
+        }
+        // Many validators may have stopped at once, after their last replies.
+        if timeout_count > 0 {
+            self.monitored.pinged.clear();
+            self.proposers.iter().for_each(|&id| self.monitored.ping_once(context, id));
+        }
+    }
+}
+
+#[derive(Default)]
+struct MonitoredPeers {
+    /// Since when each peer has been pinged at every height. Earlier measurements do not count.
+    start_times: BTreeMap<ValidatorId, Duration>,
+    /// The peers pinged since the last block or timeout vote.
+    pinged: BTreeSet<ValidatorId>,
+}
+
+impl MonitoredPeers {
+    fn ping_once(&mut self, context: &mut Context, peer: ValidatorId) {
+        if peer != context.chain.identity().id && self.pinged.insert(peer) {
+            self.start_times.entry(peer).or_insert(context.timers.now());
+            context.send_ping(peer);
         }
     }
 
-    /// Queries the proposers from `first_round` on that have not replied.
-    pub(super) fn query_proposers(&mut self, context: &mut Context, first_round: Round) {
-        for offset in 0..QUERIED_ROUND_COUNT {
-            let proposer = context.chain.head.duties().get_proposer(Round(first_round.0 + offset));
-            if self.query_times.entry(proposer).or_insert(Some(context.timers.now())).is_some() {
-                context.send([proposer], Message::HeadQuery { nonce: 0 });
+    /// Pings the first of `proposers`. Unless `should_refresh`, a timely earlier reply suffices.
+    fn ping_proposers(
+        &mut self,
+        context: &mut Context,
+        proposers: &[ValidatorId],
+        max_latency: Duration,
+        should_refresh: bool,
+    ) {
+        let mut available_count = 0;
+        for &proposer in proposers {
+            let is_available = self.is_available(context, proposer, max_latency);
+            if should_refresh || !is_available || !self.start_times.contains_key(&proposer) {
+                self.ping_once(context, proposer);
+            }
+            if is_available && context.peers.pings.has_pending_ping(proposer) {
+                context.timers.arm_timer(context.timers.compute_deadline(CHECK_INTERVAL_MS));
+            }
+            available_count += usize::from(
+                is_available && context.chain.head.following_duties().is_present(proposer),
+            );
+            if available_count == AVAILABLE_PROPOSER_COUNT {
+                return;
             }
         }
     }
 
-    /// Forgets the unanswered queries, which a partition may have dropped.
-    pub(super) fn cancel_queries(&mut self) {
-        self.query_times.retain(|_, query_time| query_time.is_none());
+    /// Returns the latency of `peer`, and whether it can propose if it has replied.
+    fn measure_peer(&self, context: &Context, peer: ValidatorId) -> (Duration, Option<bool>) {
+        let Some(&start_time) = self.start_times.get(&peer) else { return (Duration::ZERO, None) };
+        let (pings, now) = (&context.peers.pings, context.timers.now());
+        let reply = pings.get_latest_reply(peer).filter(|reply| reply.received_at >= start_time);
+        (pings.get_latency(peer, now).min(now - start_time), reply.map(|reply| reply.can_propose))
     }
 
-    pub fn record_voting_reply(&mut self, from: ValidatorId) {
-        self.query_times.entry(from).and_modify(|query_time| *query_time = None);
+    /// Returns the latency of the fastest peer that has replied that it can propose.
+    fn find_min_latency(&self, context: &Context) -> Option<Duration> {
+        let measurements = self.start_times.keys().map(|&peer| self.measure_peer(context, peer));
+        measurements.filter_map(|(latency, can_propose)| can_propose?.then_some(latency)).min()
     }
 
-    pub(super) fn is_unresponsive(&self, timers: &mut Timers, proposer: ValidatorId) -> bool {
-        let query_time = self.query_times.get(&proposer).copied().flatten();
-        query_time.is_some_and(|time| timers.poll_delay(time, REPLY_TIMEOUT_MS).is_ready())
+    fn is_available(&self, context: &Context, peer: ValidatorId, max_latency: Duration) -> bool {
+        let (latency, can_propose) = self.measure_peer(context, peer);
+        latency < max_latency && can_propose != Some(false)
     }
 }

@@ -1,25 +1,16 @@
-//! Making, relaying and receiving proposals.
+//! Making and receiving proposals.
 
 use std::sync::Arc;
 
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    Block, BlockBody, ChainSpec, Signature, SigningPayload, ValidatorId, VoteCertificate, VoteKind,
-};
-use rand::seq::SliceRandom;
-
-use super::{AcknowledgementPool, Assembler, Consensus, TIMEOUT_STEP_MS};
-use crate::{
-    HeightMessage, HeightStep, Proposal, consensus::write_ahead::WriteAhead,
-    driver::context::Context, peer::retry::Retry,
+    Block, BlockBody, ChainSpec, ProtocolVersion, Signature, SigningPayload, ValidatorId,
+    VoteCertificate, VoteKind,
 };
 
-/// Up to this many validators, the proposer sends to each of them itself.
-const MAX_DIRECT_RECIPIENTS: usize = 32;
-const RELAYS_PER_GROUP: usize = 2;
-/// Time without a prevote certificate after which the proposer chooses new relays.
-const RESEND_TIMEOUT_MS: u32 = 400;
-const MAX_SEND_COUNT: u32 = 3;
+use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
+use crate::{HeightStep, Proposal, consensus::write_ahead::WriteAhead, driver::context::Context};
+
 const READ_GRACE_MS: u32 = 10;
 
 /// How far the chain may fall behind its schedule and still make up for it with early heights.
@@ -69,21 +60,8 @@ impl Consensus {
         if round != self.round() {
             return;
         }
-        if should_relay && !std::mem::replace(&mut self.round_state.has_relayed, true) {
-            let own_id = context.chain.identity().id;
-            let groups = context
-                .chain
-                .head
-                .topology()
-                .groups()
-                .iter()
-                .filter(|group| group.contains(&own_id));
-            let recipients: Vec<_> = groups.flatten().copied().filter(|&id| id != own_id).collect();
-            let proposal = proposal.clone();
-            context.send_at_height(
-                recipients,
-                HeightMessage::Proposal { proposal, signature, should_relay: false },
-            );
+        if should_relay && from == proposer {
+            self.relay_proposal(context, proposal.clone(), signature);
         }
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
@@ -108,7 +86,8 @@ impl Consensus {
             }
             // The lowest valid timestamp is accepted at any time, so slow clocks cannot halt the chain.
             None => {
-                header.proposer == self.round_state.proposer
+                header.version == ProtocolVersion::LATEST
+                    && header.proposer == self.round_state.proposer
                     && header.timestamp_ms
                         <= context
                             .estimate_network_time_ms()
@@ -147,18 +126,12 @@ impl Consensus {
                 .identity()
                 .network_key
                 .sign(&proposal.compute_digest(context.chain.spec.chain_id()));
-            let should_relay = context.chain.spec.validator_count() > MAX_DIRECT_RECIPIENTS;
-            let message = HeightMessage::Proposal { proposal, signature, should_relay };
-            self.round_state.own_proposal = Some((message, Retry::default()));
+            self.round_state.own_proposal = Some(OwnProposal::new(proposal, signature));
             self.voter.record_proposal();
             self.store_record(&context.chain, write_ahead);
         }
-        if let Some((message, retry)) = &mut self.round_state.own_proposal
-            && retry.attempt_count < MAX_SEND_COUNT
-            && retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_some()
-        {
-            let recipients = choose_recipients(context, acknowledgements);
-            write_ahead.send_after_sync(&context.chain, recipients, message.clone());
+        if let Some(own_proposal) = &mut self.round_state.own_proposal {
+            own_proposal.poll(context, write_ahead, acknowledgements);
         }
     }
 
@@ -171,7 +144,8 @@ impl Consensus {
         if was_stalled && context.timers.poll_delay(noticed_at, READ_GRACE_MS).is_pending() {
             return true;
         }
-        assembler.is_closed = self.round().0 == 0;
+        assembler.is_closed =
+            self.round_state.entered_at < context.chain.get_endorsement_deadline();
         assembler.is_closed && assembler.is_verifying()
     }
 
@@ -188,19 +162,19 @@ impl Consensus {
             self.candidates.fetch_block(context, certificate);
         }
         let deadline = self.get_proposal_deadline(context);
-        let is_complete = self.round().0 == 0
-            && assembler.is_complete(&context.chain)
-            && context.timers.poll_deadline(context.chain.height_start).is_ready();
+        let earliest = self.get_lock_deadline(&context.timers).max(context.chain.height_start);
+        // Only acknowledgements end false absences and confirm chunks, so a block waits for them too.
+        let is_complete = assembler.is_complete(&context.chain)
+            && acknowledgements.is_aggregated(&context.chain)
+            && context.timers.poll_deadline(earliest).is_ready();
         if !is_complete
             && (context.timers.poll_deadline(deadline).is_pending()
                 || self.is_draining(context, assembler))
         {
             return None;
         }
-        let may_wait = context
-            .timers
-            .poll_delay(deadline, self.count_timeout_steps() * TIMEOUT_STEP_MS)
-            .is_pending();
+        let may_wait =
+            context.timers.poll_delay(deadline, self.get_timeout_growth_ms()).is_pending();
         for certificate in self.prevote_certificates.values().rev() {
             let block_hash = certificate.vote.kind.get_block_hash()?;
             match self.candidates.get_validity(&block_hash) {
@@ -213,7 +187,7 @@ impl Consensus {
         }
         // Stopped validators keep their duties until blocks with acknowledgements record them.
         let awaits_acknowledgements =
-            self.round().0 > 0 && acknowledgements.is_quorum_pending(&context.chain);
+            !assembler.is_closed && acknowledgements.is_quorum_pending(&context.chain);
         if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
@@ -241,8 +215,10 @@ fn build_block(
     acknowledgements: &AcknowledgementPool,
 ) -> Block {
     let identity = context.chain.identity();
+    // The block that switches the protocol version has no chunks.
+    let is_latest = context.chain.head.rules().is_latest();
     let mut body = BlockBody {
-        chunks: assembler.list_chunks(),
+        chunks: if is_latest { assembler.list_chunks() } else { Vec::new() },
         acknowledgements: acknowledgements.get_latest(),
         ..BlockBody::default()
     };
@@ -259,31 +235,4 @@ fn build_block(
         .head
         .build_block(identity.id, timestamp_ms, body)
         .expect("the assembler holds only valid chunks")
-}
-
-/// Prefers relays that have acknowledged the parent, because the chain records absences late.
-fn choose_recipients(
-    context: &mut Context,
-    acknowledgements: &AcknowledgementPool,
-) -> Vec<ValidatorId> {
-    if context.chain.spec.validator_count() <= MAX_DIRECT_RECIPIENTS {
-        return context.chain.spec.iter_validators().collect();
-    }
-    let own_id = context.chain.identity().id;
-    let mut groups = context.chain.head.topology().groups().to_vec();
-    for group in &mut groups {
-        group.shuffle(&mut context.rng);
-        group.sort_by_key(|&id| {
-            let is_present = context.chain.head.duties().is_present(id);
-            (
-                id != own_id,
-                !acknowledgements.has_share(id),
-                !is_present,
-                context.get_latency_class(id),
-            )
-        });
-    }
-    // Every group gets its first copy before any gets its second.
-    let list_relays = |rank: usize| groups.iter().filter_map(move |group| group.get(rank).copied());
-    (0..RELAYS_PER_GROUP).flat_map(list_relays).collect()
 }

@@ -58,18 +58,16 @@ impl Node {
             }
             (Message::HeadReply(reply), Some(from)) => {
                 context.peers.responders.insert(from);
-                if reply.voting_state == VotingState::Voting {
-                    self.current.consensus.monitor.record_voting_reply(from);
-                }
                 self.block_sync.record_claim(&context.chain, from, reply.height);
                 self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
                 self.read_barrier.handle_reply(&context.chain, from, &reply);
             }
             (Message::Ping { nonce }, Some(from)) => {
-                context.send([from], Message::Pong { nonce, unix_ms: context.timers.unix_ms() })
+                let (unix_ms, can_propose) = (context.timers.unix_ms(), self.can_propose());
+                self.context.send([from], Message::Pong { nonce, unix_ms, can_propose })
             }
-            (Message::Pong { nonce, unix_ms }, Some(from)) => {
-                context.handle_pong(from, nonce, unix_ms)
+            (Message::Pong { nonce, unix_ms, can_propose }, Some(from)) => {
+                context.handle_pong(from, nonce, unix_ms, can_propose)
             }
             (Message::Head(height), Some(from)) => {
                 self.block_sync.record_claim(&context.chain, from, height)
@@ -212,6 +210,12 @@ impl Node {
                     should_relay,
                 );
             }
+            HeightMessage::ProposalRequest { round } => current.consensus.handle_proposal_request(
+                &context.chain,
+                &mut self.write_ahead,
+                from,
+                round,
+            ),
             HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),
             HeightMessage::Certificate(certificate) => {
                 current.consensus.handle_certificate(context, from, certificate)

@@ -6,6 +6,7 @@ pub(crate) mod dispatch;
 pub(crate) mod early_messages;
 pub(crate) mod event;
 pub(crate) mod height_context;
+mod height_schedule;
 pub(crate) mod interface;
 pub(crate) mod job;
 mod job_dispatch;

@@ -1,6 +1,6 @@
 //! The node: its components, and what happens when its head advances.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
@@ -8,7 +8,10 @@ use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare
 
 use crate::chunk::{Aggregator, EndorsementWriter, Endorser, Producer, ping_relays};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
-use crate::consensus::{AcknowledgementPool, Assembler, Consensus};
+use crate::consensus::{
+    AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
+};
+use crate::driver::height_schedule::HeightSchedule;
 use crate::driver::outbox::Outbox;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
@@ -20,6 +23,8 @@ use crate::{
 
 /// The node is polled at least this often.
 const MAX_POLL_INTERVAL_MS: u32 = 500;
+/// A validator whose writes take longer declines to propose.
+const MAX_PROPOSER_WRITE_MS: u32 = 300;
 
 /// The components that exist for one height.
 pub(crate) struct CurrentHeight {
@@ -31,18 +36,17 @@ pub(crate) struct CurrentHeight {
     pub consensus: Consensus,
     /// This validator's acknowledgement of the parent block, once it is signed.
     own_acknowledgement: Option<SignatureShare>,
-    /// The round and its number of timeout votes when that was last sent.
-    acknowledged_at: Option<(Round, u32)>,
+    /// The rounds to whose proposers that was last sent, and the number of timeout votes then.
+    acknowledged_at: Option<(RangeInclusive<u32>, u32)>,
 }
 
 impl CurrentHeight {
     fn new(context: &mut Context, record: &VoteRecord) -> Self {
         let (mut producers, mut aggregators) = (BTreeMap::new(), BTreeMap::new());
-        for (shard, own_id) in context
-            .chain
-            .spec
-            .iter_shards()
-            .filter_map(|shard| Some((shard, context.chain.validator_id()?)))
+        let own_id =
+            context.chain.validator_id().filter(|_| context.chain.head.rules().is_latest());
+        for (shard, own_id) in
+            context.chain.spec.iter_shards().filter_map(|shard| Some((shard, own_id?)))
         {
             if context.chain.head.duties().get_chunk_producer(shard) == own_id {
                 producers.insert(shard, Producer::new(&context.timers, shard));
@@ -92,6 +96,8 @@ pub struct Node {
     pub(crate) current: CurrentHeight,
     pub(crate) early_messages: EarlyMessages,
     stall_detector: StallDetector,
+    schedule: HeightSchedule,
+    proposer_monitor: ProposerMonitor,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) endorsement_writer: EndorsementWriter,
     pub(crate) recovery: Recovery,
@@ -131,6 +137,8 @@ impl Node {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
             early_messages: EarlyMessages::default(),
             stall_detector: StallDetector::default(),
+            schedule: HeightSchedule::default(),
+            proposer_monitor: ProposerMonitor::default(),
             endorsement_writer: EndorsementWriter::default(),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
@@ -194,6 +202,14 @@ impl Node {
         &self.context.chain.head
     }
 
+    /// Returns whether voters should wait for a proposal of this validator.
+    pub(crate) fn can_propose(&self) -> bool {
+        let Context { chain, timers, .. } = &self.context;
+        let is_slow = self.stall_detector.is_stalling(timers)
+            || self.write_ahead.get_write_time() > timers.scale_ms(MAX_PROPOSER_WRITE_MS);
+        self.recovery.voting_state == VotingState::Voting && !(is_slow && can_spare_reveal(chain))
+    }
+
     /// Makes `finalized` the head, unless the head is already there, and starts the next height.
     pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         let context = &mut self.context;
@@ -206,8 +222,11 @@ impl Node {
         self.server.publish_block(context, &finalized);
         self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
         context.advance_head(finalized.clone(), head.clone());
-        context.chain.height_start = context
-            .compute_height_start(&finalized.block, self.current.consensus.proposal_received_at);
+        context.chain.height_start = self.schedule.schedule_height(
+            context,
+            &finalized.block,
+            self.current.consensus.proposal_received_at,
+        );
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
@@ -243,18 +262,25 @@ impl Node {
     fn poll_duties(&mut self) {
         let (context, current) = (&mut self.context, &mut self.current);
         let round = current.consensus.round();
+        let is_voting = self.recovery.voting_state == VotingState::Voting
+            && context.chain.height() >= self.write_ahead.record().height;
         context.poll_pings();
+        let expected_round = if is_voting {
+            self.proposer_monitor.poll(context, round, current.consensus.count_timeout_votes())
+        } else {
+            round
+        };
+        // Other voters may still wait for the current proposer, and the expected one may fail.
+        let likely_rounds = round.0..=expected_round.next().0;
         current.endorser.poll(context);
         self.endorsement_writer.poll(context);
-        current.aggregators.values_mut().for_each(|aggregator| aggregator.poll(context, round));
+        current
+            .aggregators
+            .values_mut()
+            .for_each(|aggregator| aggregator.poll(context, likely_rounds.clone()));
         current.acknowledgements.poll(context);
         current.consensus.poll_fetches(context);
-        if self.recovery.voting_state == VotingState::Rejoining {
-            current.consensus.decline_round(context);
-        }
-        if self.recovery.voting_state != VotingState::Voting
-            || context.chain.height() < self.write_ahead.record().height
-        {
+        if !is_voting {
             return;
         }
         if context.chain.height() >= self.recovery.first_chunk_height {
@@ -275,14 +301,14 @@ impl Node {
             &current.acknowledgements,
         );
         current.consensus.poll_votes(context, &mut self.write_ahead);
-        self.acknowledge_head();
+        current.consensus.skip_rounds(context, expected_round);
+        self.acknowledge_head(likely_rounds);
     }
 
-    /// Sends the acknowledgement to the proposers of this round and the next, and again with each
-    /// new round and timeout vote, so that the block that ends a halt records who is absent.
-    fn acknowledge_head(&mut self) {
-        let round = self.current.consensus.round();
-        let position = Some((round, self.current.consensus.count_timeout_votes()));
+    /// Sends the acknowledgement to the proposers of `rounds`, and again with each new round and
+    /// timeout vote, so that the block that ends a halt records who is absent.
+    fn acknowledge_head(&mut self, rounds: RangeInclusive<u32>) {
+        let position = Some((rounds.clone(), self.current.consensus.count_timeout_votes()));
         let (context, height) = (&self.context, self.context.chain.head.height());
         let is_durable =
             |replica: &Replica| replica.follower.durable_height >= Some(height.saturating_sub(1));
@@ -297,11 +323,10 @@ impl Node {
         let payload = SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() };
         let sign = || context.chain.identity().sign_payload(payload);
         let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
-        let proposers =
-            [round, round.next()].map(|round| context.chain.head.duties().get_proposer(round));
+        let proposers = rounds.map(|round| context.chain.head.duties().get_proposer(Round(round)));
         self.write_ahead.send_after_sync(
             &context.chain,
-            proposers.to_vec(),
+            proposers.collect(),
             HeightMessage::Acknowledgement {
                 share,
                 is_stalling: self.stall_detector.is_stalling(&context.timers),

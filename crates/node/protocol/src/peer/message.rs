@@ -81,6 +81,8 @@ pub enum HeightMessage {
     CandidateRequest { block_hash: Hash },
     /// Answers a `CandidateRequest`.
     Candidate(Arc<Block>),
+    /// Voter to block proposer, if no relay has delivered its proposal.
+    ProposalRequest { round: Round },
 }
 
 /// A request for stored data. A node that lacks the data does not answer.
@@ -169,10 +171,11 @@ pub enum Message {
     Ping {
         nonce: u64,
     },
-    /// Answers a `Ping` with the sender's wall clock.
+    /// Answers a `Ping` with the sender's wall clock, and whether it could propose a block now.
     Pong {
         nonce: u64,
         unix_ms: u64,
+        can_propose: bool,
     },
 }
 

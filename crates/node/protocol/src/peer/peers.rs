@@ -16,7 +16,7 @@ const SEARCH_WIDTH: usize = 3;
 
 /// What this node has observed of its peers itself.
 pub(crate) struct PeerTable {
-    pub(super) pings: Pings,
+    pub pings: Pings,
     pub quotas: Quotas,
     banned_until: BTreeMap<PeerId, Duration>,
     /// Validators that have sent an invalid signature share.
@@ -49,7 +49,8 @@ impl PeerTable {
     }
 }
 
-fn prefer_candidates(
+/// Removes the other candidates, unless none is preferred.
+pub(crate) fn prefer_candidates(
     candidates: &mut Vec<ValidatorId>,
     is_preferred: impl Fn(ValidatorId) -> bool,
 ) {
@@ -85,8 +86,8 @@ impl Context {
         recipients
     }
 
-    /// Chooses another validator at random. Early attempts prefer present and nearby ones, and
-    /// every eighth attempt has no preference, so that repeated attempts reach every candidate.
+    /// Chooses another validator at random. The first attempt prefers nearby ones. Only half of the
+    /// attempts prefer present ones, because faulty proposers can record honest peers as absent.
     pub fn choose_peer(
         &mut self,
         candidates: impl IntoIterator<Item = ValidatorId>,
@@ -101,6 +102,8 @@ impl Context {
             prefer_candidates(&mut candidates, |id| {
                 own_id.is_some() || self.peers.responders.contains(&id)
             });
+        }
+        if attempt_index % 4 < 2 {
             prefer_candidates(&mut candidates, |id| self.chain.head.duties().is_present(id));
         }
         if let Some(own_id) = own_id.filter(|_| attempt_index == 0) {

@@ -43,10 +43,18 @@ impl Sample {
     }
 }
 
+/// What a peer said of itself in a `Pong`.
+#[derive(Clone, Copy)]
+pub(crate) struct Reply {
+    pub received_at: Duration,
+    pub can_propose: bool,
+}
+
 #[derive(Clone, Default)]
 struct PeerTiming {
     sample: Option<Sample>,
     latest_round_trip: Duration,
+    latest_reply: Option<Reply>,
     /// The nonce and send time of the latest ping, until its reply arrives.
     pending_ping: Option<(u64, Duration)>,
     /// The send time of the first ping after the latest reply.
@@ -70,6 +78,20 @@ impl Pings {
             sent_count: 0,
             initial_rate_end: 0,
         }
+    }
+
+    pub fn get_latest_reply(&self, peer: ValidatorId) -> Option<Reply> {
+        self.peers[peer.as_index()].latest_reply
+    }
+
+    pub fn has_pending_ping(&self, peer: ValidatorId) -> bool {
+        self.peers[peer.as_index()].pending_ping.is_some()
+    }
+
+    /// Returns the latest round trip to `peer`, or the age of an unanswered ping if that is longer.
+    pub fn get_latency(&self, peer: ValidatorId, now: Duration) -> Duration {
+        let timing = &self.peers[peer.as_index()];
+        timing.latest_round_trip.max(now - timing.unanswered_since.unwrap_or(now))
     }
 }
 
@@ -110,7 +132,7 @@ impl Context {
         self.send([peer], Message::Ping { nonce });
     }
 
-    pub fn handle_pong(&mut self, from: ValidatorId, nonce: u64, unix_ms: u64) {
+    pub fn handle_pong(&mut self, from: ValidatorId, nonce: u64, unix_ms: u64, can_propose: bool) {
         let timing = &mut self.peers.pings.peers[from.as_index()];
         let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
             return;
@@ -120,6 +142,7 @@ impl Context {
         let sample = Sample { sent_at, round_trip, origin_ms };
         timing.sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).or(Some(sample));
         (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
+        timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
     }
 
     /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
@@ -128,16 +151,12 @@ impl Context {
         self.chain.config.route_by_round_trip.then_some(sample.round_trip)
     }
 
-    /// Returns a sort key that is lower for peers that reply sooner. It follows the latest round
-    /// trip, or the age of an unanswered ping if that is longer.
+    /// Returns a sort key that is lower for peers that reply sooner.
     pub fn get_latency_class(&self, peer: ValidatorId) -> u32 {
         if !self.chain.config.route_by_round_trip {
             return 0;
         }
-        let timing = &self.peers.pings.peers[peer.as_index()];
-        let latency = timing
-            .latest_round_trip
-            .max(self.timers.now() - timing.unanswered_since.unwrap_or(self.timers.now()));
+        let latency = self.peers.pings.get_latency(peer, self.timers.now());
         latency.div_duration_f64(self.timers.scale_ms(LATENCY_CLASS_MS)) as u32
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use basalt_chain::ChainHead;
 use basalt_protocol::{HeightMessage, Message, Proposal, SignedVote};
 use basalt_types::{
-    Acknowledgements, AggregateSignature, Bitmap, Hash, IncludedChunk, PeerId, SigningPayload,
-    ValidatorId, Vote, VoteCertificate, VoteKind,
+    AggregateSignature, Bitmap, Block, BlockBody, Hash, Height, IncludedChunk, PeerId, Round,
+    SigningPayload, ValidatorId, Vote, VoteCertificate, VoteKind,
 };
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -15,7 +15,10 @@ use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 use crate::derive_network_key;
 
-const PROPOSER_BEHAVIORS: [Behavior; 5] = [
+const PROPOSER_BEHAVIORS: [Behavior; 8] = [
+    Behavior::OmitChunks,
+    Behavior::SteerProposers,
+    Behavior::ForgedPrevotes,
     Behavior::ShortCertificate,
     Behavior::ForgedCertificate,
     Behavior::Equivocate,
@@ -27,13 +30,14 @@ const MAX_FALSE_OFFSET_MS: i64 = 60_000;
 impl Adversary {
     /// Returns whether `envelope` is a proposal that the adversary has replaced.
     pub(super) fn replace_proposal(&mut self, chain: &Checker, envelope: &Envelope) -> bool {
-        let (head, proposer) = (chain.head(), envelope.sender());
+        let proposer = envelope.sender();
         let Message::AtHeight(height, HeightMessage::Proposal { proposal, .. }) = &envelope.message
         else {
             return false;
         };
-        if *height != head.height().next() || head.duties().get_proposer(proposal.round) != proposer
-        {
+        // A fork needs a proposal for a height that some node has already finalized.
+        let head = chain.find_head(height.saturating_sub(1)).expect("a parent is finalized");
+        if head.duties().get_proposer(proposal.round) != proposer {
             return false;
         }
         let Some(behavior) = self.choose_behavior(&PROPOSER_BEHAVIORS) else { return false };
@@ -63,9 +67,13 @@ impl Adversary {
         let (mut body, mut timestamp_ms) = (original.block.body.clone(), header.timestamp_ms);
         match behavior {
             Behavior::Equivocate => drop(body.chunks.pop()),
-            Behavior::FalseAbsence => {
-                body.acknowledgements.iter_mut().for_each(|record| self.mark_late(record))
+            Behavior::FalseAbsence => self.mark_late(&mut body, self.spec.iter_validators()),
+            Behavior::OmitChunks => body.chunks.clear(),
+            Behavior::SteerProposers => {
+                body.chunks.clear();
+                body = self.search_absences(head, proposer, body);
             }
+            Behavior::ForgedPrevotes => {}
             Behavior::FalseTime => {
                 if self.rng.random_bool(0.3) {
                     timestamp_ms = timestamp_ms.max(self.falsify_time(timestamp_ms));
@@ -81,13 +89,41 @@ impl Adversary {
             let timeout_ms = self.spec.parameters().endorsement_timeout_ms as u16;
             body.chunks.iter_mut().for_each(|chunk| chunk.certified_after_ms = timeout_ms);
         }
-        let reveal = SigningPayload::SeedReveal { height: header.height };
+        let block = Arc::new(self.build_block(head, proposer, timestamp_ms, body));
+        let earlier_prevotes =
+            (behavior == Behavior::ForgedPrevotes).then(|| self.forge_prevotes(original, &block));
+        Proposal { block, earlier_prevotes, ..original.clone() }
+    }
+
+    /// Returns prevotes for `block` that voters have no reason to verify: they already hold a
+    /// certificate of the same round, or the height is not theirs.
+    fn forge_prevotes(&self, original: &Proposal, block: &Block) -> VoteCertificate {
+        let (height, round) = match &original.earlier_prevotes {
+            Some(locked) => (locked.vote.height, locked.vote.round),
+            None => (Height(0), Round(original.round.0.saturating_sub(1))),
+        };
+        let vote = Vote { height, round, kind: VoteKind::Prevote(block.header.compute_hash()) };
+        let validator_count = self.spec.validator_count();
+        let aggregate = AggregateSignature {
+            signers: Bitmap::from_indexes(validator_count, 0..validator_count),
+            signature: self.sign_jointly(self.spec.iter_validators(), SigningPayload::Vote(vote)),
+        };
+        VoteCertificate { vote, aggregate }
+    }
+
+    /// Builds the block after `head`, with a seed reveal if `proposer` is the base proposer.
+    pub(super) fn build_block(
+        &self,
+        head: &ChainHead,
+        proposer: ValidatorId,
+        timestamp_ms: u64,
+        mut body: BlockBody,
+    ) -> Block {
+        let reveal = SigningPayload::SeedReveal { height: head.height().next() };
         let is_base_proposer = head.duties().get_base_proposer() == proposer;
         body.seed_reveal =
             is_base_proposer.then(|| self.sign_jointly([proposer].into_iter(), reveal));
-        let block =
-            head.build_block(proposer, timestamp_ms, body).expect("only signatures are invalid");
-        Proposal { block: Arc::new(block), earlier_prevotes: None, ..original.clone() }
+        head.build_block(proposer, timestamp_ms, body).expect("only signatures are invalid")
     }
 
     pub(super) fn falsify_time(&mut self, time_ms: u64) -> u64 {
@@ -116,11 +152,19 @@ impl Adversary {
         };
     }
 
-    /// Marks as many honest signers as late as leaves a timely quorum, so that the misses count.
-    fn mark_late(&self, record: &mut Acknowledgements) {
-        let signers = || record.aggregate.signers.iter().map(|index| ValidatorId(index as u16));
-        let mut timely_stake = self.spec.sum_stake(signers());
-        let victims = signers().filter(|&id| !self.controls_node(id.into())).take_while(|&id| {
+    /// Marks as many honest `candidates` as late as leaves a timely quorum, so that the misses count.
+    pub(super) fn mark_late(
+        &self,
+        body: &mut BlockBody,
+        candidates: impl Iterator<Item = ValidatorId>,
+    ) {
+        let Some(record) = &mut body.acknowledgements else { return };
+        let signers = &record.aggregate.signers;
+        let mut timely_stake =
+            self.spec.sum_stake(signers.iter().map(|index| ValidatorId(index as u16)));
+        let is_honest_signer =
+            |&id: &ValidatorId| signers.contains(id.as_index()) && !self.controls_node(id.into());
+        let victims = candidates.filter(is_honest_signer).take_while(|&id| {
             timely_stake -= self.spec.get_validator(id).stake;
             timely_stake >= self.spec.quorum_stake()
         });
@@ -128,7 +172,7 @@ impl Adversary {
             Bitmap::from_indexes(self.spec.validator_count(), victims.map(|id| id.as_index()));
     }
 
-    fn send_proposal(
+    pub(super) fn send_proposal(
         &mut self,
         proposer: ValidatorId,
         recipients: Vec<ValidatorId>,

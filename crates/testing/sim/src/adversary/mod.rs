@@ -5,6 +5,7 @@
 
 mod blocks;
 mod chunks;
+mod coalition;
 mod data;
 mod forgery;
 
@@ -58,6 +59,22 @@ pub enum Behavior {
     SelectiveCollector,
     /// Proposes blocks that record honest validators as late.
     FalseAbsence,
+    /// Proposes blocks without chunks.
+    OmitChunks,
+    /// Proposes empty blocks, with the false absences that give the coalition the longest run of
+    /// further proposals.
+    SteerProposers,
+    /// Withholds a block with a seed reveal if the seed without it is as good for the coalition.
+    WithholdReveal,
+    /// Proposes an empty block as soon as the parent is final.
+    RushProposal,
+    /// Votes to time out honest rounds at once, and withholds their proposals, votes and
+    /// certificates.
+    ObstructRounds,
+    /// Sends no witness in its turns as a chunk producer.
+    WithholdChunks,
+    /// Proposes a new block instead of a locked one, and claims the latter's prevotes for it.
+    ForgedPrevotes,
     /// Answers pings with a false clock, and proposes future timestamps.
     FalseTime,
     /// Serves changed blocks, checkpoints, chunk headers and snapshots, or none.
@@ -146,7 +163,9 @@ impl Adversary {
         views: &BTreeMap<ShardId, SharedShardView>,
         envelope: Envelope,
     ) {
-        if !self.replace_chunk(chain, views, &envelope) && !self.replace_proposal(chain, &envelope)
+        if !self.withhold_message(chain.head(), &envelope)
+            && !self.replace_chunk(chain, views, &envelope)
+            && !self.replace_proposal(chain, &envelope)
         {
             self.rewrite_data(chain, envelope);
         }

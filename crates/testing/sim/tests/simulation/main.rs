@@ -2,12 +2,14 @@
 
 mod byzantine;
 mod clocks;
+mod coalitions;
 mod congestion;
 mod delivery;
 mod flooding;
 mod history;
 mod mutation;
 mod planning;
+mod proposers;
 mod recovery;
 mod routing;
 mod seeds;

@@ -1,0 +1,137 @@
+//! The path of a proposal from its proposer to the voters.
+//!
+//! Relays only save the proposer's bandwidth. A voter whose relays fail requests the proposal from
+//! the proposer before its round times out, so faulty validators cannot end an honest round.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use basalt_types::{Round, Signature, ValidatorId};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::{AcknowledgementPool, Consensus, write_ahead::WriteAhead};
+use crate::driver::{context::Context, height_context::HeightContext};
+use crate::peer::peers::prefer_candidates;
+use crate::{HeightMessage, Proposal, peer::retry::Retry};
+
+/// Up to this many validators, the proposer sends to each of them itself.
+const MAX_DIRECT_RECIPIENTS: usize = 32;
+/// Time without a prevote certificate after which the proposer chooses new relays.
+const RESEND_TIMEOUT_MS: u32 = 400;
+const MAX_SEND_COUNT: u32 = 3;
+/// Time from the moment a proposal is due until a voter requests it. It exceeds the usual delay
+/// through a relay, and leaves a round trip before the timeout.
+const REQUEST_DELAY_MS: u32 = 180;
+
+/// This validator's proposal for the current round.
+pub(super) struct OwnProposal {
+    proposal: Arc<Proposal>,
+    signature: Signature,
+    retry: Retry,
+    /// Voters whose request has been answered.
+    requesters: BTreeSet<ValidatorId>,
+}
+
+impl OwnProposal {
+    pub fn new(proposal: Arc<Proposal>, signature: Signature) -> Self {
+        Self { proposal, signature, retry: Retry::default(), requesters: BTreeSet::new() }
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        write_ahead: &mut WriteAhead,
+        acknowledgements: &AcknowledgementPool,
+    ) {
+        if self.retry.attempt_count == MAX_SEND_COUNT
+            || self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_none()
+        {
+            return;
+        }
+        let validators = context.chain.head.validators();
+        let should_relay = validators.validator_count() > MAX_DIRECT_RECIPIENTS;
+        let recipients = if should_relay {
+            choose_relays(context, acknowledgements)
+        } else {
+            validators.iter_validators().collect()
+        };
+        write_ahead.send_after_sync(&context.chain, recipients, self.build_message(should_relay));
+    }
+
+    fn build_message(&self, should_relay: bool) -> HeightMessage {
+        let (proposal, signature) = (self.proposal.clone(), self.signature);
+        HeightMessage::Proposal { proposal, signature, should_relay }
+    }
+}
+
+impl Consensus {
+    /// Forwards the round's first proposal to this validator's group.
+    pub(super) fn relay_proposal(
+        &mut self,
+        context: &mut Context,
+        proposal: Arc<Proposal>,
+        signature: Signature,
+    ) {
+        if std::mem::replace(&mut self.round_state.has_relayed, true) {
+            return;
+        }
+        let (own_id, groups) =
+            (context.chain.identity().id, context.chain.head.topology().groups());
+        let members = groups.iter().filter(|group| group.contains(&own_id)).flatten();
+        let recipients: Vec<_> = members.copied().filter(|&id| id != own_id).collect();
+        let message = HeightMessage::Proposal { proposal, signature, should_relay: false };
+        context.send_at_height(recipients, message);
+    }
+
+    /// Asks the proposer once for a proposal that is overdue.
+    pub(super) fn request_proposal(&mut self, context: &mut Context) {
+        let round = self.round();
+        if !self.round_state.has_requested_proposal
+            && !self.proposed_rounds.contains(&round)
+            && context
+                .timers
+                .poll_delay(self.get_proposal_deadline(context), REQUEST_DELAY_MS)
+                .is_ready()
+        {
+            self.round_state.has_requested_proposal = true;
+            let request = HeightMessage::ProposalRequest { round };
+            context.send_at_height([self.round_state.proposer], request);
+        }
+    }
+
+    pub fn handle_proposal_request(
+        &mut self,
+        chain: &HeightContext,
+        write_ahead: &mut WriteAhead,
+        from: ValidatorId,
+        round: Round,
+    ) {
+        if round == self.round()
+            && let Some(own_proposal) = &mut self.round_state.own_proposal
+            && own_proposal.requesters.insert(from)
+        {
+            write_ahead.send_after_sync(chain, vec![from], own_proposal.build_message(false));
+        }
+    }
+}
+
+/// Returns two relays of each group, among its members that have acknowledged the parent to this
+/// node: the fastest, and one drawn by stake, because faulty validators may be the fastest.
+fn choose_relays(
+    context: &mut Context,
+    acknowledgements: &AcknowledgementPool,
+) -> Vec<ValidatorId> {
+    let (own_id, head) = (context.chain.identity().id, context.chain.head.clone());
+    let (mut fastest_relays, mut drawn_relays) = (Vec::new(), Vec::new());
+    for mut group in head.topology().groups().iter().cloned() {
+        group.shuffle(&mut context.rng);
+        group.sort_by_key(|&id| {
+            (id != own_id, !acknowledgements.has_share(id), context.get_latency_class(id))
+        });
+        fastest_relays.push(group.remove(0));
+        prefer_candidates(&mut group, |id| acknowledgements.has_share(id));
+        let get_stake = |&id: &ValidatorId| head.validators().get_validator(id).stake;
+        drawn_relays.extend(group.choose_weighted(&mut context.rng, get_stake).ok());
+    }
+    // Every group gets its first copy before any gets its second.
+    [fastest_relays, drawn_relays].concat()
+}

@@ -1,0 +1,106 @@
+//! Stopped and slow proposers cost neither time nor chunks.
+
+use std::time::Duration;
+
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
+use basalt_types::{PeerId, Round};
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: u16 = 40;
+const SHARD_COUNT: u16 = 4;
+const BLOCK_COUNT: usize = 60;
+const HEALTHY_NODE: PeerId = PeerId(VALIDATOR_COUNT - 1);
+const WHOLE_RUN: Duration = Duration::from_secs(3600);
+
+/// Checks that, some blocks after `inject_fault`, each height starts on schedule and is final
+/// before the next one starts, although some need a later round.
+fn check_schedule(inject_fault: impl FnOnce(&mut Simulation)) -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    inject_fault(&mut simulation);
+    finalize_blocks(&mut simulation, 15)?;
+    let (mut starts, mut max_latency, mut last_round) = (Vec::new(), Duration::ZERO, Round(0));
+    let mut chunk_count = 0;
+    for _ in 0..BLOCK_COUNT {
+        let height = simulation.head().height();
+        simulation
+            .run_until(SECOND, |state| state.get_status(HEALTHY_NODE).unwrap().height == height)?;
+        let start = simulation.get_height_start(HEALTHY_NODE).unwrap();
+        let record = &finalize_blocks(&mut simulation, 1)?[0];
+        chunk_count += record.chunks.len();
+        starts.push(start);
+        max_latency = max_latency.max(record.finalized_at - start);
+        last_round = last_round.max(record.finalized.commit.round);
+    }
+    let elapsed = starts[BLOCK_COUNT - 1] - starts[0];
+    println!(
+        "{chunk_count} chunks, max_latency {max_latency:.0?}, last_round {last_round}, elapsed {elapsed:.3?}"
+    );
+    // A committee may draw too many of the faulty validators.
+    assert!(100 * chunk_count >= 90 * BLOCK_COUNT * usize::from(SHARD_COUNT));
+    assert!(max_latency < SECOND && last_round > Round(0));
+    assert!(elapsed.abs_diff((BLOCK_COUNT as u32 - 1) * SECOND) < SECOND / 10);
+    Ok(())
+}
+
+#[test]
+fn stopped_proposers_and_collectors_cost_no_time() -> TestResult {
+    check_schedule(|simulation| {
+        simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..8).map(PeerId), WHOLE_RUN)
+    })
+}
+
+#[test]
+fn proposers_of_an_unreachable_region_cost_no_time() -> TestResult {
+    check_schedule(|simulation| {
+        simulation.inject_fault(ISOLATION, (0..VALIDATOR_COUNT).step_by(4).map(PeerId), WHOLE_RUN)
+    })
+}
+
+#[test]
+fn proposers_behind_slow_links_cost_no_time() -> TestResult {
+    check_schedule(|simulation| {
+        simulation.set_interceptor(build_filter(|from, to, _| {
+            Some(Duration::from_millis(if from.0 < 8 || to.0 < 8 { 300 } else { 0 }))
+        }))
+    })
+}
+
+#[test]
+fn proposers_with_slow_disks_cost_no_time() -> TestResult {
+    check_schedule(|simulation| {
+        simulation.inject_fault(
+            FaultKind::SlowDisk { latency: SECOND },
+            (0..8).map(PeerId),
+            WHOLE_RUN,
+        )
+    })
+}
+
+#[test]
+fn uniformly_slow_network_skips_no_proposer() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    simulation.set_interceptor(build_filter(|_, _, _| Some(SECOND / 5)));
+    finalize_blocks(&mut simulation, 5)?;
+    for record in finalize_blocks(&mut simulation, 30)? {
+        assert_eq!(record.finalized.commit.round, Round(0), "height {}", record.head.height());
+    }
+    Ok(())
+}
+
+#[test]
+fn three_stopped_proposers_in_a_row_are_skipped_together() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    finalize_blocks(&mut simulation, 8)?;
+    let duties = simulation.head().following_duties().clone();
+    let [stopped @ .., proposer] = [0, 1, 2, 3].map(|round| duties.get_proposer(Round(round)));
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), stopped, WHOLE_RUN);
+    simulation.run_until(3 * SECOND, |state| {
+        state.get_status(proposer.into()).unwrap().height.next() == duties.height()
+    })?;
+    let start = simulation.get_height_start(proposer.into()).unwrap();
+    let record = &finalize_blocks(&mut simulation, 1)?[0];
+    assert_eq!(record.finalized.commit.round, Round(3));
+    assert!(record.finalized_at - start < SECOND, "{:?}", record.finalized_at - start);
+    Ok(())
+}
