@@ -1,7 +1,7 @@
 //! The `basalt-faults` command.
 
 use anyhow::{Result, bail};
-use basalt_faults::{ProbeOptions, RunOptions, run_faults, run_probe};
+use basalt_faults::{AbuseOptions, ProbeOptions, RunOptions, run_abuse, run_faults, run_probe};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 enum Command {
     Probe(ProbeOptions),
     Run(RunOptions),
+    Abuse(AbuseOptions),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -19,6 +20,7 @@ async fn main() -> Result<()> {
         match Command::parse() {
             Command::Probe(options) => run_probe(&options).await,
             Command::Run(options) => run_faults(&options).await,
+            Command::Abuse(options) => run_abuse(&options).await,
         }
     };
     let mut termination = signal(SignalKind::terminate())?;

@@ -1,0 +1,91 @@
+//! An open-loop client that never retries.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Error, Result, ensure};
+use basalt_api::{
+    SubmitRequest, TransactionJson, TransactionQuery, TransactionState, WaitStage, routes,
+};
+use basalt_types::{Amount, Height};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval};
+
+use super::target::Target;
+
+const TRANSFERS_PER_SECOND: u64 = 200;
+/// The abusive client has the senders below this index.
+pub(super) const FIRST_SENDER_INDEX: u64 = 1000;
+/// Each is read once a second, on a new connection.
+const READ_PATHS: [&str; 5] = [
+    routes::HEALTH,
+    routes::METRICS,
+    "/v1/accounts/BP98-0?min_height=1",
+    "/v1/events?shard=0&min_height=1",
+    "/v1/shards/0/snapshots/0/parts/0",
+];
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Measurement {
+    /// Includes the time after which the failed transfers ended.
+    pub credit_p99: Duration,
+    pub request_count: usize,
+    pub errors: Vec<Error>,
+}
+
+/// Sends transfers with `nonce` and reads for `seconds`, and waits for all results.
+pub(super) async fn measure_honest_client(
+    target: &Arc<Target>,
+    seconds: u64,
+    nonce: u64,
+) -> Result<Measurement> {
+    let http_client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+    let http_client = http_client.timeout(READ_TIMEOUT).build()?;
+    let expiry_height = target.estimate_expiry_height();
+    let (mut transfers, mut reads) = (JoinSet::new(), JoinSet::new());
+    let mut timer = interval(Duration::from_millis(1000 / TRANSFERS_PER_SECOND));
+    for index in 0..seconds * TRANSFERS_PER_SECOND {
+        let scheduled_at = timer.tick().await;
+        for path in READ_PATHS.iter().filter(|_| index % TRANSFERS_PER_SECOND == 0) {
+            reads.spawn(read_response(http_client.get(format!("{}{path}", target.api_url))));
+        }
+        let sender_index = FIRST_SENDER_INDEX + index;
+        let signed =
+            target.sign_transfers(sender_index, Amount(1), expiry_height, [(nonce, index)]);
+        let transaction = TransactionJson::from_signed(&target.spec, &signed[0]);
+        let target = target.clone();
+        transfers.spawn(async move {
+            (wait_for_credit(&target, transaction).await, Instant::now() - scheduled_at)
+        });
+    }
+    let (mut results, mut latencies): (Vec<_>, Vec<_>) =
+        transfers.join_all().await.into_iter().unzip();
+    results.extend(reads.join_all().await);
+    latencies.sort();
+    Ok(Measurement {
+        credit_p99: latencies[latencies.len() * 99 / 100],
+        request_count: results.len(),
+        errors: results.into_iter().filter_map(Result::err).collect(),
+    })
+}
+
+async fn wait_for_credit(target: &Target, transaction: TransactionJson) -> Result<()> {
+    let (min_height, wait) = (Some(Height(1)), Some(WaitStage::Credit));
+    let query = TransactionQuery { min_height, wait, ..TransactionQuery::default() };
+    let request = SubmitRequest { chain_id: *target.spec.chain_id(), transaction };
+    let state = target.client.submit_transaction(&request, query).await?.status.state;
+    ensure!(state == TransactionState::Credited, "the transfer's state is {state:?}");
+    Ok(())
+}
+
+/// Reads a whole response, or a stream through its first `height` event.
+async fn read_response(request: reqwest::RequestBuilder) -> Result<()> {
+    let mut response = request.send().await?.error_for_status()?;
+    if response.url().path() != routes::EVENTS {
+        return Ok(response.bytes().await.map(drop)?);
+    }
+    let mut text = String::new();
+    while !text.contains("event: height") {
+        text += &String::from_utf8_lossy(&response.chunk().await?.context("the stream ended")?);
+    }
+    Ok(())
+}
