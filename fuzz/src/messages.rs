@@ -83,7 +83,16 @@ pub fn build_message_seeds() -> Seeds {
     };
     let height_messages = build_height_messages(&block, signed);
     let mut messages = vec![
-        Message::Transactions { shard, transactions: chunk.body.transactions.clone() },
+        Message::Transactions {
+            shard,
+            transactions: Vec::from_iter(
+                chunk
+                    .body
+                    .transactions
+                    .iter()
+                    .map(|signed| (signed.clone(), basalt_types::PublicKey([0; 32]))),
+            ),
+        },
         Message::Receipts(built.deliveries),
         Message::ChunkHeaders(vec![chunk.header.clone()]),
         Message::Chunks(vec![Arc::new(chunk)]),

@@ -6,11 +6,13 @@ use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, ShardState, TransactionError, VerifiedTransaction,
     validate_expiry, validate_transaction,
 };
-use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountId, ChainSpec, Hash, Height, PublicKey, ShardId, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Height, Operation, ShardId, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::CheckedBatch;
 
 /// The reason why a replica did not accept a transaction.
 ///
@@ -49,11 +51,17 @@ impl AdmissionError {
     }
 }
 
-/// Transactions that were checked for everything but their signatures.
+/// A transaction with what the pool needs to know about its sender.
 #[derive(Clone, Debug)]
-pub struct CheckedBatch {
-    chain_id: Hash,
-    results: Vec<Result<(SignedTransaction, PublicKey), TransactionError>>,
+pub struct CheckedTransaction {
+    /// Its signature is valid once it has left its [`CheckedBatch`].
+    pub transaction: Arc<VerifiedTransaction>,
+    /// The witness bytes of the transaction, without the leaves of its accounts.
+    pub witness_bytes: usize,
+    /// The witness bytes of the sender's leaf, which grows with its nonce ranges.
+    pub leaf_bytes: usize,
+    /// For a transfer, the sender's balance in its currency.
+    pub balance: Amount,
 }
 
 /// Checks that each of `transactions` could execute on `state` at the height after `head`.
@@ -66,6 +74,7 @@ pub fn check_transactions(
 ) -> CheckedBatch {
     let (height, max_expiry_blocks) = (head.next(), spec.parameters().max_expiry_blocks);
     let mut full_nonce_sets: BTreeMap<AccountId, NonceSet> = BTreeMap::new();
+    let mut leaf_sizes = foldhash::HashMap::default();
     let check_transaction = |signed: SignedTransaction| {
         let Transaction { from, nonce, expiry_height, .. } = signed.transaction;
         validate_transaction(spec, &signed.transaction)?;
@@ -82,33 +91,22 @@ pub fn check_transactions(
         if !extends_earlier_item {
             result?;
         }
-        Ok((signed, account.public_key()))
+        let balance = match signed.transaction.operation {
+            Operation::Transfer { currency, .. } => account.get_balance(currency),
+            _ => Amount(0),
+        };
+        let hash = signed.transaction.compute_hash(spec.chain_id());
+        Ok(CheckedTransaction {
+            witness_bytes: count_encoded_bytes(&signed),
+            leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
+            balance,
+            transaction: Arc::new(VerifiedTransaction {
+                signed,
+                hash,
+                public_key: account.public_key(),
+            }),
+        })
     };
-    let results = transactions.into_iter().map(check_transaction).collect();
-    CheckedBatch { chain_id: *spec.chain_id(), results }
-}
-
-impl CheckedBatch {
-    /// Returns the result of each transaction, in order. Signatures are verified as one batch, and
-    /// by bisection if that fails.
-    pub fn verify_signatures(self) -> Vec<Result<Arc<VerifiedTransaction>, AdmissionError>> {
-        let (mut claims, mut result_indexes) = (Vec::new(), Vec::new());
-        let mut results = Vec::with_capacity(self.results.len());
-        for (index, result) in self.results.into_iter().enumerate() {
-            results.push(result.map_err(AdmissionError::from).map(|(signed, public_key)| {
-                let hash = signed.transaction.compute_hash(&self.chain_id);
-                claims.push(SignatureClaim {
-                    public_key,
-                    digest: hash,
-                    signature: signed.signature,
-                });
-                result_indexes.push(index);
-                Arc::new(VerifiedTransaction { signed, hash, public_key })
-            }));
-        }
-        for claim_index in find_invalid_indexes(&claims, &verify_batch) {
-            results[result_indexes[claim_index]] = Err(TransactionError::InvalidSignature.into());
-        }
-        results
-    }
+    let results = transactions.into_iter().map(check_transaction);
+    CheckedBatch::new(results.map(|result| result.map_err(AdmissionError::Transaction)).collect())
 }

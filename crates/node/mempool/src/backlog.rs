@@ -1,156 +1,199 @@
-//! Pool entries, and the running totals that admission compares with the limits.
+//! The running totals that admission compares with the limits.
 
-use std::collections::{HashMap, hash_map};
-use std::sync::Arc;
+use std::collections::{BTreeMap, hash_map};
+use std::hash::Hash;
 
-use basalt_runtime::VerifiedTransaction;
-use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{AccountId, ChainSpec, CurrencyId, Height, Nonce, Operation, ShardId};
+use basalt_types::{AccountId, CurrencyId, ShardId};
+use foldhash::HashMap;
 
-use crate::limits::Limits;
+use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin};
+use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 
-/// A credit for another shard. Transfers with equal keys are summed and use one unit of the grant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct CreditKey {
-    pub destination: ShardId,
-    account: AccountId,
-    currency: CurrencyId,
+/// The amount of queued work from each origin.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Usage {
+    total: usize,
+    by_origin: BTreeMap<Origin, usize>,
 }
 
-/// The order of a sender's queue: by nonce, then by arrival.
-pub(crate) type EntryKey = (Nonce, u64);
+impl Usage {
+    fn add_amount(&mut self, origin: Origin, amount: usize) {
+        self.total += amount;
+        *self.by_origin.entry(origin).or_default() += amount;
+    }
 
-/// A pooled transaction, with copies of the fields that scans read.
-#[derive(Clone, Debug)]
-pub(crate) struct Entry {
-    pub key: EntryKey,
-    pub arrival_height: Height,
-    pub expiry_height: Height,
+    fn subtract_amount(&mut self, origin: Origin, amount: usize) {
+        self.total -= amount;
+        *self.by_origin.entry(origin).or_default() -= amount;
+    }
+
+    /// Returns the total, with no origin counted above `origin`. A faulty replica's flood therefore
+    /// cannot exclude the other origins.
+    pub fn count_competing(&self, origin: Origin) -> usize {
+        let own_amount = self.by_origin.get(&origin).copied().unwrap_or(0);
+        self.by_origin.values().map(|&amount| amount.min(own_amount)).sum()
+    }
+}
+
+/// Witness bytes by origin and by cost class.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ByteTotals {
+    pub usage: Usage,
+    pub by_class: [usize; DECLINE_CLASS + 1],
+}
+
+/// An origin, a class and a number of bytes.
+type Charge = (Origin, usize, usize);
+
+impl ByteTotals {
+    fn add_charge(&mut self, (origin, class, byte_count): Charge) {
+        self.usage.add_amount(origin, byte_count);
+        self.by_class[class] += byte_count;
+    }
+
+    fn remove_charge(&mut self, (origin, class, byte_count): Charge) {
+        self.usage.subtract_amount(origin, byte_count);
+        self.by_class[class] -= byte_count;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SenderBacklog {
+    pub transaction_count: usize,
     pub byte_count: usize,
-    pub credit: Option<CreditKey>,
-    pub transaction: Arc<VerifiedTransaction>,
+    pub charged_bytes: usize,
+    /// The sender's leaf, as of its latest entry.
+    leaf_charge: Option<Charge>,
 }
 
-impl Entry {
-    pub fn new(
-        spec: &ChainSpec,
-        verified: Arc<VerifiedTransaction>,
-        sequence_number: u64,
-        arrival_height: Height,
-    ) -> Self {
-        let transaction = &verified.signed.transaction;
-        let credit = match transaction.operation {
-            Operation::Transfer { to, currency, .. } => {
-                Some(CreditKey { destination: spec.get_shard(to), account: to, currency })
-            }
-            Operation::OpenAccount { .. } | Operation::RotateKey { .. } => None,
-        };
-        Self {
-            key: (transaction.nonce, sequence_number),
-            arrival_height,
-            expiry_height: transaction.expiry_height,
-            byte_count: count_encoded_bytes(&verified.signed),
-            credit: credit.filter(|credit| credit.destination != spec.get_shard(transaction.from)),
-            transaction: verified,
-        }
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DestinationBacklog {
+    transfers: Usage,
+    /// The number of distinct credits of those transfers.
+    pub credit_count: usize,
+    pub light_transfer_count: usize,
+    /// Further transfers, which need a grant only if their funds arrive in time.
+    pub decline_count: usize,
+}
+
+impl DestinationBacklog {
+    pub fn estimate_competing_credits(&self, origin: Origin) -> usize {
+        self.credit_count * self.transfers.count_competing(origin) / self.transfers.total.max(1)
+    }
+
+    fn estimate_ungranted_transfers(&self, grant: u16) -> usize {
+        let ungranted_credits = self.credit_count.saturating_sub(grant.into());
+        self.transfers.total * ungranted_credits / self.credit_count.max(1)
     }
 }
 
 /// Totals over all entries of a pool.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Backlog {
-    transaction_count: usize,
-    transaction_bytes: usize,
-    /// Element `r` is the number of senders with more than `r` entries: the size of round `r` of
-    /// round-robin selection.
-    round_sizes: Vec<u32>,
-    transfer_counts: HashMap<CreditKey, u32>,
+    pub transaction_count: usize,
+    pub bytes: ByteTotals,
+    senders: HashMap<AccountId, SenderBacklog>,
+    debits: HashMap<(AccountId, CurrencyId), u64>,
+    transfer_counts: HashMap<CreditKey, u64>,
     destinations: Vec<DestinationBacklog>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct DestinationBacklog {
-    transfer_count: usize,
-    /// The number of distinct credits of those transfers.
-    credit_count: usize,
-}
-
-impl DestinationBacklog {
-    fn estimate_ungranted_transfers(&self, grant: u16) -> usize {
-        let ungranted_credits = self.credit_count.saturating_sub(grant.into());
-        self.transfer_count * ungranted_credits / self.credit_count.max(1)
-    }
+/// Subtracts `amount` from the total of `key`. Removes the key and returns true if none remains.
+fn subtract_total<K: Eq + Hash>(totals: &mut HashMap<K, u64>, key: K, amount: u64) -> bool {
+    let hash_map::Entry::Occupied(mut total) = totals.entry(key) else { return false };
+    *total.get_mut() -= amount;
+    (*total.get() == 0).then(|| total.remove()).is_some()
 }
 
 impl Backlog {
     pub fn new(shard_count: u16) -> Self {
-        Self {
-            transaction_count: 0,
-            transaction_bytes: 0,
-            round_sizes: vec![0],
-            transfer_counts: HashMap::new(),
-            destinations: vec![DestinationBacklog::default(); shard_count.into()],
-        }
+        let destinations = vec![DestinationBacklog::default(); shard_count.into()];
+        Self { destinations, ..Self::default() }
     }
 
-    /// Counts `entry`, whose sender has `other_count` other entries.
-    pub fn add_entry(&mut self, entry: &Entry, other_count: usize) {
+    pub fn add_entry(&mut self, entry: &Entry) {
         self.transaction_count += 1;
-        self.transaction_bytes += entry.byte_count;
-        if other_count == self.round_sizes.len() {
-            self.round_sizes.push(0);
+        let sender = self.senders.entry(entry.get_sender()).or_default();
+        sender.transaction_count += 1;
+        sender.byte_count += entry.byte_count;
+        sender.charged_bytes += entry.charged_bytes;
+        let leaf_charge = (entry.origin, entry.class, entry.sender_bytes);
+        if let Some(previous) = sender.leaf_charge.replace(leaf_charge) {
+            self.bytes.remove_charge(previous);
         }
-        self.round_sizes[other_count] += 1;
-        if let Some(credit) = entry.credit {
+        self.bytes.add_charge((entry.origin, entry.class, entry.sender_bytes + entry.byte_count));
+        if let Some((currency, amount)) = entry.get_expected_debit() {
+            *self.debits.entry((entry.get_sender(), currency)).or_default() += amount;
+        }
+        if let Some(credit) = entry.get_expected_credit() {
             let transfer_count = self.transfer_counts.entry(credit).or_default();
             let destination = &mut self.destinations[credit.destination.as_index()];
-            destination.transfer_count += 1;
+            destination.transfers.add_amount(entry.origin, 1);
+            destination.light_transfer_count += usize::from(entry.has_light_sender);
             destination.credit_count += usize::from(*transfer_count == 0);
             *transfer_count += 1;
+        } else if let Some(credit) = entry.credit {
+            self.destinations[credit.destination.as_index()].decline_count += 1;
         }
     }
 
-    /// Stops counting `entry`, whose sender has `other_count` other entries.
-    pub fn remove_entry(&mut self, entry: &Entry, other_count: usize) {
+    pub fn remove_entry(&mut self, entry: &Entry) {
         self.transaction_count -= 1;
-        self.transaction_bytes -= entry.byte_count;
-        self.round_sizes[other_count] -= 1;
-        if let Some(credit) = entry.credit
-            && let hash_map::Entry::Occupied(mut transfer_count) =
-                self.transfer_counts.entry(credit)
-        {
-            let destination = &mut self.destinations[credit.destination.as_index()];
-            destination.transfer_count -= 1;
-            *transfer_count.get_mut() -= 1;
-            if *transfer_count.get() == 0 {
-                transfer_count.remove();
-                destination.credit_count -= 1;
-            }
+        self.bytes.remove_charge((entry.origin, entry.class, entry.byte_count));
+        let from = entry.get_sender();
+        let sender = self.senders.get_mut(&from).expect("the entry was added");
+        sender.transaction_count -= 1;
+        sender.byte_count -= entry.byte_count;
+        sender.charged_bytes -= entry.charged_bytes;
+        if let Some(leaf_charge) = sender.leaf_charge.filter(|_| sender.transaction_count == 0) {
+            self.bytes.remove_charge(leaf_charge);
+            self.senders.remove(&from);
         }
+        if let Some((currency, amount)) = entry.get_expected_debit() {
+            subtract_total(&mut self.debits, (from, currency), amount);
+        }
+        if let Some(credit) = entry.get_expected_credit() {
+            let is_last = subtract_total(&mut self.transfer_counts, credit, 1);
+            let destination = &mut self.destinations[credit.destination.as_index()];
+            destination.transfers.subtract_amount(entry.origin, 1);
+            destination.light_transfer_count -= usize::from(entry.has_light_sender);
+            destination.credit_count -= usize::from(is_last);
+        } else if let Some(credit) = entry.credit {
+            self.destinations[credit.destination.as_index()].decline_count -= 1;
+        }
+    }
+
+    pub fn get_sender(&self, from: AccountId) -> SenderBacklog {
+        self.senders.get(&from).copied().unwrap_or_default()
+    }
+
+    pub fn get_pending_debit(&self, from: AccountId, currency: CurrencyId) -> u64 {
+        self.debits.get(&(from, currency)).copied().unwrap_or(0)
     }
 
     pub fn has_credit(&self, credit: &CreditKey) -> bool {
         self.transfer_counts.contains_key(credit)
     }
 
-    pub fn count_credits(&self, destination: ShardId) -> usize {
-        self.destinations[destination.as_index()].credit_count
+    pub fn get_destination(&self, destination: ShardId) -> &DestinationBacklog {
+        &self.destinations[destination.as_index()]
     }
 
-    /// Returns whether the estimated witness of the first `round_count` rounds of selection exceeds
-    /// `limits.max_backlog_bytes`. The share of transfers without a grant does not count, so a
-    /// congested or stalled destination does not cause refusals for other destinations.
-    pub fn exceeds_byte_limit(&self, round_count: usize, limits: &Limits) -> bool {
-        let leaf_bytes = self.round_sizes[0] as usize * limits.sender_bytes;
-        if leaf_bytes + self.transaction_bytes <= limits.max_backlog_bytes {
-            return false;
+    /// Returns the bytes of the backlog that count as one height of work. The share of transfers
+    /// without a grant is excluded, so a congested destination causes no refusals for others.
+    pub fn estimate_bytes_per_height(&self, limits: &Limits) -> usize {
+        if self.transaction_count == 0 {
+            return limits.byte_budget;
         }
-        let total_count = self.transaction_count;
-        let entry_count: u32 = self.round_sizes.iter().take(round_count).sum();
-        let byte_count = leaf_bytes + entry_count as usize * self.transaction_bytes / total_count;
+        let max_bytes =
+            MAX_TRANSACTIONS_PER_HEIGHT * self.bytes.usage.total / self.transaction_count;
+        if self.bytes.usage.total < limits.byte_budget {
+            return limits.byte_budget.min(max_bytes);
+        }
         let ungranted_count: usize = std::iter::zip(&self.destinations, &limits.grants)
             .map(|(destination, &grant)| destination.estimate_ungranted_transfers(grant))
             .sum();
-        byte_count * (total_count - ungranted_count) / total_count > limits.max_backlog_bytes
+        let granted_count = (self.transaction_count - ungranted_count).max(1);
+        (limits.byte_budget * self.transaction_count / granted_count).min(max_bytes)
     }
 }

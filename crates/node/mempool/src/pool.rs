@@ -1,53 +1,44 @@
 //! One queue per sender, with insertion, removal and expiry.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
-use basalt_runtime::{LedgerState, TransactionError, VerifiedTransaction};
+use basalt_runtime::{LedgerState, VerifiedTransaction};
 use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId, Transaction};
+use foldhash::HashMap;
 
-use crate::backlog::{Backlog, Entry, EntryKey};
+use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class};
 use crate::limits::{Limits, clamp_byte_budget};
+use crate::policy::{Policy, Stage};
 use crate::selection::select_candidates;
-use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
+use crate::{AdmissionError, CheckedBatch, CheckedTransaction, Origin};
 
-/// Where a transaction comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// A client, which can retry. All backlog limits apply.
-    Client,
-    /// Another replica, which has already accepted it. Only the fixed bounds apply.
-    Replica,
-}
+/// A sender with fewer pending transactions is light.
+const LIGHT_SENDER_TRANSACTIONS: usize = 16;
+/// Size of a recipient's leaf in a witness.
+const RECIPIENT_LEAF_BYTES: usize = 40;
 
-/// The pending transactions of one shard. Hash maps are never iterated, so it is deterministic.
+/// The pending transactions of one shard. No result depends on the order of a hash map.
 #[derive(Clone, Debug)]
 pub struct Mempool {
     spec: Arc<ChainSpec>,
-    shard: ShardId,
-    limits: Limits,
-    backlog: Backlog,
+    policy: Policy,
     next_sequence_number: u64,
-    /// The nonempty queues, sorted by [`EntryKey`]. A queue's id is the sequence number of the
-    /// entry that created it, so senders are served in order of arrival.
-    queues: BTreeMap<u64, VecDeque<Entry>>,
-    queue_ids: HashMap<AccountId, u64>,
-    /// The queue id and key of each transaction.
-    locations: HashMap<Hash, (u64, EntryKey)>,
+    /// The nonempty queues, sorted by [`EntryKey`].
+    queues: HashMap<AccountId, VecDeque<Entry>>,
+    /// The sender and key of each transaction.
+    locations: HashMap<Hash, (AccountId, EntryKey)>,
 }
 
 impl Mempool {
     /// Creates an empty pool, with the limits of the genesis until the first [`Self::advance`].
     pub fn new(spec: Arc<ChainSpec>, shard: ShardId) -> Self {
+        let limits = Limits::new(&spec, &LedgerState::from_genesis(&spec), shard, usize::MAX);
         Self {
-            limits: Limits::new(&spec, &LedgerState::from_genesis(&spec), shard, usize::MAX),
-            backlog: Backlog::new(spec.shard_count()),
             spec,
-            shard,
+            policy: Policy::new(limits),
             next_sequence_number: 0,
-            queues: BTreeMap::new(),
-            queue_ids: HashMap::new(),
-            locations: HashMap::new(),
+            queues: HashMap::default(),
+            locations: HashMap::default(),
         }
     }
 
@@ -66,131 +57,112 @@ impl Mempool {
         self.locations.contains_key(hash)
     }
 
-    /// Adds `transaction`, whose sender must belong to this shard. A duplicate always succeeds, and
-    /// replaces the pooled copy if another key signed it.
+    /// Refuses the transactions of `batch` that exceed a limit, counting the earlier ones of the
+    /// batch. Neither they nor copies of pooled transactions need signature verification.
+    pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
+        let stage = if origin == Origin::Client { Stage::Submitted } else { Stage::Accepted };
+        let mut admitted = Vec::with_capacity(batch.count_unverified());
+        batch.filter_unverified(|_, checked| {
+            let hash = &checked.transaction.hash;
+            if let Some(pooled) = self.find_entry(hash) {
+                return Ok(pooled.transaction != checked.transaction);
+            }
+            let (entry, policy) = (self.build_entry(checked.clone(), origin), &mut self.policy);
+            if let Err(error) = policy.check_entry(&entry, stage) {
+                if stage == Stage::Submitted {
+                    policy.refusals.record_refusal(hash, policy.limits.height);
+                }
+                return Err(error);
+            }
+            policy.backlog.add_entry(&entry);
+            admitted.push(entry);
+            Ok(true)
+        });
+        // Anyone can forge an unverified transaction, so it must not hold capacity.
+        admitted.iter().for_each(|entry| self.policy.backlog.remove_entry(entry));
+    }
+
+    /// Adds a transaction that has passed [`Self::screen_batch`] and verification. A duplicate
+    /// always succeeds, and replaces the pooled copy if another key signed it.
     pub fn insert(
         &mut self,
-        transaction: Arc<VerifiedTransaction>,
+        checked: CheckedTransaction,
         origin: Origin,
     ) -> Result<(), AdmissionError> {
-        let (hash, from) = (transaction.hash, transaction.signed.transaction.from);
-        if let Some(&(queue_id, key)) = self.locations.get(&hash) {
-            let (queue, position) = self.locate_entry(queue_id, key);
-            if queue[position].transaction.public_key != transaction.public_key {
-                queue[position].transaction = transaction;
+        let hash = checked.transaction.hash;
+        if let Some(pooled) = self.find_entry(&hash) {
+            if pooled.transaction.public_key != checked.transaction.public_key {
+                pooled.transaction = checked.transaction;
             }
             return Ok(());
         }
-        let sequence_number = self.next_sequence_number;
-        let queue_id = self.queue_ids.get(&from).copied().unwrap_or(sequence_number);
-        let pending_count = self.queues.get(&queue_id).map_or(0, VecDeque::len);
-        let entry = Entry::new(&self.spec, transaction, sequence_number, self.limits.height);
-        self.check_bounds(&entry, pending_count)?;
-        if origin == Origin::Client {
-            self.check_source_backlog(from, pending_count)?;
-            self.check_destination_backlog(&entry, pending_count)?;
-        }
-
+        let entry = self.build_entry(checked, origin);
+        self.policy.check_entry(&entry, Stage::Accepted)?;
+        self.policy.refusals.remove_record(&hash);
+        self.policy.backlog.add_entry(&entry);
         self.next_sequence_number += 1;
-        self.backlog.add_entry(&entry, pending_count);
-        self.locations.insert(hash, (queue_id, entry.key));
-        let queue = self.queues.entry(queue_id).or_insert_with(|| {
-            self.queue_ids.insert(from, queue_id);
-            VecDeque::with_capacity(1)
-        });
+        let from = entry.get_sender();
+        self.locations.insert(hash, (from, entry.key));
+        let queue = self.queues.entry(from).or_insert_with(|| VecDeque::with_capacity(1));
         queue.insert(queue.partition_point(|other| other.key < entry.key), entry);
         Ok(())
     }
 
-    fn check_bounds(&self, entry: &Entry, pending_count: usize) -> Result<(), AdmissionError> {
-        let (expiry_height, height) = (entry.expiry_height, self.limits.height.next());
-        if expiry_height < height {
-            return Err(TransactionError::Expired { expiry_height, height }.into());
+    fn build_entry(&self, checked: CheckedTransaction, origin: Origin) -> Entry {
+        let Policy { limits, backlog, .. } = &self.policy;
+        let transaction = &checked.transaction.signed.transaction;
+        let sender = backlog.get_sender(transaction.from);
+        let sender_bytes = checked.leaf_bytes + limits.path_bytes;
+        let (mut charged_bytes, mut credit, mut expects_decline) =
+            (checked.witness_bytes, None, false);
+        if let Operation::Transfer { to, currency, amount, .. } = transaction.operation {
+            let pending_debit = backlog.get_pending_debit(transaction.from, currency);
+            expects_decline = amount.0 > checked.balance.0.saturating_sub(pending_debit)
+                || !limits.has_account(&self.spec, to);
+            let destination = self.spec.get_shard(to);
+            if destination == limits.shard {
+                charged_bytes += RECIPIENT_LEAF_BYTES + limits.path_bytes;
+            } else {
+                credit = Some(CreditKey { destination, account: to, currency });
+            }
         }
-        if self.len() >= MAX_POOL_TRANSACTIONS {
-            return Err(AdmissionError::ShardBacklog { shard: self.shard });
+        let class = get_cost_class(sender_bytes + sender.charged_bytes + charged_bytes);
+        Entry {
+            key: (transaction.nonce, self.next_sequence_number),
+            origin,
+            arrival_height: limits.height,
+            expiry_height: transaction.expiry_height,
+            byte_count: checked.witness_bytes,
+            sender_bytes,
+            charged_bytes,
+            class: if expects_decline { DECLINE_CLASS } else { class },
+            has_light_sender: sender.transaction_count < LIGHT_SENDER_TRANSACTIONS,
+            credit,
+            transaction: checked.transaction,
         }
-        if pending_count >= MAX_SENDER_TRANSACTIONS {
-            let from = entry.transaction.signed.transaction.from;
-            return Err(AdmissionError::SenderBacklog {
-                from,
-                pending_count: pending_count as u32,
-            });
-        }
-        Ok(())
-    }
-
-    /// Returns the error with which every new transaction of a client is refused at present, so
-    /// that the caller can skip verifying them.
-    pub fn check_shard_backlog(&self) -> Result<(), AdmissionError> {
-        let shard = self.shard;
-        if self.limits.is_stalled[shard.as_index()] {
-            return Err(AdmissionError::Stalled { shard });
-        }
-        if self.backlog.exceeds_byte_limit(1, &self.limits) {
-            return Err(AdmissionError::ShardBacklog { shard });
-        }
-        Ok(())
-    }
-
-    /// Counts only the rounds that precede the new transaction, so a sender with a long queue is
-    /// refused before it affects senders with shorter ones.
-    fn check_source_backlog(
-        &self,
-        from: AccountId,
-        pending_count: usize,
-    ) -> Result<(), AdmissionError> {
-        self.check_shard_backlog()?;
-        if self.backlog.exceeds_byte_limit(pending_count + 1, &self.limits) {
-            return Err(AdmissionError::SenderBacklog {
-                from,
-                pending_count: pending_count as u32,
-            });
-        }
-        Ok(())
-    }
-
-    fn check_destination_backlog(
-        &self,
-        entry: &Entry,
-        pending_count: usize,
-    ) -> Result<(), AdmissionError> {
-        let Some(credit) = &entry.credit else { return Ok(()) };
-        let destination = credit.destination;
-        if self.limits.is_stalled[destination.as_index()] {
-            return Err(AdmissionError::Stalled { shard: destination });
-        }
-        let max_credits = self.limits.get_max_credits(destination, pending_count);
-        if self.backlog.count_credits(destination) >= max_credits
-            && !self.backlog.has_credit(credit)
-        {
-            return Err(AdmissionError::DestinationBacklog { destination });
-        }
-        Ok(())
     }
 
     /// Removes the transactions with `hashes`, ignoring absent ones.
     pub fn remove(&mut self, hashes: &[Hash]) {
         for hash in hashes {
-            let Some((queue_id, key)) = self.locations.remove(hash) else { continue };
-            let (queue, position) = self.locate_entry(queue_id, key);
+            let Some((from, key)) = self.locations.remove(hash) else { continue };
+            let (queue, position) = self.locate_entry(from, key);
             let entry = queue.remove(position).expect("the position is inside the queue");
             let other_count = queue.len();
             if other_count == 0 {
-                self.queues.remove(&queue_id);
-                self.queue_ids.remove(&entry.transaction.signed.transaction.from);
+                self.queues.remove(&from);
             } else if queue.capacity() > 4 * other_count {
                 // Without this, the capacity left by past bursts would not be bounded by `len`.
                 queue.shrink_to(2 * other_count);
             }
-            self.backlog.remove_entry(&entry, other_count);
+            self.policy.backlog.remove_entry(&entry);
         }
     }
 
     /// Removes the transactions that can no longer execute after `executed`: those with the same
     /// sender and nonce, and those signed by a key that it replaced.
     pub fn remove_conflicting(&mut self, executed: &Transaction) {
-        let Some(queue) = self.queue_ids.get(&executed.from).map(|id| &self.queues[id]) else {
+        let Some(queue) = self.queues.get(&executed.from) else {
             return;
         };
         let get_nonce = |entry: &Entry| entry.transaction.signed.transaction.nonce;
@@ -203,8 +175,14 @@ impl Mempool {
         self.remove(&Vec::from_iter(entries.iter().map(|entry| entry.transaction.hash)));
     }
 
-    fn locate_entry(&mut self, queue_id: u64, key: EntryKey) -> (&mut VecDeque<Entry>, usize) {
-        let queue = self.queues.get_mut(&queue_id).expect("a location names an existing queue");
+    fn find_entry(&mut self, hash: &Hash) -> Option<&mut Entry> {
+        let (from, key) = *self.locations.get(hash)?;
+        let (queue, position) = self.locate_entry(from, key);
+        queue.get_mut(position)
+    }
+
+    fn locate_entry(&mut self, from: AccountId, key: EntryKey) -> (&mut VecDeque<Entry>, usize) {
+        let queue = self.queues.get_mut(&from).expect("a location names an existing queue");
         let position = queue.binary_search_by_key(&key, |entry| entry.key);
         (queue, position.expect("a location names an existing entry"))
     }
@@ -212,10 +190,11 @@ impl Mempool {
     /// Adopts the grants and stalls of the finalized `ledger` and the producer's `byte_budget`, and
     /// drops expired transactions.
     pub fn advance(&mut self, ledger: &LedgerState, byte_budget: usize) {
-        self.limits = Limits::new(&self.spec, ledger, self.shard, byte_budget);
         let entries = self.queues.values().flatten();
         let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
         self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
+        let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
+        self.policy.advance_cutoffs(limits);
     }
 
     /// Returns the candidates for the next chunk in order of priority, with each sender's nonces
@@ -223,12 +202,6 @@ impl Mempool {
     /// which the producer derives its demands.
     pub fn select_candidates(&self, byte_budget: usize) -> Vec<Arc<VerifiedTransaction>> {
         let byte_budget = clamp_byte_budget(&self.spec, byte_budget);
-        select_candidates(
-            &self.spec,
-            &self.limits,
-            &self.backlog,
-            self.queues.values(),
-            byte_budget,
-        )
+        select_candidates(&self.spec, &self.policy, self.queues.values(), byte_budget)
     }
 }

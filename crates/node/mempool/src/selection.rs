@@ -1,61 +1,89 @@
-//! Fair ordering of the pool's transactions for one chunk.
+//! The order of the pool's transactions in one chunk.
 //!
-//! Senders are served round-robin in order of arrival, one transaction per round. Under overload
-//! new senders would fill the first round for ever, so transactions that have waited for several
-//! heights get a fixed share of the budget first.
+//! Two orders get equal numbers of witness bytes. The cost order serves senders by the bytes that
+//! they need, so a light sender does not wait for heavy ones. The age order serves the oldest
+//! first, so nothing that is accepted waits more than twice as long as in a FIFO queue.
 
-use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use basalt_runtime::VerifiedTransaction;
-use basalt_types::ChainSpec;
+use basalt_types::{ChainSpec, Height};
+use foldhash::HashSet;
 
-use crate::backlog::{Backlog, CreditKey, Entry};
-use crate::limits::{Limits, estimate_sender_bytes};
+use crate::entry::{CreditKey, DECLINE_CLASS, Entry, get_cost_class};
+use crate::policy::Policy;
 
-/// The wait after which a transaction may use the reserved share of the budget.
-const AGING_BLOCKS: u64 = 3;
-/// The reserved share is `byte_budget / AGED_SHARE_DIVISOR`.
-const AGED_SHARE_DIVISOR: usize = 8;
+/// In the age order, an expected decline counts as this much younger. It is not starved, because
+/// its funds may have arrived.
+const DECLINE_DELAY_BLOCKS: u64 = 8;
 /// Candidates exceed the budget by `byte_budget / SURPLUS_DIVISOR`, because their sizes are
 /// estimates and the producer may skip some.
 const SURPLUS_DIVISOR: usize = 4;
+const COST_ORDER: usize = 0;
+const AGE_ORDER: usize = 1;
 
-/// Returns the candidates from `queues`, which must be in order of arrival.
+struct RankedEntry<'a> {
+    entry: &'a Entry,
+    sender_index: usize,
+    class: usize,
+    /// The height and the sequence number of the arrival.
+    arrival: (Height, u64),
+}
+
+/// Returns all entries by age. In both orders, each sender's entries keep the order of its queue.
+fn rank_entries<'a>(queues: impl Iterator<Item = &'a VecDeque<Entry>>) -> Vec<RankedEntry<'a>> {
+    let mut ranked: Vec<RankedEntry> = Vec::new();
+    for (sender_index, queue) in queues.enumerate() {
+        let mut charged_bytes = 0;
+        for entry in queue {
+            charged_bytes += entry.charged_bytes;
+            let (class, delay_blocks) = match entry.class {
+                DECLINE_CLASS => (DECLINE_CLASS, DECLINE_DELAY_BLOCKS),
+                _ => (get_cost_class(entry.sender_bytes + charged_bytes), 0),
+            };
+            let arrival = (entry.arrival_height.saturating_add(delay_blocks), entry.key.1);
+            ranked.push(RankedEntry { entry, sender_index, class, arrival });
+        }
+        for index in (ranked.len() - queue.len()..ranked.len() - 1).rev() {
+            ranked[index].class = ranked[index].class.min(ranked[index + 1].class);
+            ranked[index].arrival = ranked[index].arrival.min(ranked[index + 1].arrival);
+        }
+    }
+    ranked.sort_by_key(|ranked| ranked.arrival);
+    ranked
+}
+
+/// Returns the candidates from the nonempty `queues`, whose order does not affect the result.
 pub(crate) fn select_candidates<'a>(
     spec: &ChainSpec,
-    limits: &Limits,
-    backlog: &Backlog,
-    queues: impl Iterator<Item = &'a VecDeque<Entry>>,
+    policy: &Policy,
+    queues: impl ExactSizeIterator<Item = &'a VecDeque<Entry>>,
     byte_budget: usize,
 ) -> Vec<Arc<VerifiedTransaction>> {
-    let mut selection = Selection::new(spec, limits, backlog);
-    let sender_bytes = estimate_sender_bytes(limits.account_count, byte_budget);
-    let max_bytes = byte_budget + byte_budget / SURPLUS_DIVISOR;
-    let is_aged =
-        |entry: &Entry| limits.height.count_blocks_since(entry.arrival_height) >= AGING_BLOCKS;
-
-    let mut unvisited = queues.map(VecDeque::iter);
-    let mut visited = VecDeque::new();
-    let mut remaining_aged_bytes = byte_budget / AGED_SHARE_DIVISOR;
-    while selection.byte_count < max_bytes
-        && let Some(mut entries) = unvisited.next()
-    {
-        let Some(mut entry) = selection.take_next(&mut entries) else { continue };
-        selection.byte_count += sender_bytes;
-        while remaining_aged_bytes > 0
-            && is_aged(entry)
-            && let Some(next_entry) = selection.take_next(&mut entries)
-        {
-            remaining_aged_bytes = remaining_aged_bytes.saturating_sub(next_entry.byte_count);
-            entry = next_entry;
+    let mut is_sender_selected = vec![false; queues.len()];
+    let ranked = rank_entries(queues);
+    let mut orders = [(); 2].map(|()| Vec::from_iter(0..ranked.len()));
+    orders[COST_ORDER].sort_by_key(|&index| ranked[index].class);
+    let mut orders = orders.map(Vec::into_iter);
+    let mut is_visited = vec![false; ranked.len()];
+    let mut selection = Selection::new(spec, policy);
+    let (mut witness_bytes, mut charged_bytes) = (0, [0; 2]);
+    while witness_bytes < byte_budget + byte_budget / SURPLUS_DIVISOR {
+        let prefers_age =
+            charged_bytes[AGE_ORDER] < charged_bytes[COST_ORDER] && orders[AGE_ORDER].len() > 0;
+        let order = if prefers_age { AGE_ORDER } else { COST_ORDER };
+        let Some(index) = orders[order].next() else { break };
+        let RankedEntry { entry, sender_index, .. } = ranked[index];
+        if is_visited[index] || (order == AGE_ORDER && !selection.take_age_grant(entry)) {
+            continue;
         }
-        visited.extend((entries.len() > 0).then_some(entries));
-    }
-    while selection.byte_count < max_bytes
-        && let Some(mut entries) = visited.pop_front()
-    {
-        visited.extend(selection.take_next(&mut entries).is_some().then_some(entries));
+        is_visited[index] = true;
+        if selection.add_entry(entry) {
+            let has_leaf = std::mem::replace(&mut is_sender_selected[sender_index], true);
+            let sender_bytes = if has_leaf { 0 } else { entry.sender_bytes };
+            witness_bytes += sender_bytes + entry.byte_count;
+            charged_bytes[order] += sender_bytes + entry.charged_bytes;
+        }
     }
     selection.candidates
 }
@@ -63,6 +91,8 @@ pub(crate) fn select_candidates<'a>(
 /// What remains for a destination whose backlog exceeds its grant.
 struct DestinationQuota {
     granted_credits: u16,
+    /// The part of the grant that the age order may take.
+    age_credits: u16,
     /// The number of further transfers to list without a grant, so that the producer declares the
     /// demand and can replace the candidates that are declined or invalid.
     ungranted_transfers: u16,
@@ -70,38 +100,41 @@ struct DestinationQuota {
 
 struct Selection {
     candidates: Vec<Arc<VerifiedTransaction>>,
-    /// The estimated witness size of the candidates that have a grant.
-    byte_count: usize,
     /// Indexed by destination. `None` if the grant covers the whole backlog.
     quotas: Vec<Option<DestinationQuota>>,
     granted_credits: HashSet<CreditKey>,
 }
 
 impl Selection {
-    fn new(spec: &ChainSpec, limits: &Limits, backlog: &Backlog) -> Self {
+    fn new(spec: &ChainSpec, Policy { limits, backlog, .. }: &Policy) -> Self {
         let quotas = spec.iter_shards().zip(&limits.grants).map(|(destination, &grant)| {
-            let ungranted_transfers = spec.parameters().max_batch_credits;
-            let quota = DestinationQuota { granted_credits: grant, ungranted_transfers };
-            (backlog.count_credits(destination) > grant.into()).then_some(quota)
+            let quota = DestinationQuota {
+                granted_credits: grant,
+                age_credits: grant.div_ceil(2),
+                ungranted_transfers: spec.parameters().max_batch_credits,
+            };
+            (backlog.get_destination(destination).credit_count > grant.into()).then_some(quota)
         });
         let quotas = quotas.collect();
-        Self { candidates: Vec::new(), byte_count: 0, quotas, granted_credits: HashSet::new() }
+        Self { candidates: Vec::new(), quotas, granted_credits: HashSet::default() }
     }
 
-    /// Consumes `entries` up to the first one that has or needs no grant, and returns that one.
-    fn take_next<'a>(
-        &mut self,
-        entries: &mut impl Iterator<Item = &'a Entry>,
-    ) -> Option<&'a Entry> {
-        entries.find(|entry| self.add_entry(entry))
+    /// Returns the quota from which `entry` needs one more credit, if any.
+    fn find_quota(&mut self, entry: &Entry) -> Option<&mut DestinationQuota> {
+        let credit = entry.get_expected_credit()?;
+        let quota = self.quotas[credit.destination.as_index()].as_mut();
+        quota.filter(|_| !self.granted_credits.contains(&credit))
+    }
+
+    /// Returns false if `entry` needs a credit and the age order has used its part of the grant.
+    fn take_age_grant(&mut self, entry: &Entry) -> bool {
+        let Some(quota) = self.find_quota(entry) else { return true };
+        quota.age_credits.checked_sub(1).map(|remainder| quota.age_credits = remainder).is_some()
     }
 
     /// Returns whether the chunk can include `entry`.
     fn add_entry(&mut self, entry: &Entry) -> bool {
-        if let Some(credit) = entry.credit
-            && let Some(quota) = &mut self.quotas[credit.destination.as_index()]
-            && !self.granted_credits.contains(&credit)
-        {
+        if let Some(quota) = self.find_quota(entry) {
             if quota.granted_credits == 0 {
                 if quota.ungranted_transfers > 0 {
                     quota.ungranted_transfers -= 1;
@@ -110,9 +143,8 @@ impl Selection {
                 return false;
             }
             quota.granted_credits -= 1;
-            self.granted_credits.insert(credit);
+            self.granted_credits.extend(entry.credit);
         }
-        self.byte_count += entry.byte_count;
         self.candidates.push(entry.transaction.clone());
         true
     }

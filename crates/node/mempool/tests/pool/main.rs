@@ -1,20 +1,23 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
+mod fairness;
+
 use std::sync::Arc;
 
 use basalt_mempool::{
-    AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS, Mempool, Origin,
-    TransactionError,
+    AdmissionError, CheckedTransaction, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS, Mempool,
+    Origin, TransactionError, check_transactions,
 };
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_types::{
-    AccountId, Height, Operation, Parameters, PublicKey, ShardId, Signature, SignedTransaction,
-    Transaction,
+    AccountId, Amount, Height, Operation, Parameters, PublicKey, ShardId, Signature,
+    SignedTransaction, Transaction, ValidatorId,
 };
 
 const SHARD: ShardId = ShardId(0);
 const SHARD_COUNT: u16 = 4;
+const FORWARDER: Origin = Origin::Replica(ValidatorId(4));
 
 fn get_account(shard: u64, index: u64) -> AccountId {
     AccountId::from_leaf_index(ShardId(shard as u16), index as u32, SHARD_COUNT)
@@ -48,10 +51,46 @@ impl Producer {
         to: AccountId,
         nonce: u64,
     ) -> Result<(), AdmissionError> {
-        self.pool.insert(
-            self.fixture.sign_transfer(get_account(0, sender), to, 1, nonce),
-            Origin::Client,
-        )
+        self.admit_transaction(self.sign_transfer(sender, to, nonce), Origin::Client)
+    }
+
+    /// The expiry is fixed, so a later call returns the same bytes.
+    fn sign_transfer(&self, sender: u64, to: AccountId, nonce: u64) -> Arc<VerifiedTransaction> {
+        let from = get_account(0, sender);
+        let template = self.fixture.build_transaction(from, nonce, build_transfer(to, 1));
+        let transaction = Transaction { expiry_height: Height(100), ..template };
+        self.fixture.sign_with_key(transaction, &derive_account_key(from))
+    }
+
+    /// Runs all steps of admission, and asserts that a refusal needs no signature verification.
+    fn admit_transaction(
+        &mut self,
+        transaction: Arc<VerifiedTransaction>,
+        origin: Origin,
+    ) -> Result<(), AdmissionError> {
+        let mut batch = self.screen_batch(vec![transaction.signed.clone()], origin);
+        let verified_count = batch.count_unverified();
+        batch.verify_valid_prefix();
+        let result =
+            batch.into_results().remove(0).and_then(|checked| self.pool.insert(checked, origin));
+        assert!(result.is_ok() || verified_count == 0, "{result:?} followed a verification");
+        result
+    }
+
+    fn screen_batch(
+        &mut self,
+        signed: Vec<SignedTransaction>,
+        origin: Origin,
+    ) -> basalt_mempool::CheckedBatch {
+        let Self { fixture, pool, .. } = self;
+        let mut batch = check_transactions(
+            fixture.spec(),
+            &fixture.states[0],
+            fixture.ledger().height(),
+            signed,
+        );
+        pool.screen_batch(&mut batch, origin);
+        batch
     }
 
     /// Finalizes one height, and returns the sender and nonce of each executed transaction.
@@ -80,12 +119,12 @@ impl Producer {
 }
 
 #[test]
-fn serves_senders_round_robin_with_ascending_nonces() {
+fn serves_the_oldest_first_with_ascending_nonces() {
     let mut producer = Producer::new(16, 2048, usize::MAX);
     for (sender, nonce) in [(9, 2), (9, 0), (9, 1), (3, 7), (5, 1), (5, 0), (9, 0)] {
         assert_eq!(producer.submit_transfer(sender, AccountId(1), nonce), Ok(()));
     }
-    assert_eq!(producer.advance(), [(9, 0), (3, 7), (5, 0), (9, 1), (5, 1), (9, 2)]);
+    assert_eq!(producer.advance(), [(9, 0), (9, 1), (9, 2), (3, 7), (5, 0), (5, 1)]);
     assert!(producer.pool.is_empty());
 }
 
@@ -118,7 +157,7 @@ fn refuses_an_excessive_sender_without_affecting_others() {
     let mut producer = Producer::new(64, 2048, 10_000);
     let refused_nonce =
         (0..1000).find(|&nonce| producer.submit_transfer(1, AccountId(1), nonce).is_err()).unwrap();
-    assert!((250..280).contains(&refused_nonce), "two budgets hold about 270: {refused_nonce}");
+    assert!((375..420).contains(&refused_nonce), "three budgets hold about 405: {refused_nonce}");
     let expected = AdmissionError::SenderBacklog {
         from: get_account(0, 1),
         pending_count: refused_nonce as u32,
@@ -145,7 +184,7 @@ fn refuses_overload_and_still_drains_an_accepted_burst() {
             producer.submit_transfer(sender * 773 % 2048, AccountId(1), 0).err()
         });
         assert_eq!(error, Some(AdmissionError::ShardBacklog { shard: SHARD }));
-        assert!(producer.pool.len() < 300);
+        assert!(producer.pool.len() < 400);
         executed.extend(producer.advance());
     }
     assert_eq!(executed.iter().filter(|(sender, _)| *sender == 0).count(), 100);
@@ -179,12 +218,13 @@ fn limits_distinct_credits_for_each_destination() {
 
 #[test]
 fn transfers_without_a_grant_do_not_use_the_byte_budget() {
-    let mut producer = Producer::new(512, 2, 3000);
-    for index in 0..500 {
+    let mut producer = Producer::new(512, 2, 1500);
+    let accepted = (0..500).take_while(|&index| {
         let transfer =
             producer.fixture.sign_transfer(get_account(0, index), get_account(1, index), 1, 0);
-        assert_eq!(producer.pool.insert(transfer, Origin::Replica), Ok(()));
-    }
+        producer.admit_transaction(transfer, FORWARDER).is_ok()
+    });
+    assert_eq!(accepted.count(), 9 * 2, "a replica may forward 9 grants, here over 4 byte budgets");
     assert_eq!(producer.submit_transfer(499, get_account(2, 0), 1), Ok(()));
     assert_eq!(producer.advance(), [(0, 0), (1, 0), (499, 1)]);
 }
@@ -201,8 +241,8 @@ fn refuses_clients_while_the_source_or_destination_is_stalled() {
             Err(AdmissionError::Stalled { shard })
         );
 
-        let forwarded = producer.fixture.sign_transfer(get_account(0, 1), AccountId(1), 1, 1);
-        assert_eq!(producer.pool.insert(forwarded, Origin::Replica), Ok(()));
+        let forwarded = producer.sign_transfer(1, AccountId(1), 1);
+        assert_eq!(producer.admit_transaction(forwarded, FORWARDER), Ok(()));
         assert_eq!(producer.submit_transfer(1, AccountId(1), 1), Ok(()), "a duplicate succeeds");
         assert_eq!(producer.advance_without(&[shard]), []);
         assert!([producer.advance(), producer.advance()].concat().contains(&(1, 1)));
@@ -216,16 +256,19 @@ fn replaces_a_copy_signed_by_a_rotated_key() {
     let (sender, new_key) = (get_account(0, 1), derive_account_key(AccountId(999)));
     let rotation = Operation::RotateKey { public_key: new_key.get_public_key() };
     assert_eq!(
-        producer.pool.insert(producer.fixture.sign_operation(sender, 0, rotation), Origin::Client),
+        producer.admit_transaction(
+            producer.fixture.sign_operation(sender, 0, rotation),
+            Origin::Client
+        ),
         Ok(())
     );
     let stale = producer.fixture.sign_transfer(sender, AccountId(1), 1, 1);
-    assert_eq!(producer.pool.insert(stale.clone(), Origin::Client), Ok(()));
+    assert_eq!(producer.admit_transaction(stale.clone(), Origin::Client), Ok(()));
     assert_eq!(producer.advance(), [(1, 0)]);
 
     let replacement = producer.fixture.sign_with_key(stale.signed.transaction.clone(), &new_key);
     assert!(producer.pool.contains(&replacement.hash));
-    assert_eq!(producer.pool.insert(replacement, Origin::Client), Ok(()));
+    assert_eq!(producer.admit_transaction(replacement, Origin::Client), Ok(()));
     assert_eq!(producer.advance(), [(1, 1)]);
 }
 
@@ -236,27 +279,29 @@ fn drops_a_transaction_after_its_expiry_height() {
         producer.fixture.build_transaction(AccountId(4), 0, build_transfer(AccountId(1), 1));
     let transaction = Transaction { expiry_height: Height(2), ..template };
     let transfer = producer.fixture.sign_with_key(transaction, &derive_account_key(AccountId(4)));
-    assert_eq!(producer.pool.insert(transfer.clone(), Origin::Client), Ok(()));
+    assert_eq!(producer.admit_transaction(transfer.clone(), Origin::Client), Ok(()));
     for expected_count in [1, 0] {
         producer.advance_without(&[SHARD]);
         assert_eq!(producer.pool.len(), expected_count);
     }
     let expected = TransactionError::Expired { expiry_height: Height(2), height: Height(3) };
-    assert_eq!(producer.pool.insert(transfer, Origin::Replica), Err(expected.into()));
+    assert_eq!(producer.admit_transaction(transfer, FORWARDER), Err(expected.into()));
 }
 
 #[test]
-fn bounds_transactions_from_replicas() {
-    let Producer { fixture, mut pool, .. } = Producer::new(16, 2048, 1000);
-    let mut insert_unsigned = |from, nonce: usize| {
+fn bounds_the_transactions_of_a_sender_and_of_the_pool() {
+    let Producer { fixture, mut pool, .. } = Producer::new(16, 2048, usize::MAX);
+    let mut insert_unsigned = |from: AccountId, nonce: usize| {
         let transaction =
             fixture.build_transaction(from, nonce as u64, build_transfer(AccountId(1), 1));
         let hash = transaction.compute_hash(fixture.spec().chain_id());
         let signed = SignedTransaction { transaction, signature: Signature([0; 64]) };
-        pool.insert(
-            Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) }),
-            Origin::Replica,
-        )
+        let transaction =
+            Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) });
+        let balance = Amount(u64::MAX);
+        let checked =
+            CheckedTransaction { transaction, witness_bytes: 80, leaf_bytes: 40, balance };
+        pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))
     };
     let from = AccountId(0);
     for nonce in 0..MAX_SENDER_TRANSACTIONS {
@@ -265,12 +310,13 @@ fn bounds_transactions_from_replicas() {
     let expected =
         AdmissionError::SenderBacklog { from, pending_count: MAX_SENDER_TRANSACTIONS as u32 };
     assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
-    for index in MAX_SENDER_TRANSACTIONS..MAX_POOL_TRANSACTIONS {
-        assert_eq!(insert_unsigned(get_account(0, index as u64), 0), Ok(()));
-    }
+    let error = (MAX_SENDER_TRANSACTIONS..=MAX_POOL_TRANSACTIONS)
+        .find_map(|index| insert_unsigned(get_account(0, index as u64), 0).err());
+    assert_eq!(error, Some(AdmissionError::ShardBacklog { shard: SHARD }));
     assert_eq!(
-        insert_unsigned(AccountId(4), 0),
-        Err(AdmissionError::ShardBacklog { shard: SHARD })
+        pool.len(),
+        MAX_POOL_TRANSACTIONS * 9 / 10,
+        "the rest is for a class without backlog"
     );
 }
 
@@ -282,7 +328,7 @@ fn removes_transactions_with_a_used_nonce_or_a_replaced_key() {
         producer.fixture.sign_operation(sender, nonce, build_transfer(AccountId(1), amount))
     });
     for transfer in &transfers {
-        assert_eq!(producer.pool.insert(transfer.clone(), Origin::Client), Ok(()));
+        assert_eq!(producer.admit_transaction(transfer.clone(), Origin::Client), Ok(()));
     }
     producer.pool.remove_conflicting(&transfers[0].signed.transaction);
     assert_eq!(

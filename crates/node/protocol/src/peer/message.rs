@@ -126,10 +126,10 @@ pub struct HeadReply {
 pub enum Message {
     /// A step toward the block at the given height.
     AtHeight(Height, HeightMessage),
-    /// Transactions that another replica accepted.
+    /// Transactions that another replica accepted, each with the key under which it verified them.
     Transactions {
         shard: ShardId,
-        transactions: Vec<SignedTransaction>,
+        transactions: Vec<(SignedTransaction, basalt_types::PublicKey)>,
     },
     /// Receipt batches for a shard that the recipient stores.
     Receipts(Vec<ReceiptDelivery>),

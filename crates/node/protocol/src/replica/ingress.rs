@@ -7,21 +7,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-use basalt_mempool::{AdmissionError, Mempool, Origin, check_transactions};
+use basalt_mempool::{AdmissionError, CheckedTransaction, Mempool, Origin};
 use basalt_runtime::VerifiedTransaction;
-use basalt_store::Store;
-use basalt_types::{Chunk, Hash, Height, ShardId, SignedTransaction, ValidatorId};
+use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
-use super::job::{ReplicaJobResult, spawn_replica_job};
-use crate::driver::height_context::HeightContext;
+use super::verification::{Sender, Verification, Verifier};
 use crate::driver::timers::Timers;
-use crate::{Action, Lane, Message, RequestId, driver::context::Context};
+use crate::{Action, Message, RequestId, driver::context::Context};
 
-/// Limit of the transactions under verification, for clients together and for each replica.
-const MAX_VERIFYING_COUNT: usize = 32_768;
-/// A replica whose state is further behind its head refuses transactions.
-const MAX_LAG_BLOCKS: u64 = 3;
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
 const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
@@ -31,42 +25,10 @@ const URGENT_WINDOW_MS: u32 = 130;
 const URGENT_BATCH_DELAY_MS: u32 = 8;
 const BATCH_DELAY_MS: u32 = 200;
 
-type Verdicts = Vec<Result<Arc<VerifiedTransaction>, AdmissionError>>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
-    Clients,
-    Replica(ValidatorId),
-}
-
-/// Who sent a list of transactions.
-#[derive(Clone, Copy)]
-enum Sender {
-    Client(RequestId),
-    Replica(ValidatorId),
-}
-
-impl Sender {
-    fn get_source(self) -> Source {
-        match self {
-            Self::Client(_) => Source::Clients,
-            Self::Replica(id) => Source::Replica(id),
-        }
-    }
-}
-
-/// The output of a verification job.
-pub(crate) struct Verification {
-    sender: Sender,
-    verdicts: Verdicts,
-    /// Number of chunks that had been applied when the job was queued.
-    start_chunk_count: usize,
-}
-
 pub(crate) struct Ingress {
     shard: ShardId,
     pub mempool: Mempool,
-    verifying_counts: BTreeMap<Source, usize>,
+    verifier: Verifier,
     recent_hashes: VecDeque<Arc<[Hash]>>,
     applied_chunk_count: usize,
     unsent: Vec<Arc<VerifiedTransaction>>,
@@ -80,7 +42,7 @@ impl Ingress {
         Self {
             shard,
             mempool: Mempool::new(context.chain.spec.clone(), shard),
-            verifying_counts: BTreeMap::new(),
+            verifier: Verifier::new(shard),
             recent_hashes: VecDeque::new(),
             applied_chunk_count: 0,
             unsent: Vec::new(),
@@ -96,15 +58,14 @@ impl Ingress {
         request: RequestId,
         transactions: Vec<SignedTransaction>,
     ) {
-        // Under overload most submissions are retries, whose signatures would add to the load.
-        if let Err(error) = self.mempool.check_shard_backlog() {
-            let check_pooled = |signed| {
-                if self.is_pooled(&context.chain, signed) { Ok(()) } else { Err(error.clone()) }
-            };
-            let results = transactions.iter().map(check_pooled).collect();
-            return context.outbox.push_action(Action::Submitted { request, results });
+        let (sender, transaction_count) = (Sender::Client(request), transactions.len());
+        let chunk_count = self.applied_chunk_count;
+        if let Err(error) =
+            self.verifier.start_batch(context, follower, sender, transactions, chunk_count)
+        {
+            let results = vec![Err(error); transaction_count];
+            context.outbox.push_action(Action::Submitted { request, results });
         }
-        self.verify_transactions(context, follower, Sender::Client(request), transactions);
     }
 
     pub fn handle_forwarded(
@@ -112,15 +73,22 @@ impl Ingress {
         context: &mut Context,
         follower: &Follower,
         from: ValidatorId,
-        mut transactions: Vec<SignedTransaction>,
+        mut transactions: Vec<(SignedTransaction, PublicKey)>,
     ) {
-        if !context.chain.spec.get_replicas(self.shard).contains(&from)
+        let spec = &context.chain.spec;
+        if !spec.get_replicas(self.shard).contains(&from)
             || transactions.len() > MAX_MESSAGE_TRANSACTIONS
         {
             return;
         }
-        transactions.retain(|signed| !self.is_pooled(&context.chain, signed));
-        self.verify_transactions(context, follower, Sender::Replica(from), transactions);
+        transactions.retain(|(signed, _)| {
+            !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
+        });
+        let (transactions, public_keys) = transactions.into_iter().unzip();
+        let (sender, chunk_count) =
+            (Sender::Replica { id: from, public_keys }, self.applied_chunk_count);
+        // The accepting replica keeps its copy, so a refusal loses nothing.
+        _ = self.verifier.start_batch(context, follower, sender, transactions, chunk_count);
     }
 
     pub(super) fn remove_executed(&mut self, chunk: &Chunk, transaction_hashes: Arc<[Hash]>) {
@@ -152,95 +120,35 @@ impl Ingress {
         }
     }
 
-    fn is_pooled(&self, chain: &HeightContext, signed: &SignedTransaction) -> bool {
-        self.mempool.contains(&signed.transaction.compute_hash(chain.spec.chain_id()))
-    }
-
-    fn verify_transactions(
-        &mut self,
-        context: &mut Context,
-        follower: &Follower,
-        sender: Sender,
-        transactions: Vec<SignedTransaction>,
-    ) {
-        let transaction_count = transactions.len();
-        let head_height = context.chain.head.height();
-        let verifying_count = self.verifying_counts.entry(sender.get_source()).or_default();
-        if follower
-            .get_view_height()
-            .is_none_or(|height| head_height.count_blocks_since(height) > MAX_LAG_BLOCKS)
-        {
-            return self.apply_verdicts(
-                context,
-                sender,
-                vec![Err(AdmissionError::Unavailable); transaction_count],
-            );
-        }
-        if transaction_count == 0 || *verifying_count + transaction_count > MAX_VERIFYING_COUNT {
-            return self.apply_verdicts(
-                context,
-                sender,
-                vec![Err(AdmissionError::Overloaded); transaction_count],
-            );
-        }
-        *verifying_count += transaction_count;
-        let (shard, spec, view) = (self.shard, context.chain.spec.clone(), follower.view.clone());
-        let start_chunk_count = self.applied_chunk_count;
-        let work = move |_: &Store| {
-            let guard = view.read();
-            let state = &guard.as_ref().expect("a state is never removed").state;
-            let checked = check_transactions(&spec, state, head_height, transactions);
-            drop(guard);
-            let verdicts = checked.verify_signatures();
-            let verification = Verification { sender, verdicts, start_chunk_count };
-            Ok(ReplicaJobResult::TransactionsVerified(verification))
-        };
-        spawn_replica_job(
-            &mut context.outbox,
-            shard,
-            Lane::Background,
-            "verify_transactions",
-            work,
-        );
-    }
-
     pub(super) fn finish_verification(&mut self, context: &mut Context, output: Verification) {
-        let Verification { sender, verdicts, start_chunk_count } = output;
-        self.verifying_counts
-            .entry(sender.get_source())
-            .and_modify(|count| *count -= verdicts.len());
-        self.apply_verdicts(context, sender, verdicts);
+        let Some(Verification { sender, batch, start_chunk_count, .. }) =
+            self.verifier.finish_step(context, &mut self.mempool, output)
+        else {
+            return;
+        };
+        let results = batch
+            .into_results()
+            .into_iter()
+            .map(|result| self.accept_transaction(&context.timers, result?, sender.get_origin()));
+        let results = results.collect();
+        if let Sender::Client(request) = sender {
+            context.outbox.push_action(Action::Submitted { request, results });
+        }
         for hashes in self.recent_hashes.iter().take(self.applied_chunk_count - start_chunk_count) {
             self.mempool.remove(hashes);
-        }
-    }
-
-    fn apply_verdicts(&mut self, context: &mut Context, sender: Sender, verdicts: Verdicts) {
-        match sender {
-            Sender::Client(request) => {
-                let results = verdicts
-                    .into_iter()
-                    .map(|verdict| self.accept_transaction(&context.timers, verdict?))
-                    .collect();
-                context.outbox.push_action(Action::Submitted { request, results });
-            }
-            // The accepting replica keeps its copy, so a full pool loses nothing.
-            Sender::Replica(_) => {
-                for verified in verdicts.into_iter().flatten() {
-                    _ = self.mempool.insert(verified, Origin::Replica);
-                }
-            }
         }
     }
 
     fn accept_transaction(
         &mut self,
         timers: &Timers,
-        verified: Arc<VerifiedTransaction>,
+        checked: CheckedTransaction,
+        origin: Origin,
     ) -> Result<(), AdmissionError> {
+        let verified = checked.transaction.clone();
         let is_new = !self.mempool.contains(&verified.hash);
-        self.mempool.insert(verified.clone(), Origin::Client)?;
-        if is_new {
+        self.mempool.insert(checked, origin)?;
+        if is_new && origin == Origin::Client {
             if self.unsent.is_empty() {
                 self.unsent_since = timers.now();
             }
@@ -275,7 +183,10 @@ impl Ingress {
     ) {
         let own_id = context.chain.validator_id();
         for batch in pending.chunks(MAX_MESSAGE_TRANSACTIONS) {
-            let transactions = batch.iter().map(|verified| verified.signed.clone()).collect();
+            let transactions = batch
+                .iter()
+                .map(|verified| (verified.signed.clone(), verified.public_key))
+                .collect();
             let others = recipients.iter().copied().filter(|&id| Some(id) != own_id);
             context.send(others, Message::Transactions { shard: self.shard, transactions });
             self.watched.entry(next_check_height).or_default().extend_from_slice(batch);

@@ -7,7 +7,7 @@ use basalt_store::{Store, StoreError};
 use basalt_types::{CreditDetails, Height, ShardId, ValidatorId};
 
 use super::follower::{AppliedChunks, Position};
-use super::{Replica, ingress::Verification};
+use super::{Replica, verification::Verification};
 use crate::driver::{context::Context, job::JobResult, outbox::Outbox};
 use crate::{Event, Lane};
 

@@ -8,6 +8,7 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
+mod verification;
 
 use basalt_runtime::ShardState;
 use basalt_types::{Block, Chunk, ReceiptDelivery, ShardId, ValidatorId};

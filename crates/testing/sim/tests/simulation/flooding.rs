@@ -75,3 +75,35 @@ fn oversized_proposal_is_not_relayed() -> TestResult {
     assert_eq!(relayed_count.get(), 0);
     Ok(())
 }
+
+#[test]
+fn forwarder_is_banned_for_an_invalid_signature_but_not_for_another_key() -> TestResult {
+    for (has_rotated_key, expects_ban) in [(true, false), (false, true)] {
+        let mut scenario = Scenario::new(1, 6, 2);
+        let forwarder = ValidatorId(0);
+        scenario.adversary.validators = vec![forwarder];
+        let mut simulation = start_simulation(scenario)?;
+        let (chain_id, key) = (*simulation.head().spec().chain_id(), derive_network_key(forwarder));
+        let forwarded_count = Rc::new(Cell::new(0));
+        let shared_count = forwarded_count.clone();
+        simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+            let mut message = message.clone();
+            if let Message::Transactions { transactions, .. } = &mut message
+                && from == forwarder.into()
+            {
+                for (signed, public_key) in transactions {
+                    *signed = signed.transaction.clone().sign(&chain_id, &key);
+                    if has_rotated_key {
+                        *public_key = key.get_public_key();
+                    }
+                    shared_count.update(|count| count + 1);
+                }
+            }
+            vec![(Duration::ZERO, message)]
+        })));
+        finalize_blocks(&mut simulation, 15)?;
+        assert!(forwarded_count.get() > 0);
+        assert_eq!(simulation.counters().get("node.peer_banned") > 0, expects_ban);
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Signature verification of one submission, in steps of bounded cost.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use basalt_runtime::{TransactionError, VerifiedTransaction};
+use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
+
+use crate::{AdmissionError, CheckedTransaction};
+
+/// Size of the first group of signatures. Each group is 4 times as large as the previous one, so
+/// the work that is lost on a failed group is proportional to the valid signatures before it.
+const FIRST_GROUP_COUNT: usize = 32;
+
+/// The result of each transaction of a submission, with the signatures that remain to be verified.
+#[derive(Clone, Debug)]
+pub struct CheckedBatch {
+    results: Vec<Result<CheckedTransaction, AdmissionError>>,
+    unverified_indexes: VecDeque<usize>,
+}
+
+impl CheckedBatch {
+    pub(crate) fn new(results: Vec<Result<CheckedTransaction, AdmissionError>>) -> Self {
+        let unverified_indexes =
+            (0..results.len()).filter(|&index| results[index].is_ok()).collect();
+        Self { results, unverified_indexes }
+    }
+
+    /// Returns the number of signatures that remain to be verified.
+    pub fn count_unverified(&self) -> usize {
+        self.unverified_indexes.len()
+    }
+
+    /// Passes each unverified transaction and its index to `check`, which returns the refusal, or
+    /// whether the signature needs verification.
+    pub(crate) fn filter_unverified(
+        &mut self,
+        mut check: impl FnMut(usize, &CheckedTransaction) -> Result<bool, AdmissionError>,
+    ) {
+        self.unverified_indexes.retain(|&index| {
+            let result = &mut self.results[index];
+            let verdict = check(index, result.as_ref().expect("a refusal is not unverified"));
+            verdict.map_err(|error| *result = Err(error)) == Ok(true)
+        });
+    }
+
+    /// Refuses the transactions whose sender's key differs from that in `public_keys`.
+    pub fn require_keys(&mut self, public_keys: &[basalt_types::PublicKey]) {
+        self.filter_unverified(|index, checked| {
+            let is_equal = checked.transaction.public_key == public_keys[index];
+            is_equal.then_some(true).ok_or(TransactionError::InvalidSignature.into())
+        });
+    }
+
+    /// Refuses all but the first `max_count` unverified transactions retryably.
+    pub fn truncate_unverified(&mut self, max_count: usize) {
+        for index in self.unverified_indexes.drain(max_count.min(self.count_unverified())..) {
+            self.results[index] = Err(AdmissionError::Overloaded);
+        }
+    }
+
+    /// Verifies signatures up to the first group that has an invalid one, without searching it.
+    pub fn verify_valid_prefix(&mut self) {
+        let mut group_count = FIRST_GROUP_COUNT;
+        while let claims = self.list_claims(group_count)
+            && !claims.is_empty()
+            && verify_batch(&claims)
+        {
+            self.unverified_indexes.drain(..claims.len());
+            group_count *= 4;
+        }
+    }
+
+    /// Decides the next `max_count` signatures. Finding the invalid ones takes a bisection.
+    pub fn verify_next(&mut self, max_count: usize) {
+        let claims = self.list_claims(max_count);
+        for claim_index in find_invalid_indexes(&claims, &verify_batch) {
+            self.results[self.unverified_indexes[claim_index]] =
+                Err(TransactionError::InvalidSignature.into());
+        }
+        self.unverified_indexes.drain(..claims.len());
+    }
+
+    /// Returns the result of each transaction, in order. Unverified ones are refused retryably.
+    pub fn into_results(mut self) -> Vec<Result<CheckedTransaction, AdmissionError>> {
+        self.truncate_unverified(0);
+        self.results
+    }
+
+    /// Verifies all signatures in one step, and returns the result of each transaction.
+    pub fn verify_signatures(mut self) -> Vec<Result<Arc<VerifiedTransaction>, AdmissionError>> {
+        self.verify_next(usize::MAX);
+        self.into_results().into_iter().map(|result| Ok(result?.transaction)).collect()
+    }
+
+    fn list_claims(&self, max_count: usize) -> Vec<SignatureClaim> {
+        let indexes = self.unverified_indexes.iter().take(max_count);
+        let claims = indexes.flat_map(|&index| &self.results[index]).map(|checked| {
+            let VerifiedTransaction { ref signed, hash, public_key } = *checked.transaction;
+            SignatureClaim { public_key, digest: hash, signature: signed.signature }
+        });
+        claims.collect()
+    }
+}

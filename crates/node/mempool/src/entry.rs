@@ -1,0 +1,79 @@
+//! Pool entries and their cost classes.
+
+use std::sync::Arc;
+
+use basalt_runtime::VerifiedTransaction;
+use basalt_types::{AccountId, CurrencyId, Height, Nonce, Operation, ShardId, ValidatorId};
+
+/// Class 0 has a sender's transactions up to this many witness bytes, and each further class
+/// doubles that. It fits one ordinary transaction of any kind.
+const BASE_CLASS_BYTES: usize = 1024;
+/// The last class, of the transactions that will probably be declined.
+pub(crate) const DECLINE_CLASS: usize = 16;
+
+/// Where a transaction comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A client, which can retry.
+    Client,
+    /// Another replica, which keeps its copy and forwards it again.
+    Replica(ValidatorId),
+}
+
+/// A credit for another shard. Transfers with equal keys are summed and use one unit of the grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct CreditKey {
+    pub destination: ShardId,
+    pub account: AccountId,
+    pub currency: CurrencyId,
+}
+
+/// The order of a sender's queue: by nonce, then by arrival.
+pub(crate) type EntryKey = (Nonce, u64);
+
+/// A pooled transaction, with copies of the fields that scans read.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub key: EntryKey,
+    pub origin: Origin,
+    pub arrival_height: Height,
+    pub expiry_height: Height,
+    /// The witness bytes that no other transaction shares.
+    pub byte_count: usize,
+    /// The sender's leaf and path, which all its transactions in a chunk share.
+    pub sender_bytes: usize,
+    /// `byte_count` plus the leaf and path of a recipient on this shard. Others may share those, so
+    /// this counts toward fairness but not toward the size of a chunk.
+    pub charged_bytes: usize,
+    /// The cost class on arrival.
+    pub class: usize,
+    /// Whether the sender had few pending transactions on arrival.
+    pub has_light_sender: bool,
+    pub credit: Option<CreditKey>,
+    pub transaction: Arc<VerifiedTransaction>,
+}
+
+/// Returns the class of a transaction that brings its sender's total to `charged_bytes`.
+pub(crate) fn get_cost_class(charged_bytes: usize) -> usize {
+    ((charged_bytes / BASE_CLASS_BYTES + 1).ilog2() as usize).min(DECLINE_CLASS - 1)
+}
+
+impl Entry {
+    pub fn get_sender(&self) -> AccountId {
+        self.transaction.signed.transaction.from
+    }
+
+    /// Returns the credit that needs a grant. A declined transfer sends none.
+    pub fn get_expected_credit(&self) -> Option<CreditKey> {
+        self.credit.filter(|_| self.class != DECLINE_CLASS)
+    }
+
+    pub fn get_expected_debit(&self) -> Option<(CurrencyId, u64)> {
+        match self.transaction.signed.transaction.operation {
+            Operation::Transfer { currency, amount, .. } if self.class != DECLINE_CLASS => {
+                Some((currency, amount.0))
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The backlog limits, each measured in heights of queued work.
+//!
+//! A transaction enters at once if little work of its own or a lower cost class is queued.
+//! Otherwise it is refused, and its retries enter once a cutoff has passed the height of its first
+//! refusal. The cutoff advances as the backlog drains. Replicas have nearly the same backlog, so
+//! their cutoffs advance together without a message.
+
+use basalt_runtime::TransactionError;
+use basalt_types::{Height, ShardId};
+
+use crate::backlog::Backlog;
+use crate::entry::{DECLINE_CLASS, Entry, Origin};
+use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
+use crate::refusals::Refusals;
+use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
+
+/// Below this backlog, of witness bytes and of credits for its destination, a transaction enters at
+/// once. With 2, the first refused transactions wait 2.5 times as long as in a FIFO queue.
+const OPEN_HEIGHTS: usize = 3;
+/// A cutoff advances while the backlog is below this.
+const TARGET_HEIGHTS: usize = 5;
+/// The limit for retries from before the cutoff.
+const RETRY_HEIGHTS: usize = 7;
+/// The limit for transactions that passed the others earlier, here or on the forwarding replica.
+const ACCEPTED_HEIGHTS: usize = 9;
+/// The rest of the pool is reserved for class 0.
+const MAX_SHARED_TRANSACTIONS: usize = ACCEPTED_HEIGHTS * MAX_TRANSACTIONS_PER_HEIGHT;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// A client's transaction before its signature is verified.
+    Submitted,
+    /// A forwarded transaction, or one that has passed [`Self::Submitted`].
+    Accepted,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Policy {
+    pub limits: Limits,
+    pub backlog: Backlog,
+    pub refusals: Refusals,
+    byte_cutoff: Height,
+    /// Indexed by destination.
+    credit_cutoffs: Vec<Height>,
+}
+
+impl Policy {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            backlog: Backlog::new(limits.grants.len() as u16),
+            refusals: Refusals::default(),
+            byte_cutoff: limits.height,
+            credit_cutoffs: vec![limits.height; limits.grants.len()],
+            limits,
+        }
+    }
+
+    /// Adopts the `limits` of a new block, and advances each cutoff by the heights of work that its
+    /// backlog lacks.
+    pub fn advance_cutoffs(&mut self, limits: Limits) {
+        let height = limits.height;
+        self.limits = limits;
+        let oldest_refusal = self.refusals.remove_expired(height).unwrap_or(height);
+        let advance_cutoff = |cutoff: Height, backlog_heights| {
+            let step = TARGET_HEIGHTS.saturating_sub(backlog_heights);
+            cutoff.max(oldest_refusal).saturating_add(step as u64).min(height)
+        };
+        let byte_heights = self.count_byte_heights(Origin::Client);
+        self.byte_cutoff = advance_cutoff(self.byte_cutoff, byte_heights);
+        for index in 0..self.credit_cutoffs.len() {
+            let credit_heights = self.count_credit_heights(ShardId(index as u16), Origin::Client);
+            let cutoff = &mut self.credit_cutoffs[index];
+            *cutoff = advance_cutoff(*cutoff, credit_heights);
+        }
+    }
+
+    /// Checks that `entry` may be added to the backlog.
+    pub fn check_entry(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
+        let (expiry_height, height) = (entry.expiry_height, self.limits.height.next());
+        if expiry_height < height {
+            return Err(TransactionError::Expired { expiry_height, height }.into());
+        }
+        let destination = entry.credit.map(|credit| credit.destination);
+        for shard in [self.limits.shard].into_iter().chain(destination) {
+            if stage == Stage::Submitted && self.limits.is_stalled[shard.as_index()] {
+                return Err(AdmissionError::Stalled { shard });
+            }
+        }
+        self.check_bytes(entry, stage)?;
+        self.check_credits(entry, stage)
+    }
+
+    fn check_bytes(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
+        let (Self { backlog, limits, .. }, from) = (self, entry.get_sender());
+        let (sender, class_bytes) = (backlog.get_sender(from), &backlog.bytes.by_class);
+        let open_bytes = OPEN_HEIGHTS * backlog.estimate_bytes_per_height(limits);
+        let is_open = sender.byte_count.max(class_bytes[..=entry.class].iter().sum()) < open_bytes;
+        let has_extra_capacity = || {
+            (entry.class != DECLINE_CLASS || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
+                && self
+                    .find_higher_limit(entry, stage, self.byte_cutoff)
+                    .is_some_and(|limit| self.count_byte_heights(entry.origin) < limit)
+        };
+        let max_count = if is_open && entry.class == 0 {
+            MAX_POOL_TRANSACTIONS
+        } else {
+            MAX_SHARED_TRANSACTIONS
+        };
+        let is_sender_full = sender.transaction_count >= MAX_SENDER_TRANSACTIONS;
+        if backlog.transaction_count < max_count
+            && !is_sender_full
+            && (is_open || has_extra_capacity())
+        {
+            Ok(())
+        } else if is_sender_full || sender.byte_count + entry.sender_bytes >= open_bytes {
+            let pending_count = sender.transaction_count as u32;
+            Err(AdmissionError::SenderBacklog { from, pending_count })
+        } else {
+            Err(AdmissionError::ShardBacklog { shard: limits.shard })
+        }
+    }
+
+    fn check_credits(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
+        let Some(credit) = entry.credit else { return Ok(()) };
+        let destination = credit.destination;
+        let backlog = self.backlog.get_destination(destination);
+        let grant = self.limits.get_credits_per_height(destination);
+        // Light senders have one more grant, so one sender's burst cannot close a destination.
+        let open_credits = grant * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
+        let cutoff = self.credit_cutoffs[destination.as_index()];
+        let is_admitted = if entry.class == DECLINE_CLASS {
+            backlog.decline_count < grant.max(open_credits.saturating_sub(backlog.credit_count))
+        } else {
+            backlog.credit_count < open_credits
+                || (entry.has_light_sender && backlog.light_transfer_count < grant)
+                || self.backlog.has_credit(&credit)
+                || self.find_higher_limit(entry, stage, cutoff).is_some_and(|limit| {
+                    self.count_credit_heights(destination, entry.origin) < limit
+                })
+        };
+        is_admitted.then_some(()).ok_or(AdmissionError::DestinationBacklog { destination })
+    }
+
+    /// Returns the limit above [`OPEN_HEIGHTS`] that `entry` may use, if any.
+    fn find_higher_limit(&self, entry: &Entry, stage: Stage, cutoff: Height) -> Option<usize> {
+        match stage {
+            Stage::Accepted => Some(ACCEPTED_HEIGHTS),
+            Stage::Submitted => {
+                let first_height = self.refusals.find_first_height(&entry.transaction.hash)?;
+                (first_height < cutoff).then_some(RETRY_HEIGHTS)
+            }
+        }
+    }
+
+    fn count_byte_heights(&self, origin: Origin) -> usize {
+        self.backlog.bytes.usage.count_competing(origin)
+            / self.backlog.estimate_bytes_per_height(&self.limits)
+    }
+
+    fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {
+        self.backlog.get_destination(destination).estimate_competing_credits(origin)
+            / self.limits.get_credits_per_height(destination)
+    }
+}
