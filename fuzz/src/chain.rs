@@ -38,8 +38,8 @@ pub fn check_duties(head: &ChainHead) {
     let (spec, duties, shard) = (head.spec(), head.duties(), ShardId(0));
     assert!(duties.get_proposer(Round(1)).as_index() < spec.validator_count());
     assert!(spec.get_replicas(shard).contains(&duties.get_chunk_producer(shard)));
-    let seat_count = spec.genesis().committee_sizes[0].seat_count;
-    let members = &duties.find_committee(shard, seat_count).unwrap().members;
+    let committee = duties.draw_committee(shard, 0);
+    let (members, seat_count) = (committee.members, committee.size.seat_count);
     assert_eq!(members.iter().map(|member| member.seat_count).sum::<u16>(), seat_count);
     assert_eq!(head.ledger().get_grants(spec, shard).len(), usize::from(spec.shard_count()));
 }

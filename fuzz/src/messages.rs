@@ -23,7 +23,7 @@ const SENDER: ValidatorId = ValidatorId(0);
 
 fn build_parts(data_part_count: u16, witness: &[u8]) -> Vec<Arc<WitnessPart>> {
     let layout = PartLayout { witness_bytes: witness.len() as u32, data_part_count };
-    let manifest = Manifest { height: Height(3), shard: ShardId(0), seat_count: 4, layout };
+    let manifest = Manifest::new(Height(3), ShardId(0), 4, layout);
     encode_witness(LEDGER.spec(), &derive_network_key(SENDER), manifest, witness.to_vec())
 }
 

@@ -12,7 +12,7 @@ macro_rules! print_line {
 }
 pub(crate) use print_line;
 
-/// Prints the chain id, the size of the network, and the committee size with its risk.
+/// Prints the chain id, the size of the network, and the faults that its committees tolerate.
 pub fn print_chain_summary(spec: &ChainSpec) {
     let replica_counts = spec.iter_shards().map(|shard| spec.get_replicas(shard).len());
     print_line!("Chain id:   {}", spec.chain_id());
@@ -23,5 +23,5 @@ pub fn print_chain_summary(spec: &ChainSpec) {
         replica_counts.min().unwrap_or(0),
         spec.genesis().currencies[0].treasury.0,
     );
-    print_line!("Committees: {}", CommitteeReport::new(spec.genesis()));
+    print_line!("Committees: {}", CommitteeReport::new(spec));
 }

@@ -42,8 +42,8 @@ async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
                 "{endorser:?} stores {shard:?}"
             );
         }
-        let mut sizes = ledger.spec.genesis().committee_sizes.iter();
-        let size = sizes.find(|size| size.seat_count == chunk.seat_count).unwrap();
+        let size = committee.size;
+        assert!(3 * size.quorum > 2 * chunk.seat_count, "{size:?}");
         assert!(endorsed_seat_count >= size.quorum, "{endorsed_seat_count} seats of {size:?}");
     }
 }

@@ -4,11 +4,11 @@
 //! is a prefix of the draws of a larger one. The draw ignores participation.
 
 use basalt_types::{
-    Bitmap, CommitteeSize, Hash, SeatDraw, ShardId, ValidatorId, count_stake_seats,
+    Bitmap, CommitteeSize, Hash, SeatDraw, ShardId, ValidatorId, ValidatorSet, count_stake_seats,
 };
 
-use crate::draw::{Purpose, generate_fractions};
-use crate::topology::Topology;
+use crate::QuorumTable;
+use crate::draw::{Purpose, StakeTable, generate_fractions};
 
 /// Returns whether a shard's replicas are left out of its committees. Leaving out more than an
 /// eighth of the stake would raise the faulty share of the remainder too far.
@@ -24,6 +24,24 @@ pub struct Member {
     pub seat_count: u16,
 }
 
+/// A permitted prefix of a committee, and the seats that selected validators hold in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Prefix {
+    /// The length and its quorum.
+    pub size: CommitteeSize,
+    /// Number of seats of the selected validators.
+    pub selected_seats: u16,
+    /// Sum of the squares of those validators' seat counts.
+    pub squared_seats: u32,
+}
+
+impl Prefix {
+    /// Returns whether the selected validators can certify a chunk with this prefix.
+    pub fn has_quorum(&self) -> bool {
+        self.selected_seats >= self.size.quorum
+    }
+}
+
 /// The holders of one committee's seats.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
@@ -31,25 +49,31 @@ pub struct Committee {
     pub size: CommitteeSize,
     /// In the order of their first seats. A certificate's bitmap indexes this list.
     pub members: Vec<Member>,
+    /// The index in `members` and the number of seats of each draw, in order.
+    assignments: Vec<(u16, u16)>,
 }
 
 impl Committee {
     pub(crate) fn draw(
-        topology: &Topology,
+        validators: &ValidatorSet,
+        stakes: &StakeTable,
         seed: &Hash,
         shard: ShardId,
         size: CommitteeSize,
     ) -> Self {
-        let spec = &topology.spec;
-        let mut excluded = spec.get_replicas(shard);
-        if !excludes_replicas(spec.sum_stake(excluded.iter().copied()), spec.total_stake()) {
+        let mut excluded = validators.get_replicas(shard);
+        if !excludes_replicas(
+            validators.sum_stake(excluded.iter().copied()),
+            validators.total_stake(),
+        ) {
             excluded = &[];
         }
         let mut draws = generate_fractions(seed, Purpose::Committee(shard))
-            .map(|fraction| topology.all_validators.select_validator(fraction))
+            .map(|fraction| stakes.select_validator(fraction))
             .filter(|validator| !excluded.contains(validator));
         let mut members: Vec<Member> = Vec::new();
-        let mut member_indexes: Vec<Option<u16>> = vec![None; spec.validator_count()];
+        let mut member_indexes: Vec<Option<u16>> = vec![None; validators.validator_count()];
+        let mut assignments = Vec::new();
         let mut free_seats = size.seat_count;
         while free_seats > 0 {
             let validator = draws.next().expect("the stream is infinite");
@@ -57,8 +81,8 @@ impl Committee {
                 (SeatDraw::WithReplacement, _) => 1,
                 (SeatDraw::WithoutReplacement, Some(_)) => 0,
                 (SeatDraw::WithoutReplacement, None) => {
-                    let stake = spec.get_validator(validator).stake;
-                    count_stake_seats(stake, spec.total_stake()).min(free_seats)
+                    let stake = validators.get_validator(validator).stake;
+                    count_stake_seats(stake, validators.total_stake()).min(free_seats)
                 }
             };
             if seat_count == 0 {
@@ -69,9 +93,34 @@ impl Committee {
                 members.len() as u16 - 1
             });
             members[usize::from(member_index)].seat_count += seat_count;
+            assignments.push((member_index, seat_count));
             free_seats -= seat_count;
         }
-        Self { size, members }
+        Self { size, members, assignments }
+    }
+
+    /// Iterates over the prefixes that end with a draw and that `table` permits, shortest first.
+    pub fn iter_prefixes<'a>(
+        &'a self,
+        table: &'a QuorumTable,
+        is_selected: impl Fn(ValidatorId) -> bool,
+    ) -> impl Iterator<Item = Prefix> + 'a {
+        let mut held_seats =
+            Vec::from_iter(self.iter_validators().map(|id| is_selected(id).then_some(0_u32)));
+        let (mut seat_count, mut selected_seats, mut squared_seats) = (0, 0, 0);
+        self.assignments.iter().filter_map(move |&(member_index, added_seats)| {
+            seat_count += added_seats;
+            if let Some(held) = &mut held_seats[usize::from(member_index)] {
+                selected_seats += added_seats;
+                squared_seats -= held.pow(2);
+                *held += u32::from(added_seats);
+                squared_seats += held.pow(2);
+            }
+            let size = table
+                .find_size(seat_count)
+                .filter(|size| size.get_draw() == self.size.get_draw())?;
+            Some(Prefix { size, selected_seats, squared_seats })
+        })
     }
 
     /// Iterates over the members' ids.

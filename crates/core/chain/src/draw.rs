@@ -1,6 +1,6 @@
 //! Deterministic sampling of validators in proportion to stake.
 
-use basalt_types::{ChainSpec, Hash, HashDomain, Round, ShardId, ValidatorId};
+use basalt_types::{Hash, HashDomain, Round, ShardId, ValidatorId, ValidatorSet};
 use borsh::BorshSerialize;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
@@ -56,10 +56,10 @@ pub(crate) struct StakeTable {
 }
 
 impl StakeTable {
-    pub fn new(spec: &ChainSpec, validators: impl Iterator<Item = ValidatorId>) -> Self {
+    pub fn new(set: &ValidatorSet, validators: impl Iterator<Item = ValidatorId>) -> Self {
         let validators: Vec<_> = validators.collect();
         let add_stake = |sum: &mut u64, validator: &ValidatorId| {
-            *sum += spec.get_validator(*validator).stake;
+            *sum += set.get_validator(*validator).stake;
             Some(*sum)
         };
         Self { cumulative_stakes: validators.iter().scan(0, add_stake).collect(), validators }

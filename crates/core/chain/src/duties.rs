@@ -5,16 +5,16 @@
 //! check the absences that a block records. Absences only add collectors, and move the duties around
 //! a chunk until the next honest block ends them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use basalt_types::{Bitmap, Hash, Height, ProtocolRules, Round, ShardId, ValidatorId};
+use basalt_types::{Bitmap, Hash, Height, ProtocolRules, Round, Seed, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::draw::{
     Purpose, StakeTable, draw_fraction, generate_fractions, generate_spaced_fractions,
     scale_fraction,
 };
-use crate::{Committee, Topology};
+use crate::{Committee, QuorumTable, Topology};
 
 /// Number of regions, largest first, that get a vote collector.
 const MAX_COLLECTOR_REGIONS: usize = 4;
@@ -30,7 +30,16 @@ const MIN_REGIONAL_RELAY_COUNT: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DrawInput {
     pub seed: Hash,
+    /// Encoded at the end of the chain state, from version 2 on.
+    #[borsh(skip)]
+    pub seed_bias_level: u16,
     pub absent: Bitmap,
+}
+
+impl DrawInput {
+    pub fn get_seed(&self) -> Seed {
+        Seed { hash: self.seed, bias_level: self.seed_bias_level }
+    }
 }
 
 /// Who does what at one height.
@@ -44,8 +53,6 @@ pub struct Duties {
     present_by_region: Vec<StakeTable>,
     chunk_producers: Vec<ValidatorId>,
     regional_aggregators: Vec<ValidatorId>,
-    /// Indexed by shard, then by committee size.
-    committees: Vec<Vec<OnceLock<Committee>>>,
 }
 
 impl Duties {
@@ -60,13 +67,11 @@ impl Duties {
             let validators = table.validators().iter().copied();
             StakeTable::new(&spec, validators.filter(|id| !input.absent.contains(id.as_index())))
         };
-        let size_count = spec.genesis().committee_sizes.len();
         let mut duties = Self {
             present: filter_present(&topology.all_validators),
             present_by_region: topology.regions.iter().map(filter_present).collect(),
             chunk_producers: Vec::new(),
             regional_aggregators: Vec::new(),
-            committees: vec![vec![OnceLock::new(); size_count]; spec.shard_count().into()],
             topology,
             height,
             rules,
@@ -216,12 +221,35 @@ impl Duties {
             .collect()
     }
 
-    /// Returns the committee of `shard` with `seat_count` seats, if the genesis permits both.
-    pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<&Committee> {
-        let sizes = &self.topology.spec.genesis().committee_sizes;
-        let size_index = sizes.iter().position(|size| size.seat_count == seat_count)?;
-        let draw = || Committee::draw(&self.topology, &self.input.seed, shard, sizes[size_index]);
-        Some(self.committees.get(shard.as_index())?[size_index].get_or_init(draw))
+    /// Returns the seed of this height.
+    pub fn get_seed(&self) -> Seed {
+        self.input.get_seed()
+    }
+
+    /// Returns the committee sizes that this height permits.
+    pub fn get_quorum_table(&self) -> &QuorumTable {
+        self.topology
+            .committee_rules
+            .get_quorum_table(self.rules.version, self.input.seed_bias_level)
+    }
+
+    /// Draws the committee of `shard` with `seat_count` seats, if this height permits both.
+    pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<Committee> {
+        let rules = &self.topology.committee_rules;
+        rules.find_committee(self.rules.version, self.get_seed(), shard, seat_count)
+    }
+
+    /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest.
+    /// `shard` must exist.
+    pub fn draw_committee(&self, shard: ShardId, min_seat_count: u16) -> Committee {
+        let size = self.get_quorum_table().round_up_size(min_seat_count);
+        self.find_committee(shard, size.seat_count).expect("the shard exists")
+    }
+
+    /// Draws the committees of which all others of `shard` are prefixes, independent seats first.
+    pub fn iter_longest_committees(&self, shard: ShardId) -> impl Iterator<Item = Committee> + '_ {
+        let sizes = self.get_quorum_table().iter_longest_sizes();
+        sizes.map(move |size| self.draw_committee(shard, size.seat_count))
     }
 
     /// Returns the present validator at `fraction / 2^64` of the present stake.

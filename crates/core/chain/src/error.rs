@@ -2,7 +2,8 @@
 
 use basalt_runtime::HeaderError;
 use basalt_types::{
-    CertificateError, Hash, Height, ProtocolVersion, ShardId, ValidatorId, encoding::DecodeError,
+    CertificateError, Hash, Height, ProtocolVersion, Seed, ShardId, ValidatorId,
+    encoding::DecodeError,
 };
 
 /// A violated block validity rule.
@@ -27,6 +28,8 @@ pub enum BlockError {
         "seed_reveal must be present exactly if proposer {proposer} is base_proposer {base_proposer}"
     )]
     SeedReveal { proposer: ValidatorId, base_proposer: ValidatorId },
+    #[error("seed is {actual:?}, expected {expected:?}")]
+    Seed { actual: Option<Seed>, expected: Option<Seed> },
     #[error("shard {shard} has no committee with seat_count {seat_count}")]
     UnknownCommittee { shard: ShardId, seat_count: u16 },
     #[error(

@@ -7,7 +7,7 @@ use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
     Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height, IncludedChunk,
-    ProtocolRules, ShardId, SigningPayload, ValidatorId, ValidatorSet,
+    ProtocolRules, ProtocolVersion, Seed, ShardId, SigningPayload, ValidatorId, ValidatorSet,
 };
 
 use crate::error::check_hash;
@@ -48,7 +48,7 @@ impl ChainHead {
     }
 
     fn from_state(spec: Arc<ChainSpec>, hash: Hash, timestamp_ms: u64, state: ChainState) -> Self {
-        let topology = Arc::new(Topology::new(spec));
+        let topology = Arc::new(Topology::new(spec, state.height().next()));
         let duties = [0, 1].map(|input_index| draw_duties(&topology, &state, input_index));
         Self { topology, hash, timestamp_ms, state, duties }
     }
@@ -131,13 +131,14 @@ impl ChainHead {
         }
     }
 
-    /// Builds the next block around `body`.
+    /// Builds the next block around `body`, whose `seed` it sets.
     pub fn build_block(
         &self,
         proposer: ValidatorId,
         timestamp_ms: u64,
-        body: BlockBody,
+        mut body: BlockBody,
     ) -> Result<Block, BlockError> {
+        body.seed = self.get_recorded_seed(body.version);
         let (header, _) = self.execute_body(proposer, timestamp_ms, &body)?;
         Ok(Block { header, body })
     }
@@ -153,6 +154,10 @@ impl ChainHead {
             });
         }
         check_hash("parent_hash", header.parent_hash, self.hash)?;
+        let (actual, expected) = (block.body.seed, self.get_recorded_seed(block.body.version));
+        if actual != expected {
+            return Err(BlockError::Seed { actual, expected });
+        }
         let (expected, state) =
             self.execute_body(header.proposer, header.timestamp_ms, &block.body)?;
         if (header.version, header.epoch) != (expected.version, expected.epoch) {
@@ -210,6 +215,10 @@ impl ChainHead {
         self.ledger().validate_header(self.spec(), &chunk.header)?;
         self.check_chunk_position(chunk)?;
         self.build_chunk_claim(chunk)
+    }
+
+    fn get_recorded_seed(&self, version: ProtocolVersion) -> Option<Seed> {
+        (version >= ProtocolVersion::V2).then(|| self.duties().get_seed())
     }
 
     fn check_chunk_position(&self, chunk: &IncludedChunk) -> Result<(), BlockError> {

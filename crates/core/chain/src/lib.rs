@@ -3,20 +3,27 @@
 //! Everything here is a pure function of the genesis and the finalized blocks.
 
 mod committee;
+mod committee_rules;
 mod draw;
 mod duties;
 mod error;
 mod head;
 mod participation;
-mod profile;
-pub mod sizing;
+mod quorum_table;
+mod risk;
+mod seed;
+mod sizing;
 mod state;
 mod topology;
 
-pub use committee::{Committee, Member};
+pub use committee::{Committee, Member, Prefix};
+pub use committee_rules::CommitteeRules;
 pub use duties::Duties;
 pub use error::BlockError;
 pub use head::ChainHead;
-pub use profile::CommitteeProfile;
+pub use quorum_table::QuorumTable;
+pub use risk::{RiskModel, SHARE_DENOMINATOR};
+pub use seed::{MAX_SEED_BIAS_LEVEL, SEED_TREE_WEIGHT};
+pub use sizing::FaultThreshold;
 pub use state::{ChainState, MAX_UNREPLICATED_BLOCKS};
 pub use topology::Topology;

@@ -1,123 +1,86 @@
-//! Committee sizes derived from the probability that faulty validators hold a quorum of seats.
+//! A chain's fault threshold: the share of faulty stake that its committees must tolerate.
+//!
+//! A genesis states it through `committee_sizes`, as the largest share up to one third against
+//! which those sizes together are captured at most once in a million years.
 
-use basalt_types::{CommitteeSize, Genesis, MAX_INDEPENDENT_SEATS, SeatDraw, TOTAL_STAKE_SEATS};
+use basalt_types::{
+    CommitteeSize, Genesis, GenesisValidator, MAX_INDEPENDENT_SEATS, ProtocolVersion, SeatDraw,
+    TOTAL_STAKE_SEATS,
+};
 
-use crate::CommitteeProfile;
 use crate::committee::excludes_replicas;
+use crate::{RiskModel, SEED_TREE_WEIGHT, SHARE_DENOMINATOR};
 
-/// Highest accepted probability that any committee of any shard is captured within a year.
-pub const MAX_YEARLY_RISK: f64 = 1e-6;
-/// Upper bound on how much faulty proposers raise that probability by withholding seed reveals.
-pub const SEED_BIAS_FACTOR: f64 = 4.0;
-/// Seats of the smaller committees, relative to the largest.
-const SMALLER_SIZE_PERCENTS: [u32; 3] = [68, 47, 36];
-/// Seats of the committees drawn without replacement, relative to their quorum.
-const WITHOUT_REPLACEMENT_PERCENTS: [u32; 3] = [126, 135, 149];
-const MILLISECONDS_PER_YEAR: f64 = 31_536_000_000.0;
+const YEARS_PER_CAPTURE: u128 = 1_000_000;
+const MILLISECONDS_PER_YEAR: u128 = 31_557_600_000;
+/// The sizes of a version-1 genesis assumed 4 seeds per height in a year of 365 days.
+const VERSION_1_WEIGHTED_YEAR_MS: u128 = 4 * 31_536_000_000;
 
-/// No committee size is safe against the requested share of faulty stake.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error(
-    "no committee of at most {MAX_INDEPENDENT_SEATS} seats is safe against faulty_stake {faulty_stake}"
-)]
-pub struct SizingError {
-    /// The requested share, from 0 to 1.
-    pub faulty_stake: f64,
-}
+/// A share of faulty stake from 0 to one third.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultThreshold(u32);
 
-/// Returns the smallest committee with a two-thirds quorum, preceded by smaller ones with higher
-/// quorums. Together their yearly risk is at most [`MAX_YEARLY_RISK`], of which the largest takes
-/// at most half. Committees drawn without replacement follow if they have fewer members than the
-/// largest, as in networks of up to a few hundred validators. `genesis.committee_sizes` is ignored.
-pub fn derive_committee_sizes(
-    genesis: &Genesis,
-    faulty_stake: f64,
-) -> Result<Vec<CommitteeSize>, SizingError> {
-    let model = RiskModel::new(genesis, faulty_stake);
-    let largest = (1..=MAX_INDEPENDENT_SEATS)
-        .map(CommitteeSize::new)
-        .find(|&size| model.compute_risk(&[size]) <= MAX_YEARLY_RISK / 2.0)
-        .ok_or(SizingError { faulty_stake })?;
-    let mut sizes = vec![largest];
-    for (index, percent) in SMALLER_SIZE_PERCENTS.into_iter().enumerate() {
-        let remaining_size_count = (SMALLER_SIZE_PERCENTS.len() - index) as f64;
-        let max_risk = (MAX_YEARLY_RISK - model.compute_risk(&sizes)) / remaining_size_count;
-        let size = CommitteeSize::new(scale_seats(largest.seat_count, percent));
-        let mut candidates =
-            (size.quorum..size.seat_count).map(|quorum| CommitteeSize { quorum, ..size });
-        sizes.extend(candidates.find(|&size| model.compute_risk(&[size]) <= max_risk));
+impl FaultThreshold {
+    /// The threshold of consensus, and the default of committees.
+    pub const ONE_THIRD: Self = Self(SHARE_DENOMINATOR / 3);
+
+    /// Rounds `share` up. Returns `None` unless it is above 0 and at most one third.
+    pub fn from_share(share: f64) -> Option<Self> {
+        let threshold = Self((share * f64::from(SHARE_DENOMINATOR)).ceil() as u32);
+        (Self(1)..=Self::ONE_THIRD).contains(&threshold).then_some(threshold)
     }
-    sizes.reverse();
-    // A quorum above all faulty stake includes an honest validator, so these sizes add no risk.
-    let quorum = (faulty_stake * f64::from(TOTAL_STAKE_SEATS)) as u16 + 1;
-    let count_members = |size| CommitteeProfile::new(genesis, size).member_count;
-    let permitted_seat_counts = MAX_INDEPENDENT_SEATS + 1..=genesis.compute_max_seat_count();
-    for percent in WITHOUT_REPLACEMENT_PERCENTS {
-        let seat_count = scale_seats(quorum, percent);
-        let size = CommitteeSize { seat_count, quorum };
-        if permitted_seat_counts.contains(&seat_count)
-            && count_members(size) < count_members(largest)
-        {
-            sizes.push(size);
+
+    /// Returns the threshold that `genesis` states.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let (mut tolerated, mut excessive) = (0, Self::ONE_THIRD.0 + 1);
+        let mut candidate = Self::ONE_THIRD.0;
+        while tolerated < candidate {
+            if Self(candidate).is_tolerated_by(genesis, &genesis.committee_sizes) {
+                tolerated = candidate;
+            } else {
+                excessive = candidate;
+            }
+            candidate = u32::midpoint(tolerated, excessive);
         }
+        Self(tolerated)
     }
-    Ok(sizes)
-}
 
-fn scale_seats(seat_count: u16, percent: u32) -> u16 {
-    (u32::from(seat_count) * percent / 100) as u16
-}
-
-/// Returns an upper bound on the probability that `faulty_stake` captures a committee in a year.
-pub fn compute_yearly_risk(genesis: &Genesis, faulty_stake: f64) -> f64 {
-    RiskModel::new(genesis, faulty_stake).compute_risk(&genesis.committee_sizes)
-}
-
-/// Returns the largest share of faulty stake, up to the 1/3 of consensus, that keeps the yearly
-/// risk at or below [`MAX_YEARLY_RISK`].
-pub fn compute_tolerated_stake(genesis: &Genesis) -> f64 {
-    let (mut tolerated, mut excessive) = (0.0_f64, 0.5);
-    for _ in 0..40 {
-        let midpoint = tolerated.midpoint(excessive);
-        if compute_yearly_risk(genesis, midpoint) <= MAX_YEARLY_RISK {
-            tolerated = midpoint;
-        } else {
-            excessive = midpoint;
-        }
+    /// Returns the share as a number from 0 to 1/3.
+    pub fn to_share(self) -> f64 {
+        f64::from(self.0) / f64::from(SHARE_DENOMINATOR)
     }
-    tolerated.min(1.0 / 3.0)
-}
 
-/// Returns P(X >= `minimum`) for X ~ Binomial(`trial_count`, `probability`) and `minimum` >= 1.
-pub fn compute_binomial_tail(trial_count: u16, minimum: u16, probability: f64) -> f64 {
-    if probability >= 1.0 {
-        return 1.0;
+    /// Returns `committee_sizes` that state at least this threshold for `genesis`: the smallest
+    /// unanimous committee, and the smallest longer one with a two-thirds quorum.
+    pub fn derive_genesis_sizes(self, genesis: &Genesis) -> Vec<CommitteeSize> {
+        let find_pair = |first_seat_count, build_pair: &dyn Fn(u16) -> [CommitteeSize; 2]| {
+            (first_seat_count..=MAX_INDEPENDENT_SEATS)
+                .map(build_pair)
+                .find(|pair| self.is_tolerated_by(genesis, pair))
+                .expect("a few hundred seats tolerate a third of stake")
+        };
+        let [unanimous, _] =
+            find_pair(1, &|seat_count| [CommitteeSize { seat_count, quorum: seat_count }; 2]);
+        let build_pair = |seat_count| [unanimous, CommitteeSize::new(seat_count)];
+        find_pair(unanimous.seat_count + 1, &build_pair).to_vec()
     }
-    let log_odds = probability.ln() - (-probability).ln_1p();
-    let mut log_mass = f64::from(trial_count) * (-probability).ln_1p();
-    let mut tail = 0.0;
-    for success_count in 1..=trial_count {
-        log_mass +=
-            (f64::from(trial_count - success_count + 1) / f64::from(success_count)).ln() + log_odds;
-        if success_count >= minimum {
-            tail += log_mass.exp();
-        }
+
+    /// Returns the lowest quorum that faulty validators cannot hold in a draw without replacement.
+    pub(crate) fn compute_uncapturable_quorum(self) -> u16 {
+        (self.0 / (SHARE_DENOMINATOR / u32::from(TOTAL_STAKE_SEATS))) as u16 + 1
     }
-    tail
-}
 
-struct RiskModel {
-    faulty_stake: f64,
-    faulty_seat_probability: f64,
-    yearly_draw_count: f64,
-}
-
-impl RiskModel {
-    /// Assumes the worst case for every shard: the largest excluded replica set is honest.
-    fn new(genesis: &Genesis, faulty_stake: f64) -> Self {
+    /// Returns the model of the rules of `version` for `validators`. It assumes the worst case for
+    /// every shard: the largest excluded replica set is honest.
+    pub(crate) fn build_risk_model(
+        self,
+        genesis: &Genesis,
+        validators: &[GenesisValidator],
+        version: ProtocolVersion,
+    ) -> RiskModel {
         let mut replica_stakes = vec![0_u64; genesis.shards.len()];
         let mut total_stake = 0_u64;
-        for validator in &genesis.validators {
+        for validator in validators {
             total_stake = total_stake.saturating_add(validator.stake);
             for shard in &validator.shards {
                 if let Some(stake) = replica_stakes.get_mut(shard.as_index()) {
@@ -126,27 +89,24 @@ impl RiskModel {
             }
         }
         replica_stakes.retain(|&stake| excludes_replicas(stake, total_stake));
-        let excluded_share =
-            replica_stakes.into_iter().max().unwrap_or(0) as f64 / total_stake as f64;
-        let yearly_height_count =
-            MILLISECONDS_PER_YEAR / f64::from(genesis.parameters.block_interval_ms);
-        Self {
-            faulty_stake,
-            faulty_seat_probability: faulty_stake / (1.0 - excluded_share),
-            yearly_draw_count: SEED_BIAS_FACTOR * yearly_height_count * genesis.shards.len() as f64,
-        }
+        let eligible_stake = total_stake - replica_stakes.into_iter().max().unwrap_or(0);
+        let faulty_seat_share =
+            (u128::from(self.0) * u128::from(total_stake)).div_ceil(eligible_stake.max(1).into());
+        let weighted_year_ms = match version {
+            ProtocolVersion::V1 => VERSION_1_WEIGHTED_YEAR_MS,
+            ProtocolVersion::V2 => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
+        };
+        let draws_per_capture =
+            (YEARS_PER_CAPTURE * weighted_year_ms * genesis.shards.len() as u128)
+                .div_ceil(genesis.parameters.block_interval_ms.max(1).into());
+        RiskModel { faulty_seat_share: faulty_seat_share as u32, draws_per_capture }
     }
 
-    /// A faulty producer picks whichever size it has captured, so the risks of all sizes add up.
-    fn compute_risk(&self, sizes: &[CommitteeSize]) -> f64 {
-        let compute_capture = |size: &CommitteeSize| match size.get_draw() {
-            SeatDraw::WithReplacement => {
-                compute_binomial_tail(size.seat_count, size.quorum, self.faulty_seat_probability)
-            }
-            SeatDraw::WithoutReplacement => {
-                f64::from(self.faulty_stake * f64::from(TOTAL_STAKE_SEATS) >= size.quorum.into())
-            }
-        };
-        (self.yearly_draw_count * sizes.iter().map(compute_capture).sum::<f64>()).min(1.0)
+    fn is_tolerated_by(self, genesis: &Genesis, sizes: &[CommitteeSize]) -> bool {
+        let (independent, others): (Vec<CommitteeSize>, Vec<_>) =
+            sizes.iter().partition(|size| size.get_draw() == SeatDraw::WithReplacement);
+        let model = self.build_risk_model(genesis, &genesis.validators, genesis.version);
+        others.iter().all(|size| size.quorum >= self.compute_uncapturable_quorum())
+            && model.accepts_sizes(&independent, 0)
     }
 }

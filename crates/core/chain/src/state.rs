@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockError, duties::DrawInput, participation::Participation};
+use crate::{BlockError, duties::DrawInput, participation::Participation, seed::derive_seed};
 
 /// A shard is suspended once its latest chunk is this far above its durable height.
 pub const MAX_UNREPLICATED_BLOCKS: u64 = 64;
@@ -26,7 +26,9 @@ pub struct ChainState {
 impl BorshSerialize for ChainState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { ledger, draw_inputs, participation } = self;
-        (ledger, draw_inputs, participation).serialize(writer)
+        (ledger, draw_inputs, participation).serialize(writer)?;
+        let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
+        self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)
     }
 }
 
@@ -35,7 +37,10 @@ impl BorshDeserialize for ChainState {
         // The ledger's encoding starts with the version of the whole state.
         let ledger = Arc::new(LedgerState::deserialize_reader(reader)?);
         let (draw_inputs, participation) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { ledger, draw_inputs, participation })
+        let mut state = Self { ledger, draw_inputs, participation };
+        [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
+            state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
+        Ok(state)
     }
 }
 
@@ -45,6 +50,7 @@ impl ChainState {
         let participation = Participation::new(spec.validator_count());
         let draw_inputs = [1_u64, 2].map(|height| DrawInput {
             seed: Hash::from_value(HashDomain::Seed, &(spec.chain_id(), height)),
+            seed_bias_level: 0,
             absent: participation.build_absent_set(),
         });
         Self { ledger: Arc::new(LedgerState::from_genesis(spec)), draw_inputs, participation }
@@ -129,11 +135,10 @@ impl ChainState {
             participation.record_acknowledgements(spec, self.height(), proposer, acknowledgements);
         }
         let [_, next_input] = &self.draw_inputs;
+        let seed = derive_seed(next_input.get_seed(), ledger.height(), body);
         let following_input = DrawInput {
-            seed: Hash::from_value(
-                HashDomain::Seed,
-                &(next_input.seed, ledger.height().0, body.seed_reveal),
-            ),
+            seed: seed.hash,
+            seed_bias_level: seed.bias_level,
             absent: participation.build_absent_set(),
         };
         Ok(Self { ledger, draw_inputs: [next_input.clone(), following_input], participation })

@@ -2,17 +2,18 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use basalt_types::{ChainSpec, ValidatorId};
+use basalt_types::{ChainSpec, Height, ValidatorId};
 
-use crate::draw::StakeTable;
+use crate::{CommitteeRules, draw::StakeTable};
 
 /// Maximum number of validators to which one relay forwards a proposal.
 const MAX_GROUP_SIZE: usize = 32;
 
-/// Regions and proposal relay groups of the validator set.
+/// Committee rules, regions and proposal relay groups of the validator set.
 #[derive(Debug)]
 pub struct Topology {
     pub(crate) spec: Arc<ChainSpec>,
+    pub(crate) committee_rules: CommitteeRules,
     pub(crate) all_validators: StakeTable,
     /// In descending order of stake.
     pub(crate) regions: Vec<StakeTable>,
@@ -21,7 +22,7 @@ pub struct Topology {
 }
 
 impl Topology {
-    pub(crate) fn new(spec: Arc<ChainSpec>) -> Self {
+    pub(crate) fn new(spec: Arc<ChainSpec>, height: Height) -> Self {
         let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
         for validator in spec.iter_validators() {
             members_by_name
@@ -44,7 +45,8 @@ impl Topology {
             groups.extend(members.chunks(group_size).map(<[_]>::to_vec));
         }
         let all_validators = StakeTable::new(&spec, spec.iter_validators());
-        Self { spec, all_validators, regions, region_indexes, groups }
+        let committee_rules = CommitteeRules::new(&spec, spec.get_validator_set(height).clone());
+        Self { spec, committee_rules, all_validators, regions, region_indexes, groups }
     }
 
     /// Returns a number that is equal for validators of the same region.

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use basalt_chain::sizing;
-use basalt_types::{CommitteeSize, Genesis, SeatDraw};
+use basalt_chain::{CommitteeRules, FaultThreshold};
+use basalt_types::{ChainSpec, CommitteeSize, Genesis, Height, ProtocolVersion};
 
 use crate::PlanError;
 
@@ -13,7 +13,7 @@ pub const DEFAULT_FAULT_THRESHOLD: f64 = 1.0 / 3.0;
 /// How a genesis gets its committee sizes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CommitteePolicy {
-    /// Explicit sizes. If empty, the smallest safe ones are derived.
+    /// Explicit `committee_sizes` of the genesis. If empty, committees may have any safe length.
     pub sizes: Vec<CommitteeSize>,
     /// The share of faulty stake against which committees must be safe.
     pub fault_threshold: f64,
@@ -40,60 +40,59 @@ impl CommitteePolicy {
     /// Sets `genesis.committee_sizes`.
     pub(crate) fn apply_to(&self, genesis: &mut Genesis) -> Result<(), PlanError> {
         let fault_threshold = self.fault_threshold;
-        if !(fault_threshold > 0.0 && fault_threshold <= DEFAULT_FAULT_THRESHOLD) {
-            return Err(PlanError::FaultThreshold { fault_threshold });
-        }
+        let required = FaultThreshold::from_share(fault_threshold)
+            .ok_or(PlanError::FaultThreshold { fault_threshold })?;
         let Some(&CommitteeSize { seat_count, .. }) = self.sizes.first() else {
-            genesis.committee_sizes = sizing::derive_committee_sizes(genesis, fault_threshold)?;
+            genesis.committee_sizes = required.derive_genesis_sizes(genesis);
             return Ok(());
         };
         genesis.committee_sizes = self.sizes.clone();
-        let yearly_risk = sizing::compute_yearly_risk(genesis, fault_threshold);
-        if yearly_risk > sizing::MAX_YEARLY_RISK && !self.allows_unsafe_sizes {
-            return Err(PlanError::UnsafeCommittee { seat_count, fault_threshold, yearly_risk });
+        let tolerated = FaultThreshold::from_genesis(genesis);
+        if tolerated < required && !self.allows_unsafe_sizes {
+            let tolerated_stake = tolerated.to_share();
+            return Err(PlanError::UnsafeCommittee {
+                seat_count,
+                fault_threshold,
+                tolerated_stake,
+            });
         }
         Ok(())
     }
 }
 
-/// The committee sizes of a genesis and the faults that they tolerate.
+/// The committees of a chain and the faults that they tolerate, for an operator to read.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CommitteeReport {
-    /// The permitted sizes.
-    pub sizes: Vec<CommitteeSize>,
-    /// Probability that one-third of stake captures any committee within a year.
-    pub yearly_risk: f64,
+    /// The only size while all proposers reveal their seeds, if the genesis fixes one.
+    pub fixed_size: Option<CommitteeSize>,
     /// Largest share of faulty stake whose yearly risk is within the limit.
-    pub tolerated_stake: f64,
+    pub fault_threshold: FaultThreshold,
 }
 
 impl CommitteeReport {
-    /// Computes the report of `genesis`.
-    pub fn new(genesis: &Genesis) -> Self {
+    /// Computes the report of the genesis validators.
+    pub fn new(spec: &ChainSpec) -> Self {
+        let rules = CommitteeRules::new(spec, spec.get_validator_set(Height(0)).clone());
+        let table = rules.get_quorum_table(ProtocolVersion::LATEST, 0);
         Self {
-            sizes: genesis.committee_sizes.clone(),
-            yearly_risk: sizing::compute_yearly_risk(genesis, DEFAULT_FAULT_THRESHOLD),
-            tolerated_stake: sizing::compute_tolerated_stake(genesis),
+            fixed_size: Some(table.round_up_size(0))
+                .filter(|&size| size == table.round_up_size(u16::MAX)),
+            fault_threshold: FaultThreshold::from_genesis(spec.genesis()),
         }
     }
 }
 
 impl fmt::Display for CommitteeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let describe_size =
-            |size @ CommitteeSize { seat_count, quorum }: &CommitteeSize| match size.get_draw() {
-                SeatDraw::WithReplacement => format!("{seat_count} seats (quorum {quorum})"),
-                SeatDraw::WithoutReplacement => {
-                    format!("{seat_count} seats without replacement (quorum {quorum})")
-                }
-            };
-        write!(
-            formatter,
-            "{}; tolerates {:.1}% faulty stake; yearly capture risk {:.1e} at 33.3%",
-            self.sizes.iter().map(describe_size).collect::<Vec<_>>().join(" or "),
-            100.0 * self.tolerated_stake,
-            self.yearly_risk,
-        )
+        write!(formatter, "randomly drawn validators recheck every transfer")?;
+        if let Some(CommitteeSize { seat_count, quorum }) = self.fixed_size {
+            write!(formatter, ", in {seat_count} seats (quorum {quorum})")?;
+        }
+        if self.fault_threshold == FaultThreshold::ONE_THIRD {
+            return write!(formatter, "; safe while under a third of stake is faulty");
+        }
+        let percent = 100.0 * self.fault_threshold.to_share();
+        write!(formatter, "; tolerates {percent:.1}% faulty stake instead of the default third")
     }
 }
 
@@ -105,28 +104,30 @@ mod tests {
     fn compute_report(committee: CommitteePolicy) -> Result<CommitteeReport, PlanError> {
         let mut plan = TestNetwork::default().derive_plan()?;
         plan.committee = committee;
-        Ok(CommitteeReport::new(&plan.build_without_roots()?))
+        Ok(CommitteeReport::new(&ChainSpec::new(plan.build_without_roots()?)?))
     }
 
     #[test]
     fn derives_sizes_that_tolerate_one_third_of_stake() {
-        let report = compute_report(CommitteePolicy::default()).unwrap();
-        assert!(report.yearly_risk <= sizing::MAX_YEARLY_RISK, "{report}");
-        assert_eq!(report.tolerated_stake, DEFAULT_FAULT_THRESHOLD);
+        let expected =
+            CommitteeReport { fixed_size: None, fault_threshold: FaultThreshold::ONE_THIRD };
+        assert_eq!(compute_report(CommitteePolicy::default()), Ok(expected));
     }
 
     #[test]
     fn accepts_twelve_seats_only_with_lower_threshold_or_unsafe_flag() {
         let mut policy = CommitteePolicy::default();
         policy.set_seat_count(12);
-        let fault_threshold = DEFAULT_FAULT_THRESHOLD;
-        let expected =
-            PlanError::UnsafeCommittee { seat_count: 12, fault_threshold, yearly_risk: 1.0 };
-        assert_eq!(compute_report(policy.clone()), Err(expected));
-
         let report =
             compute_report(CommitteePolicy { fault_threshold: 0.005, ..policy.clone() }).unwrap();
-        assert!((0.005..0.02).contains(&report.tolerated_stake), "{report}");
+        let tolerated_stake = report.fault_threshold.to_share();
+        assert!((0.005..0.02).contains(&tolerated_stake), "{report}");
+        assert_eq!(report.fixed_size, Some(CommitteeSize { seat_count: 12, quorum: 9 }));
+
+        let fault_threshold = DEFAULT_FAULT_THRESHOLD;
+        let expected =
+            PlanError::UnsafeCommittee { seat_count: 12, fault_threshold, tolerated_stake };
+        assert_eq!(compute_report(policy.clone()), Err(expected));
         assert_eq!(
             compute_report(CommitteePolicy { allows_unsafe_sizes: true, ..policy }),
             Ok(report)

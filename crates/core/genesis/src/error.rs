@@ -1,6 +1,5 @@
 //! The error of genesis assembly.
 
-use basalt_chain::sizing::{MAX_YEARLY_RISK, SizingError};
 use basalt_runtime::WitnessLimitError;
 use basalt_types::{Amount, GenesisError, PublicKey};
 
@@ -11,19 +10,18 @@ pub enum PlanError {
     #[error(transparent)]
     Genesis(#[from] GenesisError),
     #[error(transparent)]
-    Sizing(#[from] SizingError),
-    #[error(transparent)]
     WitnessLimit(#[from] WitnessLimitError),
     #[error(
         "fault_threshold is {fault_threshold}, expected a share of stake above 0 and at most 1/3"
     )]
     FaultThreshold { fault_threshold: f64 },
     #[error(
-        "a committee of {seat_count} seats has a yearly capture risk of {yearly_risk:.1e} at {:.1}% \
-         faulty stake, above the limit of {MAX_YEARLY_RISK:e}",
+        "a committee of {seat_count} seats tolerates {:.2}% faulty stake, below the fault threshold \
+         of {:.2}%",
+        100.0 * tolerated_stake,
         100.0 * fault_threshold
     )]
-    UnsafeCommittee { seat_count: u16, fault_threshold: f64, yearly_risk: f64 },
+    UnsafeCommittee { seat_count: u16, fault_threshold: f64, tolerated_stake: f64 },
     #[error(
         "the opening balances of {code} total {issued} minor units, above its supply of {supply}"
     )]

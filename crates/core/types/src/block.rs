@@ -49,7 +49,7 @@ impl BlockHeader {
 pub struct IncludedChunk {
     /// The endorsed header.
     pub header: ChunkHeader,
-    /// Size of the committee that certifies the chunk: one of the genesis `committee_sizes`.
+    /// Length of the prefix of the drawn seats that certifies the chunk.
     pub seat_count: u16,
     /// Endorsements by a quorum of that committee.
     pub endorsements: AggregateSignature,
@@ -81,6 +81,15 @@ impl Acknowledgements {
     }
 }
 
+/// The randomness from which the duties of one height are drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seed {
+    /// Keys the draws.
+    pub hash: Hash,
+    /// Rises with each recent block that lacks a seed reveal. Committee quorums rise with it.
+    pub bias_level: u16,
+}
+
 /// The contents of a block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockBody {
@@ -93,19 +102,24 @@ pub struct BlockBody {
     pub seed_reveal: Option<BlsSignature>,
     /// Who acknowledged the parent block.
     pub acknowledgements: Option<Acknowledgements>,
+    /// The seed of this height, so that its committees follow from the block alone. Absent exactly
+    /// in version 1.
+    pub seed: Option<Seed>,
 }
 
 impl BorshSerialize for BlockBody {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version: _, chunks, seed_reveal, acknowledgements } = self;
-        (chunks, seed_reveal, acknowledgements).serialize(writer)
+        let Self { version, chunks, seed_reveal, acknowledgements, seed } = self;
+        (chunks, seed_reveal, acknowledgements).serialize(writer)?;
+        version.write_field(ProtocolVersion::V2, seed, writer)
     }
 }
 
 impl BlockBody {
     fn read_fields(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<Self> {
         let (chunks, seed_reveal, acknowledgements) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { version, chunks, seed_reveal, acknowledgements })
+        let seed = version.read_field(ProtocolVersion::V2, reader)?;
+        Ok(Self { version, chunks, seed_reveal, acknowledgements, seed })
     }
 
     /// Returns the hash that the header commits to.

@@ -99,6 +99,16 @@ pub fn count_stake_seats(stake: u64, total_stake: u64) -> u16 {
     (u128::from(stake) * u128::from(TOTAL_STAKE_SEATS) / u128::from(total_stake)) as u16
 }
 
+/// Returns the highest `seat_count` that every draw from `validators` can fill.
+pub fn compute_max_seat_count(validators: &[GenesisValidator]) -> u16 {
+    let stakes = validators.iter().map(|validator| validator.stake);
+    let total_stake = stakes.clone().fold(0, u64::saturating_add).max(1);
+    let held_seats =
+        stakes.map(|stake| count_stake_seats(stake, total_stake)).fold(0, u16::saturating_add);
+    // A draw without replacement may leave out replicas with up to an eighth of the stake.
+    held_seats.saturating_sub(TOTAL_STAKE_SEATS / 8).max(MAX_INDEPENDENT_SEATS)
+}
+
 /// A permitted committee size and the number of its seats that certify a chunk.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -180,7 +190,8 @@ pub struct Genesis {
     pub name: String,
     /// Limits and timings.
     pub parameters: Parameters,
-    /// Permitted committee sizes, in ascending order of `seat_count`.
+    /// Committees must tolerate as much faulty stake as these sizes do together. A single size also
+    /// fixes their length, and version 1 permits no others. In ascending order of `seat_count`.
     pub committee_sizes: Vec<CommitteeSize>,
     /// Indexed by `CurrencyId`.
     pub currencies: Vec<Currency>,
@@ -317,19 +328,9 @@ impl Genesis {
         check_range("max_batch_credits", parameters.max_batch_credits, 1, min_applied_credits)
     }
 
-    /// Returns the highest `seat_count` that every draw can fill. The genesis need not be valid.
-    pub fn compute_max_seat_count(&self) -> u16 {
-        let stakes = self.validators.iter().map(|validator| validator.stake);
-        let total_stake = stakes.clone().fold(0, u64::saturating_add).max(1);
-        let held_seats =
-            stakes.map(|stake| count_stake_seats(stake, total_stake)).fold(0, u16::saturating_add);
-        // A draw without replacement may leave out replicas with up to an eighth of the stake.
-        held_seats.saturating_sub(TOTAL_STAKE_SEATS / 8).max(MAX_INDEPENDENT_SEATS)
-    }
-
     fn validate_committee_sizes(&self) -> Result<(), GenesisError> {
         check_range("committee_sizes length", self.committee_sizes.len(), 1, 8)?;
-        let max_seat_count = self.compute_max_seat_count();
+        let max_seat_count = compute_max_seat_count(&self.validators);
         let mut min_seat_count = 1;
         for size in &self.committee_sizes {
             let seat_count = u64::from(size.seat_count);

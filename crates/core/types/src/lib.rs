@@ -27,7 +27,7 @@ pub use basalt_crypto::{
 pub use bitmap::Bitmap;
 pub use block::{
     Acknowledgements, Block, BlockBody, BlockHeader, Commit, FinalizedBlock, FinalizedHeader,
-    IncludedChunk,
+    IncludedChunk, Seed,
 };
 pub use bls::AggregateSignature;
 pub use chain_spec::ChainSpec;
@@ -36,7 +36,7 @@ pub use genesis::{
     CommitteeSize, Currency, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION, Genesis, GenesisError,
     GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT,
     MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw,
-    TOTAL_STAKE_SEATS, count_stake_seats,
+    TOTAL_STAKE_SEATS, compute_max_seat_count, count_stake_seats,
 };
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,

@@ -54,6 +54,11 @@ impl ValidatorSet {
         self.scheme.as_ref()
     }
 
+    /// The validators, indexed by id.
+    pub fn members(&self) -> &[GenesisValidator] {
+        &self.members
+    }
+
     /// Number of validators.
     pub fn validator_count(&self) -> usize {
         self.members.len()

@@ -97,8 +97,7 @@ fn measure_workload(workload: &mut Workload, transfer_count: usize, credit_count
         let (header, witness) = (&built.chunk.header, built.witness.clone());
         assert_eq!(header.transaction_count as usize, transfer_count);
         let layout = PartLayout::new(witness.len(), ProtocolConfig::default().part_bytes);
-        let manifest =
-            Manifest { height: header.height, shard: header.shard, seat_count: 4, layout };
+        let manifest = Manifest::new(header.height, header.shard, 4, layout);
         let parts = totals.record_time("encode_witness, us", || {
             encode_witness(&sample.context.spec, &network_key, manifest, witness)
         });

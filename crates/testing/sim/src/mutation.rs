@@ -82,7 +82,7 @@ fn mutate_part(rng: &mut impl Rng, spec: &ChainSpec, sender: ValidatorId, part: 
     let key = derive_network_key(sender);
     if rng.random() {
         mutate_value(rng, &mut part.manifest);
-        let signed_fields = (spec.chain_id(), part.manifest, part.parts_root);
+        let signed_fields = (spec.chain_id(), &part.manifest, part.parts_root);
         part.signature = key.sign(&Hash::from_value(HashDomain::WitnessManifest, &signed_fields));
         return;
     }
@@ -91,7 +91,7 @@ fn mutate_part(rng: &mut impl Rng, spec: &ChainSpec, sender: ValidatorId, part: 
     mutate_value(rng, &mut witness);
     if !witness.is_empty() {
         part.manifest.layout = PartLayout::new(witness.len(), witness.len());
-        *part = WitnessPart::clone(&encode_witness(spec, &key, part.manifest, witness)[0]);
+        *part = WitnessPart::clone(&encode_witness(spec, &key, part.manifest.clone(), witness)[0]);
     }
 }
 

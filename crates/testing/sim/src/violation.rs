@@ -21,6 +21,16 @@ pub enum Violation {
     #[error("P2: shard {shard} at height {height} has {endorsed_seats} of {seat_count} seats")]
     MissingEndorsements { shard: ShardId, height: Height, endorsed_seats: u16, seat_count: u16 },
     #[error(
+        "P2: {endorsed_seats} of {seat_count} seats are too few at bias_level {bias_level}, in shard {shard} at height {height}"
+    )]
+    CaptureRisk {
+        shard: ShardId,
+        height: Height,
+        endorsed_seats: u16,
+        seat_count: u16,
+        bias_level: i32,
+    },
+    #[error(
         "P2: the endorsers of shard {shard} at height {height} hold {endorsed_stake} of {total_stake} stake"
     )]
     InsufficientEndorserStake {

@@ -12,10 +12,9 @@ fn build_chain_and_block() -> (TestChain, Block) {
     let chunks =
         vec![chain.certify_chunk(ShardId(0), usize::MAX), chain.certify_chunk(SHARD, usize::MAX)];
     let body = BlockBody {
-        version: ProtocolVersion::LATEST,
         chunks,
-        seed_reveal: None,
         acknowledgements: chain.acknowledge_without(&[ValidatorId(0)]),
+        ..BlockBody::default()
     };
     let block = chain.propose_block(chain.head.duties().get_base_proposer(), body);
     assert_eq!(chain.head.verify_signatures(&block), Ok(()));
@@ -50,6 +49,19 @@ fn rejects_a_committee_size_outside_the_genesis() {
         chain.head.verify_signatures(&block),
         Err(BlockError::UnknownCommittee { shard: SHARD, seat_count: 1 })
     );
+}
+
+#[test]
+fn rejects_a_false_or_missing_seed() {
+    let (chain, mut block) = build_chain_and_block();
+    let seed = chain.head.duties().get_seed();
+    for actual in
+        [None, Some(Seed { bias_level: 1, ..seed }), Some(Seed { hash: Hash([7; 32]), ..seed })]
+    {
+        block.body.seed = actual;
+        let expected = BlockError::Seed { actual, expected: Some(seed) };
+        assert_eq!(chain.head.apply_block(&block).err(), Some(expected));
+    }
 }
 
 #[test]

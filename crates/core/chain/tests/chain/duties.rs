@@ -14,7 +14,7 @@ fn draws_seats_by_stake_from_non_replicas() {
         assert_eq!(committee.members.iter().map(|member| member.seat_count).sum::<u16>(), 12);
         assert!(committee.iter_validators().all(|id| id.0 % 16 != 0));
         seat_count += committee.count_seats(ValidatorId(1));
-        chain.append_block(ValidatorId(0), BlockBody::default());
+        chain.append_block(chain.head.duties().get_base_proposer(), BlockBody::default());
     }
     assert!((1350..1650).contains(&seat_count), "seat_count {seat_count} of 6000");
 }

@@ -54,8 +54,8 @@ impl TestChain {
             false,
         );
         let header = built.unwrap().chunk.header;
-        let seat_count = COMMITTEE_SIZE.seat_count;
-        let committee = self.head.duties().find_committee(shard, seat_count).unwrap();
+        let committee = self.head.duties().draw_committee(shard, COMMITTEE_SIZE.seat_count);
+        let seat_count = committee.size.seat_count;
         let mut signers: Vec<_> = committee.iter_validators().take(member_count).collect();
         signers.sort();
         let signature = self.sign_payload(

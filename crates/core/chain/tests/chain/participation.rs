@@ -59,7 +59,7 @@ fn an_absent_validator_loses_chunk_duties_keeps_seats_and_returns() {
         let (duties, shard) = (chain.head.duties(), ShardId(1));
         assert!(!duties.get_aggregators(shard).contains(&SILENT));
         assert!(!duties.get_relays(shard, 64).contains(&SILENT));
-        seat_count += duties.find_committee(shard, 12).unwrap().count_seats(SILENT);
+        seat_count += duties.draw_committee(shard, 12).count_seats(SILENT);
     }
     assert!(seat_count > 0);
     append_without(&mut chain, &[0, 1], &[]);

@@ -1,6 +1,6 @@
 //! Committees that are drawn without replacement.
 
-use basalt_chain::{CommitteeProfile, sizing::*};
+use basalt_chain::{ChainHead, FaultThreshold};
 use basalt_runtime::ShardState;
 use basalt_types::*;
 
@@ -14,19 +14,17 @@ fn build_uneven_genesis() -> (Genesis, Vec<ShardState>) {
     for (validator, index) in genesis.validators.iter_mut().zip(1..) {
         validator.stake = index * index;
     }
-    genesis.committee_sizes = vec![CommitteeSize::new(77), SIZE];
+    genesis.committee_sizes = FaultThreshold::ONE_THIRD.derive_genesis_sizes(&genesis);
     (genesis, states)
 }
 
 #[test]
-fn gives_no_member_more_seats_than_its_stake_and_matches_the_profile() {
+fn gives_no_member_more_seats_than_its_stake() {
     let mut chain = TestChain::new(build_uneven_genesis());
     let spec = chain.head.spec().clone();
-    let mut member_counts = [0, 0];
     for _ in 0..200 {
         for shard in spec.iter_shards() {
-            let [independent, committee] =
-                [77, 9000].map(|seats| chain.head.duties().find_committee(shard, seats).unwrap());
+            let committee = chain.head.duties().find_committee(shard, 9000).unwrap();
             assert_eq!(
                 spec.iter_validators().map(|id| committee.count_seats(id)).sum::<u16>(),
                 9000
@@ -37,24 +35,17 @@ fn gives_no_member_more_seats_than_its_stake_and_matches_the_profile() {
                 assert!((1..=20_000 * stake).contains(&seat_stake), "{member:?}");
                 assert!(!spec.get_replicas(shard).contains(&member.validator));
             }
-            member_counts[0] += independent.members.len();
-            member_counts[1] += committee.members.len();
         }
         chain.append_block(ValidatorId(0), BlockBody::default());
-    }
-    for (&size, member_count) in spec.genesis().committee_sizes.iter().zip(member_counts) {
-        let expected = CommitteeProfile::new(spec.genesis(), size).member_count;
-        let mean = member_count as f64 / 3200.0;
-        assert!((0.93..1.07).contains(&(mean / expected)), "mean {mean}, expected {expected}");
     }
 }
 
 #[test]
 fn has_no_risk_exactly_if_the_quorum_exceeds_the_faulty_stake() {
     let (mut genesis, _) = build_uneven_genesis();
-    for (quorum, expected) in [(6666, 1.0), (6667, 0.0)] {
+    for (quorum, expected) in [(6666, false), (6667, true)] {
         genesis.committee_sizes = vec![CommitteeSize { quorum, ..SIZE }];
-        assert_eq!(compute_yearly_risk(&genesis, 1.0 / 3.0), expected);
+        assert_eq!(FaultThreshold::from_genesis(&genesis) == FaultThreshold::ONE_THIRD, expected);
     }
 }
 
@@ -77,23 +68,33 @@ fn rejects_more_seats_than_the_non_replicas_are_sure_to_hold() {
 #[test]
 fn is_derived_for_64_validators_but_not_for_512() {
     for (replicas_per_shard, expected) in [(4, true), (32, false)] {
-        let sizes = derive_committee_sizes(&build_genesis(16, replicas_per_shard).0, 1.0 / 3.0);
-        assert_eq!(sizes.unwrap().contains(&SIZE), expected);
+        let (mut genesis, states) = build_genesis(16, replicas_per_shard);
+        genesis.committee_sizes = FaultThreshold::ONE_THIRD.derive_genesis_sizes(&genesis);
+        let head = TestChain::new((genesis, states)).head;
+        let sizes = (MAX_INDEPENDENT_SEATS..=u16::MAX)
+            .filter_map(|seat_count| head.duties().get_quorum_table().find_size(seat_count));
+        let seat_counts = (6667..=10_000).filter(|_| expected);
+        assert!(sizes.eq(seat_counts.map(|seat_count| CommitteeSize { seat_count, ..SIZE })));
     }
 }
 
-/// Checks the derived sizes and the largest permitted size for the stakes of `genesis`.
-fn assert_sizes_are_drawable(mut genesis: Genesis) {
-    for faulty_stake in [1e-9, 0.01, 0.14, 0.25, 1.0 / 3.0] {
-        genesis.committee_sizes = derive_committee_sizes(&genesis, faulty_stake).unwrap();
-        assert_eq!(genesis.validate(), Ok(()), "faulty_stake={faulty_stake}");
-    }
-    genesis.committee_sizes.push(CommitteeSize::new(genesis.compute_max_seat_count()));
-    let head = TestChain::new((genesis, Vec::new())).head;
-    let spec = head.spec();
-    for size in &spec.genesis().committee_sizes {
-        for shard in spec.iter_shards() {
-            let members = &head.duties().find_committee(shard, size.seat_count).unwrap().members;
+/// Checks the longest committees of several thresholds, and the largest valid size.
+fn assert_sizes_are_drawable(genesis: Genesis) {
+    let derived = [1e-9, 0.01, 0.14, 0.25, 1.0 / 3.0]
+        .map(|share| FaultThreshold::from_share(share).unwrap().derive_genesis_sizes(&genesis));
+    let largest = vec![CommitteeSize::new(compute_max_seat_count(&genesis.validators))];
+    // Decoding the keys of 16,384 validators would dominate the test.
+    let scheme = std::sync::Arc::new(bls::BlsScheme::new(std::iter::empty()).unwrap());
+    for committee_sizes in derived.into_iter().chain([largest]) {
+        let genesis = Genesis { committee_sizes, ..genesis.clone() };
+        let head = ChainHead::from_genesis(
+            ChainSpec::with_scheme(genesis, scheme.clone()).unwrap().into(),
+        );
+        let spec = head.spec();
+        for committee in
+            spec.iter_shards().flat_map(|shard| head.duties().iter_longest_committees(shard))
+        {
+            let (size, members) = (committee.size, committee.members);
             assert_eq!(
                 members.iter().map(|member| member.seat_count).sum::<u16>(),
                 size.seat_count

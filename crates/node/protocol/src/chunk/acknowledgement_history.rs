@@ -36,12 +36,16 @@ impl AcknowledgementHistory {
         has_repeated_misses(self.miss_histories[validator.as_index()])
     }
 
-    /// Returns the share of stake that is unreliable or missed the last block.
+    /// Iterates over the validators that are unreliable or missed the last block.
+    pub fn iter_missing(&self) -> impl Iterator<Item = ValidatorId> {
+        let histories = (0..).map(ValidatorId).zip(&self.miss_histories);
+        histories
+            .filter(|&(_, &history)| history & 1 == 1 || has_repeated_misses(history))
+            .map(|(id, _)| id)
+    }
+
     pub fn compute_missing_share(&self, spec: &ChainSpec) -> f64 {
-        let is_missing = |&id: &ValidatorId| {
-            self.is_unreliable(id) || self.miss_histories[id.as_index()] & 1 == 1
-        };
-        spec.sum_stake(spec.iter_validators().filter(is_missing)) as f64 / spec.total_stake() as f64
+        spec.sum_stake(self.iter_missing()) as f64 / spec.total_stake() as f64
     }
 }
 

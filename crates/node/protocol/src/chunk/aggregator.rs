@@ -1,8 +1,10 @@
 //! Turning one chunk's endorsements into a certificate for the block proposers.
+//!
+//! The certificate uses whichever prefix of the announced committee reaches its quorum first.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use basalt_chain::Committee;
+use basalt_chain::{Committee, Prefix};
 use basalt_types::{
     AggregateSignature, ChunkHeader, Hash, IncludedChunk, Round, ShardId, SignatureShare,
     SigningPayload, ValidatorId,
@@ -18,15 +20,17 @@ struct AnnouncedChunk {
     chunk_hash: Hash,
     witness_bytes: u32,
     committee: Committee,
-    tally: Tally,
 }
 
 /// This validator's turn as an aggregator of one shard.
 pub(crate) struct Aggregator {
     shard: ShardId,
-    /// Endorsements not yet in the tally. They can arrive before the announcement.
+    /// Endorsements not known to be invalid. They can arrive before the announcement.
     endorsements: BTreeMap<ValidatorId, (Hash, SignatureShare)>,
+    has_new_endorsements: bool,
     announced: Option<AnnouncedChunk>,
+    /// The prefix whose endorsements are being aggregated.
+    attempt: Option<(Committee, Tally)>,
     certified: Option<IncludedChunk>,
     /// The first round whose proposer has not been sent the certificate.
     first_unsent_round: Round,
@@ -37,7 +41,9 @@ impl Aggregator {
         Self {
             shard,
             endorsements: BTreeMap::new(),
+            has_new_endorsements: false,
             announced: None,
+            attempt: None,
             certified: None,
             first_unsent_round: Round(0),
         }
@@ -54,15 +60,10 @@ impl Aggregator {
         let duties = chain.head.duties();
         if self.announced.is_none()
             && from == duties.get_chunk_producer(self.shard)
-            && let Some(committee) = duties.find_committee(self.shard, seat_count).cloned()
+            && let Some(committee) = duties.find_committee(self.shard, seat_count)
         {
             let chunk_hash = header.compute_hash();
-            let tally = Tally::new(
-                SigningPayload::Endorsement { chunk_hash },
-                committee.size.quorum.into(),
-            );
-            self.announced =
-                Some(AnnouncedChunk { header, chunk_hash, witness_bytes, committee, tally });
+            self.announced = Some(AnnouncedChunk { header, chunk_hash, witness_bytes, committee });
         }
     }
 
@@ -73,6 +74,7 @@ impl Aggregator {
         share: SignatureShare,
     ) {
         self.endorsements.entry(from).or_insert((chunk_hash, share));
+        self.has_new_endorsements = true;
     }
 
     pub fn is_certified(&self) -> bool {
@@ -100,32 +102,65 @@ impl Aggregator {
                 );
                 self.first_unsent_round = self.first_unsent_round.next();
             }
-        } else if let Some(announced) = &mut self.announced {
-            for (member, (chunk_hash, share)) in std::mem::take(&mut self.endorsements) {
-                if chunk_hash == announced.chunk_hash {
-                    announced.tally.add_share(
-                        member,
-                        share,
-                        announced.committee.count_seats(member).into(),
-                    );
-                }
-            }
-            let shard = self.shard;
-            announced.tally.start_aggregation(context, move |output| {
-                HeightJobResult::EndorsementsAggregated(shard, output)
-            });
+        } else if let Some(announced) = &self.announced
+            && self.attempt.is_none()
+            && std::mem::take(&mut self.has_new_endorsements)
+        {
+            self.attempt = self.start_aggregation(context, announced);
         }
     }
 
+    /// Starts to aggregate the endorsements of the shortest prefix that has its quorum, if any has.
+    fn start_aggregation(
+        &self,
+        context: &mut Context,
+        announced: &AnnouncedChunk,
+    ) -> Option<(Committee, Tally)> {
+        let (shard, chunk_hash, duties) =
+            (self.shard, announced.chunk_hash, context.chain.head.duties());
+        let find_share = |member| {
+            self.endorsements
+                .get(&member)
+                .filter(|(hash, _)| *hash == chunk_hash)
+                .map(|&(_, share)| share)
+        };
+        let prefix = announced
+            .committee
+            .iter_prefixes(duties.get_quorum_table(), |member| find_share(member).is_some())
+            .find(Prefix::has_quorum)?;
+        let committee = duties.draw_committee(shard, prefix.size.seat_count);
+        let mut tally =
+            Tally::new(SigningPayload::Endorsement { chunk_hash }, prefix.size.quorum.into());
+        for member in &committee.members {
+            if let Some(share) = find_share(member.validator) {
+                tally.add_share(member.validator, share, member.seat_count.into());
+            }
+        }
+        tally.start_aggregation(context, move |output| {
+            HeightJobResult::EndorsementsAggregated(shard, output)
+        });
+        Some((committee, tally))
+    }
+
     pub fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
-        if let Some(announced) = &mut self.announced
-            && let Some(verified) = announced.tally.finish_aggregation(context, output)
-        {
+        let (Some(announced), Some((committee, mut tally))) =
+            (&self.announced, self.attempt.take())
+        else {
+            return;
+        };
+        let contributors =
+            Vec::from_iter(committee.iter_validators().filter(|&id| tally.has_share(id)));
+        let verified = tally.finish_aggregation(context, output);
+        // The tally has dropped the invalid shares. A longer prefix may have a quorum without them.
+        for member in contributors.into_iter().filter(|&id| !tally.has_share(id)) {
+            self.has_new_endorsements |= self.endorsements.remove(&member).is_some();
+        }
+        if let Some(verified) = verified {
             context.report_step(HeightStep::ChunkCertified);
-            let signers = announced.committee.build_bitmap(&verified.signers);
+            let signers = committee.build_bitmap(&verified.signers);
             self.certified = Some(IncludedChunk {
                 header: announced.header.clone(),
-                seat_count: announced.committee.size.seat_count,
+                seat_count: committee.size.seat_count,
                 endorsements: AggregateSignature { signers, signature: verified.signature },
                 witness_bytes: announced.witness_bytes,
                 certified_after_ms: 0,

@@ -5,14 +5,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use basalt_chain::Duties;
 use basalt_trie::{Trie, compute_root};
-use basalt_types::{ChainSpec, Hash, HashDomain, Height, SecretKey, ShardId, Signature};
+use basalt_types::{
+    Bitmap, ChainSpec, Hash, HashDomain, Height, SecretKey, ShardId, Signature, ValidatorId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::erasure::{Interpolator, compute_recovery_parts};
 
-const MAX_DATA_PART_COUNT: usize = 128;
+pub(super) const MAX_DATA_PART_COUNT: usize = 128;
 /// With fewer parts, a single spare part would add too many bytes.
 const PREFERRED_MIN_DATA_PART_COUNT: usize = 6;
 const MIN_PART_BYTES: usize = 6000;
@@ -52,14 +55,39 @@ impl PartLayout {
 }
 
 /// What a chunk producer signs for its witness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct Manifest {
     pub height: Height,
     pub shard: ShardId,
     /// Size of the committee that receives the witness.
     pub seat_count: u16,
+    /// The members of that committee that get no parts. It may have no bytes if there are none.
+    pub skipped_members: Bitmap,
     pub layout: PartLayout,
+}
+
+impl Manifest {
+    /// Returns the manifest of a witness for a whole committee.
+    pub fn new(height: Height, shard: ShardId, seat_count: u16, layout: PartLayout) -> Self {
+        Self { height, shard, seat_count, skipped_members: Bitmap::default(), layout }
+    }
+
+    /// Returns the members that get the witness, or `None` if `duties` have no such committee.
+    pub fn find_recipients(&self, duties: &Duties) -> Option<Vec<ValidatorId>> {
+        let committee = duties.find_committee(self.shard, self.seat_count)?;
+        if self.skipped_members != Bitmap::default() {
+            // Relays would copy a padded bitmap with every part.
+            self.skipped_members.check_bit_count(committee.members.len()).ok()?;
+        }
+        let members = committee.iter_validators().enumerate();
+        Some(
+            members
+                .filter(|&(index, _)| !self.skipped_members.contains(index))
+                .map(|(_, id)| id)
+                .collect(),
+        )
+    }
 }
 
 /// One part of a witness, with everything needed to authenticate it.
@@ -85,7 +113,7 @@ fn hash_part(bytes: &Bytes) -> Hash {
 
 impl WitnessPart {
     /// Returns whether the manifest is within the limits and signed by `producer`.
-    pub fn verify_manifest(&self, spec: &ChainSpec, producer: basalt_types::ValidatorId) -> bool {
+    pub fn verify_manifest(&self, spec: &ChainSpec, producer: ValidatorId) -> bool {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
@@ -137,7 +165,7 @@ pub fn encode_witness(
     let signature = network_key.sign(&compute_digest(spec, &manifest, &parts_root));
     let build_part = |(bytes, index): (Bytes, u16)| {
         Arc::new(WitnessPart {
-            manifest,
+            manifest: manifest.clone(),
             parts_root,
             signature,
             index,
@@ -176,7 +204,6 @@ pub fn decode_witness(layout: PartLayout, parts: &BTreeMap<u16, Bytes>) -> Optio
 #[cfg(test)]
 mod tests {
     use basalt_runtime::testing::{TestLedger, derive_network_key};
-    use basalt_types::ValidatorId;
 
     use super::*;
 
@@ -186,7 +213,7 @@ mod tests {
         for (witness_bytes, data_part_count) in [(1, 1), (128, 2), (65, 5), (40_001, 7)] {
             let witness = Vec::from_iter((0..witness_bytes).map(|index| (index % 251) as u8 + 1));
             let layout = PartLayout { witness_bytes, data_part_count };
-            let manifest = Manifest { height: Height(1), shard: ShardId(0), seat_count: 4, layout };
+            let manifest = Manifest::new(Height(1), ShardId(0), 4, layout);
             let parts = encode_witness(ledger.spec(), &key, manifest, witness.clone());
             assert!(parts.iter().all(|part| part.verify_bytes()));
             let mut parts =

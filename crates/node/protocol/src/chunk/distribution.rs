@@ -54,12 +54,10 @@ pub(crate) struct Distribution {
 
 impl Distribution {
     pub fn start(context: &mut Context, parts: Vec<Arc<WitnessPart>>, plan: Plan) -> Self {
-        let manifest = parts[0].manifest;
+        let manifest = parts[0].manifest.clone();
         let duties = context.chain.head.duties();
-        let committee = duties
-            .find_committee(manifest.shard, manifest.seat_count)
-            .expect("the plan uses a genesis size");
-        let members: Vec<_> = committee.iter_validators().collect();
+        let members =
+            manifest.find_recipients(duties).expect("the producer chose a permitted size");
         let data_part_count = usize::from(manifest.layout.data_part_count);
         let min_timeout_ms = MIN_CONFIRMATION_TIMEOUT_MS
             + CONFIRMATION_MS_PER_MEGABYTE * (manifest.layout.witness_bytes >> 20);
@@ -85,7 +83,8 @@ impl Distribution {
             pull_candidates: members.iter().copied().collect(),
             remaining_pull_count: MAX_PULLED_WITNESS_COUNT * data_part_count,
         };
-        if manifest.layout.witness_bytes as usize * members.len()
+        let copy_count = members.iter().filter(|&&id| id != context.chain.identity().id).count();
+        if manifest.layout.witness_bytes as usize * copy_count
             <= context.chain.config.max_direct_bytes
         {
             (0..data_part_count)

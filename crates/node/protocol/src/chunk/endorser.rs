@@ -10,6 +10,7 @@ use basalt_types::{
 };
 use bytes::Bytes;
 
+use super::{relay_allowance::RelayAllowance, relay_queue::RelayQueue};
 use crate::driver::context::Context;
 use crate::driver::height_context::HeightContext;
 use crate::driver::job::{HeightJob, HeightJobResult, JobResult};
@@ -24,7 +25,7 @@ const PULL_IDLE_MS: u32 = 50;
 struct Slot {
     manifest: Manifest,
     parts_root: Hash,
-    /// Other members of the committee, distant ones first.
+    /// The members that get the witness.
     recipients: Vec<ValidatorId>,
     /// Indexes that this node has yet to relay. It is computed when the first one arrives.
     relay_duties: Option<BTreeSet<u16>>,
@@ -35,8 +36,8 @@ struct Slot {
 impl Slot {
     fn new(context: &Context, part: &WitnessPart) -> Option<Self> {
         let (manifest, duties, own_id) =
-            (part.manifest, context.chain.head.duties(), context.chain.identity().id);
-        let committee = duties.find_committee(manifest.shard, manifest.seat_count)?;
+            (part.manifest.clone(), context.chain.head.duties(), context.chain.identity().id);
+        let recipients = manifest.find_recipients(duties)?;
         let is_valid = manifest.height == context.chain.height()
             && context
                 .chain
@@ -45,8 +46,7 @@ impl Slot {
                 .check_replication(&context.chain.spec, manifest.shard)
                 .is_ok()
             && part.verify_manifest(&context.chain.spec, duties.get_chunk_producer(manifest.shard));
-        let recipients = context.sort_distant_first(committee.iter_validators());
-        let parts = (committee.count_seats(own_id) > 0).then(BTreeMap::new);
+        let parts = recipients.contains(&own_id).then(BTreeMap::new);
         is_valid.then_some(Self {
             manifest,
             parts_root: part.parts_root,
@@ -56,9 +56,14 @@ impl Slot {
         })
     }
 
-    /// Returns true once for each index that the duties assign to this node.
+    /// Returns true once for each index that the duties assign to this node, unless the witness
+    /// exceeds the allowance. That proves no fault, because this node may lack recent blocks.
     fn take_relay_duty(&mut self, chain: &HeightContext, index: u16) -> bool {
         let list_duties = || {
+            let allowance = RelayAllowance::new(chain, self.manifest.shard, self.recipients.len());
+            if !allowance.permits_layout(self.manifest.layout) {
+                return BTreeSet::new();
+            }
             let relays = chain
                 .head
                 .duties()
@@ -79,6 +84,7 @@ pub(crate) struct Endorser {
     /// When the latest part arrived, for each incomplete witness that has not been pulled.
     incomplete_witnesses: BTreeMap<ShardId, Duration>,
     last_arrival: Duration,
+    relay_queue: RelayQueue<Arc<WitnessPart>>,
 }
 
 impl Endorser {
@@ -105,7 +111,7 @@ impl Endorser {
                 entry.insert(slot)
             }
         };
-        if (slot.manifest, slot.parts_root) != (part.manifest, part.parts_root) {
+        if (&slot.manifest, slot.parts_root) != (&part.manifest, part.parts_root) {
             return;
         }
         let should_relay = should_relay
@@ -127,9 +133,11 @@ impl Endorser {
         }
         if should_relay {
             context.send_at_height([from], HeightMessage::PartRelayed { shard, index: part.index });
-            let message = HeightMessage::WitnessPart { part: part.clone(), should_relay: false };
-            context.send_at_height(slot.recipients.iter().copied(), message);
-            context.report_step(HeightStep::PartRelayed);
+            self.relay_queue.push_part(
+                shard,
+                part.clone(),
+                part.bytes.len() * slot.recipients.len(),
+            );
         }
         let is_complete = |parts: &mut BTreeMap<u16, Bytes>| {
             parts.insert(part.index, part.bytes.clone());
@@ -138,11 +146,24 @@ impl Endorser {
         if let Some(parts) = slot.parts.take_if(is_complete) {
             self.incomplete_witnesses.remove(&shard);
             context.report_step(HeightStep::WitnessReceived);
-            start_validation(context, part.manifest, parts);
+            start_validation(context, part.manifest.clone(), parts);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        while let Some(part) = self.relay_queue.poll_part(&mut context.timers) {
+            let recipients = context
+                .sort_distant_first(self.slots[&part.manifest.shard].recipients.iter().copied());
+            context.send_at_height(
+                recipients,
+                HeightMessage::WitnessPart { part, should_relay: false },
+            );
+            context.report_step(HeightStep::PartRelayed);
+        }
+        self.pull_missing_parts(context);
+    }
+
+    fn pull_missing_parts(&mut self, context: &mut Context) {
         if self.incomplete_witnesses.is_empty()
             || context.timers.poll_delay(self.last_arrival, PULL_IDLE_MS).is_pending()
             || context.timers.now() >= context.get_witness_expiry()

@@ -10,7 +10,10 @@ mod erasure;
 mod network_load;
 mod planner;
 mod producer;
+mod recipients;
 mod redundancy;
+mod relay_allowance;
+mod relay_queue;
 mod schedule;
 
 pub(crate) use acknowledgement_history::AcknowledgementHistory;

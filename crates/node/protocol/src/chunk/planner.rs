@@ -9,6 +9,7 @@ use basalt_types::{Block, Height, ShardId};
 
 use super::budget::{Budget, Feedback};
 use super::network_load::NetworkLoad;
+use super::recipients::{choose_recipients, list_unreachable, ping_missing_validators};
 use super::redundancy::{Redundancy, RedundancyEstimator, count_omissions};
 use super::schedule::{LEAD_TARGET_TIME, Schedule};
 use crate::driver::context::Context;
@@ -24,6 +25,8 @@ const LAST_STARTUP_HEIGHT: Height = Height(3);
 /// With more stake missing, producers and committees fail whatever the size of a chunk.
 const MAX_HARMLESS_MISSING_SHARE: f64 = 0.05;
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
+/// Keeps a node that applies many blocks at once from pinging for each of them.
+const MIN_PING_INTERVAL_MS: u32 = 400;
 
 /// How to build and send one chunk.
 #[derive(Clone, Copy)]
@@ -50,11 +53,12 @@ pub(crate) struct Planner {
     redundancy: Redundancy,
     typical_time: f64,
     congested_until: Height,
+    next_ping_time: Duration,
 }
 
 impl Planner {
     pub fn new(chain: &HeightContext, shard: ShardId) -> Self {
-        let estimator = RedundancyEstimator::new(chain, shard);
+        let estimator = RedundancyEstimator::new(shard);
         Self {
             shard,
             timeout_ms: chain.spec.parameters().endorsement_timeout_ms.into(),
@@ -64,6 +68,7 @@ impl Planner {
             estimator,
             typical_time: 0.0,
             congested_until: Height(0),
+            next_ping_time: Duration::ZERO,
         }
     }
 
@@ -100,7 +105,8 @@ impl Planner {
     }
 
     /// Takes note of `block`, which has just become the head.
-    pub fn observe_block(&mut self, context: &Context, block: &Block) {
+    pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
+        self.check_reachability(context);
         // The first blocks and the empty block that ends a halt say nothing about capacity.
         if block.header.height <= LAST_STARTUP_HEIGHT
             || (block.body.chunks.is_empty() && block.body.acknowledgements.is_none())
@@ -120,8 +126,37 @@ impl Planner {
         }
         let new = self.estimator.choose_redundancy(&context.chain);
         let old = std::mem::replace(&mut self.redundancy, new);
-        // More redundancy gives smaller chunks rather than more load.
-        self.budget.scale((old.count_copies() / new.count_copies()).min(1.0));
+        if old != new {
+            // More redundancy gives smaller chunks rather than more load.
+            self.budget.scale(
+                (self.count_copies(context, old) / self.count_copies(context, new)).min(1.0),
+            );
+        }
+    }
+
+    /// Pings one height before this node's turn, so that the pings can time out, and again at its
+    /// turn, so that validators that have returned since get the witness.
+    fn check_reachability(&mut self, context: &mut Context) {
+        let chain = &context.chain;
+        let is_producer = |height| {
+            Some(chain.head.predict_chunk_producer(self.shard, height)) == chain.validator_id()
+        };
+        if context.timers.has_passed(self.next_ping_time)
+            && (is_producer(chain.height()) || is_producer(chain.height().next()))
+        {
+            self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
+            ping_missing_validators(context);
+        }
+    }
+
+    fn count_copies(&self, context: &Context, redundancy: Redundancy) -> f64 {
+        let recipients = choose_recipients(
+            &context.chain,
+            self.shard,
+            redundancy.missing_share,
+            &list_unreachable(context),
+        );
+        recipients.recipient_count as f64 * (1.0 + redundancy.spare_part_percent as f64 / 100.0)
     }
 
     fn convert_time(&self, time: f64) -> Duration {

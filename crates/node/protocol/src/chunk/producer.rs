@@ -6,6 +6,8 @@ use basalt_runtime::{BuildError, BuiltChunk, build_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::distribution::Distribution;
+use super::recipients::{Recipients, choose_recipients, list_unreachable};
+use super::relay_allowance::RelayAllowance;
 use crate::driver::context::Context;
 use crate::driver::job::{HeightJob, HeightJobResult};
 use crate::driver::timers::Timers;
@@ -101,8 +103,16 @@ impl Producer {
     fn start_build(&self, context: &mut Context, replica: &mut Replica) {
         let (shard, height, plan) =
             (self.shard, context.chain.height(), replica.planner.get_plan(context));
+        let Recipients { seat_count, skipped_members, recipient_count } = choose_recipients(
+            &context.chain,
+            shard,
+            plan.redundancy.missing_share,
+            &list_unreachable(context),
+        );
+        let allowance = RelayAllowance::new(&context.chain, shard, recipient_count);
+        let byte_budget = plan.byte_budget.min(allowance.get_max_witness_bytes());
         let batches = replica.receipts.list_inbox_batches();
-        let candidates = replica.ingress.mempool.select_candidates(plan.byte_budget);
+        let candidates = replica.ingress.mempool.select_candidates(byte_budget);
         let (view, chunk_context) =
             (replica.follower.view.clone(), context.chain.head.get_chunk_context());
         let (identity, has_hints) =
@@ -120,14 +130,14 @@ impl Producer {
                 &view.state,
                 &batches,
                 &candidates,
-                plan.byte_budget,
+                byte_budget,
                 has_hints,
             );
             drop(guard);
             let encode_parts = |mut built: BuiltChunk| {
-                let layout = PartLayout::new(built.witness.len(), plan.part_bytes);
-                let manifest =
-                    Manifest { height, shard, seat_count: plan.redundancy.seat_count, layout };
+                let layout =
+                    allowance.fit_layout(PartLayout::new(built.witness.len(), plan.part_bytes));
+                let manifest = Manifest { height, shard, seat_count, skipped_members, layout };
                 let witness = std::mem::take(&mut built.witness);
                 let parts =
                     encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness);
@@ -161,8 +171,9 @@ impl Producer {
         built: BuiltChunk,
         parts: Vec<Arc<WitnessPart>>,
     ) {
-        let Manifest { height, shard, seat_count, layout: PartLayout { witness_bytes, .. } } =
-            parts[0].manifest;
+        let Manifest {
+            height, shard, seat_count, layout: PartLayout { witness_bytes, .. }, ..
+        } = parts[0].manifest;
         self.omission_cause = None;
         self.distribution =
             Some(Distribution::start(context, parts, replica.planner.get_plan(context)));

@@ -145,6 +145,13 @@ impl Context {
         timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
     }
 
+    /// Returns whether `peer` has answered none of the pings since one `timeout_ms` or more ago.
+    pub fn has_unanswered_ping(&self, peer: ValidatorId, timeout_ms: u32) -> bool {
+        let unanswered_since = self.peers.pings.peers[peer.as_index()].unanswered_since;
+        unanswered_since
+            .is_some_and(|since| self.timers.has_passed(since + self.timers.scale_ms(timeout_ms)))
+    }
+
     /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
     pub fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
         let sample = self.peers.pings.peers[peer.as_index()].sample?;
@@ -162,11 +169,10 @@ impl Context {
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.
     pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
-        let is_recent = |since| self.timers.now() < since + self.timers.scale_ms(REPLY_TIMEOUT_MS);
         self.chain.spec.iter_validators().zip(&self.peers.pings.peers).filter_map(
             move |(peer, timing)| {
                 let sample =
-                    timing.sample.filter(|_| timing.unanswered_since.is_none_or(is_recent))?;
+                    timing.sample.filter(|_| !self.has_unanswered_ping(peer, REPLY_TIMEOUT_MS))?;
                 Some((peer, sample.origin_ms.saturating_add(self.timers.now().as_millis() as u64)))
             },
         )

@@ -53,7 +53,7 @@ impl Replica {
     }
 
     /// Takes note of `block`, which has just become the head.
-    pub fn observe_block(&mut self, context: &Context, block: &Block) {
+    pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
         self.follower.observe_chunk(
             &context.chain,
             block.body.find_chunk(self.shard).map(|chunk| &chunk.header),

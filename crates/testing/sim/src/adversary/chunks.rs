@@ -3,25 +3,29 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_chain::{ChainHead, Committee};
+use basalt_chain::{ChainHead, Committee, Prefix};
 use basalt_protocol::{
     HeightMessage, Manifest, Message, PartLayout, SharedShardView, decode_witness, encode_witness,
 };
 use basalt_runtime::{BuiltChunk, validate_witness};
-use basalt_types::{Chunk, ShardId, SigningPayload};
+use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
 use rand::RngExt;
 
+use super::flooding::FLOODING_BEHAVIORS;
 use super::forgery::Forger;
 use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 
-const PRODUCER_BEHAVIORS: [Behavior; 6] = [
+const PRODUCER_BEHAVIORS: [Behavior; 9] = [
     Behavior::Mint,
     Behavior::Overdraw,
     Behavior::ForgeSignature,
     Behavior::ReplayReceipt,
     Behavior::SkipReceipt,
     Behavior::RivalChunks,
+    Behavior::IncompleteWitness,
+    Behavior::PaddedWitness,
+    Behavior::RivalLayouts,
 ];
 
 impl Adversary {
@@ -54,9 +58,15 @@ impl Adversary {
             let behavior = self.choose_behavior(&PRODUCER_BEHAVIORS).filter(|_| may_forge);
             self.chunk_behaviors.insert((height, shard), behavior);
             self.original_parts.remove(&shard);
+            if let Some(behavior) =
+                behavior.filter(|behavior| FLOODING_BEHAVIORS.contains(behavior))
+            {
+                self.flood_relays(head, &views[&shard], shard, behavior);
+            }
         }
         let Some(behavior) = self.chunk_behaviors[&(height, shard)] else { return false };
-        if let Some(chunk) = self.decode_original(head, shard, &envelope.message)
+        if !FLOODING_BEHAVIORS.contains(&behavior)
+            && let Some(chunk) = self.decode_original(head, shard, &envelope.message)
             && let Some(built) = forge_chunk(chain, &views[&shard], &chunk, behavior)
         {
             self.performed.push(behavior);
@@ -99,17 +109,19 @@ impl Adversary {
     }
 
     /// Returns a committee of any permitted size in which the adversary holds a quorum.
-    fn find_captured<'a>(&self, head: &'a ChainHead, shard: ShardId) -> Option<&'a Committee> {
-        iter_committees(head, shard).find(|committee| {
-            let seat_counts = self.plan.validators.iter().map(|&id| committee.count_seats(id));
-            seat_counts.sum::<u16>() >= committee.size.quorum
+    fn find_captured(&self, head: &ChainHead, shard: ShardId) -> Option<Committee> {
+        let duties = head.duties();
+        duties.iter_longest_committees(shard).find_map(|longest| {
+            let mut prefixes = longest
+                .iter_prefixes(duties.get_quorum_table(), |id| self.controls_node(id.into()));
+            duties.find_committee(shard, prefixes.find(Prefix::has_quorum)?.size.seat_count)
         })
     }
 
     fn send_chunk(&mut self, head: &ChainHead, built: BuiltChunk) {
         let header = built.chunk.header.clone();
         let (height, shard, chunk_hash) = (header.height, header.shard, header.compute_hash());
-        let count_members = |committee: &&Committee| committee.members.len();
+        let count_members = |committee: &Committee| committee.members.len();
         let target = if self.plan.targets_smallest_committee {
             iter_committees(head, shard).min_by_key(count_members)
         } else {
@@ -121,7 +133,7 @@ impl Adversary {
             (head.duties().get_chunk_producer(shard), committee.size.seat_count);
 
         let layout = PartLayout::new(built.witness.len(), built.witness.len());
-        let manifest = Manifest { height, shard, seat_count, layout };
+        let manifest = Manifest::new(height, shard, seat_count, layout);
         let key = crate::derive_network_key(producer);
         let part_count =
             if self.plan.waits_for_capture { 0 } else { layout.data_part_count.into() };
@@ -152,9 +164,11 @@ impl Adversary {
     }
 }
 
-fn iter_committees(head: &ChainHead, shard: ShardId) -> impl Iterator<Item = &Committee> {
-    let sizes = head.spec().genesis().committee_sizes.iter();
-    sizes.filter_map(move |size| head.duties().find_committee(shard, size.seat_count))
+/// Iterates over the shortest and the longest committee of each draw.
+fn iter_committees(head: &ChainHead, shard: ShardId) -> impl Iterator<Item = Committee> {
+    let shortest = [0, MAX_INDEPENDENT_SEATS + 1]
+        .map(|seat_count| head.duties().draw_committee(shard, seat_count));
+    shortest.into_iter().chain(head.duties().iter_longest_committees(shard))
 }
 
 fn forge_chunk(

@@ -7,6 +7,7 @@ mod blocks;
 mod chunks;
 mod coalition;
 mod data;
+mod flooding;
 mod forgery;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,12 @@ pub enum Behavior {
     SkipReceipt,
     /// Produces two valid chunks, and sends each to some of the recipients.
     RivalChunks,
+    /// Has relays forward all but one part of a large witness, which nobody can then validate.
+    IncompleteWitness,
+    /// Has relays forward all data and recovery parts of a witness with surplus signature hints.
+    PaddedWitness,
+    /// Shows each relay the manifest that makes its part the largest.
+    RivalLayouts,
     /// Sends endorsements, votes and acknowledgements with invalid signatures.
     InvalidShares,
     /// Sends witness parts, chunk bodies and receipts with changed contents.

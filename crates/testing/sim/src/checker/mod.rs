@@ -1,5 +1,6 @@
 //! The safety checks, which run at every finalized block and every change of a replica's state.
 
+mod capture_risk;
 mod model;
 mod signatures;
 
@@ -15,6 +16,7 @@ use basalt_types::{
     MAX_INDEPENDENT_SEATS, PeerId, ShardId, SigningPayload,
 };
 
+use self::capture_risk::CaptureRisk;
 pub(crate) use self::model::Model;
 use self::signatures::SignatureLog;
 use crate::Violation;
@@ -40,6 +42,7 @@ pub(crate) struct Checker {
     pending_chunks: BTreeMap<Hash, Arc<Chunk>>,
     /// The last checked height of each view of each running process.
     view_heights: BTreeMap<(PeerId, ShardId), Height>,
+    capture_risk: CaptureRisk,
     pub model: Model,
     pub signatures: SignatureLog,
 }
@@ -51,6 +54,7 @@ impl Checker {
             blocks: Vec::new(),
             pending_chunks: BTreeMap::new(),
             view_heights: BTreeMap::new(),
+            capture_risk: CaptureRisk::default(),
             model: Model::new(chain),
             signatures: SignatureLog::new(&chain.spec),
         }
@@ -135,6 +139,7 @@ impl Checker {
             );
         }
         let result = self.model.apply_block(&chunks);
+        self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
         result
     }
@@ -160,6 +165,16 @@ impl Checker {
                 height,
                 endorsed_seats,
                 seat_count,
+            });
+        }
+        if !self.capture_risk.accepts_certificate(spec.genesis(), seat_count, endorsed_seats) {
+            let bias_level = self.capture_risk.bias_level();
+            return Err(Violation::CaptureRisk {
+                shard,
+                height,
+                endorsed_seats,
+                seat_count,
+                bias_level,
             });
         }
         // This does not trust the seats that the draw assigned.

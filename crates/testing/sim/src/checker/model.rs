@@ -163,6 +163,8 @@ impl Model {
 
     fn apply_credits(&mut self, chunk: &Chunk) -> Result<(), Violation> {
         let (shard, height) = (chunk.header.shard, self.height());
+        // The batches after a false one apply too, so that later checks see the stated balances.
+        let mut result = Ok(());
         for batch in &chunk.body.incoming {
             let mut sums = CreditSums::new();
             for credit in &batch.credits {
@@ -172,11 +174,11 @@ impl Model {
             }
             let transfers = self.pending_batches.remove(&batch.id).unwrap_or_default();
             if batch.id.destination != shard || sum_transfers(&transfers) != sums {
-                return Err(Violation::UnmatchedCredit { batch: batch.id, height });
+                result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
             }
             self.credit_details.entry((shard, height)).or_default().batches.push(transfers);
         }
-        Ok(())
+        result
     }
 
     /// Checks the signature and the expiry, uses the nonce, and returns the transaction's hash.

@@ -91,12 +91,15 @@ fn default_committees_stop_the_same_adversary() -> TestResult {
     // At 12 seats, about 23 of these blocks would have a captured committee.
     for record in finalize_blocks(&mut simulation, 1500)? {
         let (spec, duties) = (record.head.spec(), record.head.duties());
-        for size in &spec.genesis().committee_sizes {
-            for shard in spec.iter_shards() {
-                let committee = duties.find_committee(shard, size.seat_count).unwrap();
-                let seat_count: u16 = (0..2).map(|id| committee.count_seats(ValidatorId(id))).sum();
-                assert!(seat_count < size.quorum, "shard {shard}, height {}", duties.height());
-            }
+        for committee in spec.iter_shards().flat_map(|shard| duties.iter_longest_committees(shard))
+        {
+            let mut prefixes = committee.iter_prefixes(duties.get_quorum_table(), |id| id.0 < 2);
+            assert_eq!(
+                prefixes.find(|prefix| prefix.has_quorum()),
+                None,
+                "height {}",
+                duties.height()
+            );
         }
     }
     assert_eq!(simulation.counters().get(Behavior::Mint.into()), 0);

@@ -58,7 +58,7 @@ fn every_part_count_encodes_and_decodes_from_recovery_parts() {
         let witness: Vec<u8> =
             (0..requested_count * 6000).map(|index| (index % 251) as u8).collect();
         let layout = PartLayout::new(witness.len(), 6000);
-        let manifest = Manifest { height: Height(1), shard: ShardId(0), seat_count: 1, layout };
+        let manifest = Manifest::new(Height(1), ShardId(0), 1, layout);
         let parts = encode_witness(simulation.head().spec(), &key, manifest, witness.clone());
         let last_parts = parts.iter().rev().take(layout.data_part_count.into());
         let mut received: BTreeMap<_, _> =
@@ -97,7 +97,7 @@ fn build_false_parts(
     let bytes: Vec<u8> = part.bytes.iter().map(|byte| !byte).collect();
     let witness = vec![7; part.manifest.layout.witness_bytes as usize];
     let key = derive_network_key(ValidatorId(forger.0));
-    let rival = encode_witness(spec, &key, part.manifest, witness).swap_remove(0);
+    let rival = encode_witness(spec, &key, part.manifest.clone(), witness).swap_remove(0);
     [Arc::new(WitnessPart { bytes: bytes.into(), ..WitnessPart::clone(part) }), rival, part.clone()]
 }
 

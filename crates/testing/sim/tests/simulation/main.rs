@@ -3,6 +3,7 @@
 mod byzantine;
 mod clocks;
 mod coalitions;
+mod committees;
 mod congestion;
 mod delivery;
 mod flooding;
@@ -11,6 +12,7 @@ mod mutation;
 mod planning;
 mod proposers;
 mod recovery;
+mod relays;
 mod routing;
 mod seeds;
 mod stalls;

@@ -20,7 +20,15 @@ fn small_network_draws_without_replacement_only_while_participation_is_high() ->
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..9).map(PeerId), 25 * SECOND);
     finalize_blocks(&mut simulation, 6)?;
     let blocks = finalize_blocks(&mut simulation, 10)?;
-    assert_eq!((count_chunks(blocks), count_without_replacement(blocks)), (4 * 10, 0));
+    assert_eq!(count_chunks(blocks), 4 * 10);
+    // A draw without replacement has 24 full members, of which a quorum needs 17 and its spares 4 more.
+    for pair in blocks.windows(2) {
+        for chunk in &pair[1].finalized.block.body.chunks {
+            let longest = pair[0].head.duties().draw_committee(chunk.header.shard, u16::MAX);
+            let running_count = longest.iter_validators().take(24).filter(|id| id.0 >= 9).count();
+            assert_eq!(chunk.seat_count > MAX_INDEPENDENT_SEATS, running_count >= 21);
+        }
+    }
 
     finalize_blocks(&mut simulation, 60)?;
     assert_eq!(count_without_replacement(finalize_blocks(&mut simulation, 5)?), 4 * 5);

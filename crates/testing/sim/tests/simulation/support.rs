@@ -69,7 +69,9 @@ pub fn build_transfer(
 
 pub fn find_manifest(message: &Message) -> Option<Manifest> {
     match message {
-        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => Some(part.manifest),
+        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => {
+            Some(part.manifest.clone())
+        }
         _ => None,
     }
 }

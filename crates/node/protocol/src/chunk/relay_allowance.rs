@@ -1,0 +1,167 @@
+//! How many bytes the relays of one height forward for one shard.
+//!
+//! A relay cannot validate a witness, and sees only its own parts. So the allowance limits the
+//! number of parts and the size of each: whatever manifests a producer shows to whichever relays,
+//! they forward at most twice the allowance, the second half being recovery parts.
+//!
+//! The allowance is a small base plus an amount for each transaction and credit that finalized
+//! chunk headers prove the shard to have. It counts all copies, so a longer committee gets smaller
+//! parts. The producer computes it too, and sizes its chunk to fit. Both limits only grow with the
+//! number of recent blocks that a node has, so a producer that has just started is not refused.
+
+use basalt_types::ShardId;
+
+use super::coding::MAX_DATA_PART_COUNT;
+use crate::{PartLayout, driver::height_context::HeightContext};
+
+/// The base allowances of all shards together give each validator this much to receive.
+const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
+/// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
+const BYTES_PER_OPERATION: usize = 1024;
+const MIN_DATA_PART_COUNT: usize = 16;
+const MIN_PART_BYTES: usize = 4 << 10;
+/// A larger allowance permits more parts instead of larger ones.
+const FULL_PART_BYTES: usize = 64 << 10;
+
+/// The proven demand of one shard.
+struct Demand {
+    /// The shard's share of the base allowance, for all copies together.
+    base_bytes: usize,
+    /// Number of recipients in a healthy network.
+    usual_recipient_count: usize,
+    /// Transactions of the shard's largest recent chunk, plus the credits in its inbox.
+    operation_count: usize,
+    /// Credits that a chunk applies whatever its byte budget.
+    forced_credit_count: usize,
+}
+
+/// The layouts that relays forward.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RelayAllowance {
+    max_data_part_count: usize,
+    max_part_bytes: usize,
+}
+
+impl RelayAllowance {
+    /// Returns the allowance of the next chunk of `shard`, if it goes to `recipient_count` members.
+    pub fn new(chain: &HeightContext, shard: ShardId, recipient_count: usize) -> Self {
+        let (ledger, validator_count) =
+            (chain.head.ledger(), chain.head.validators().validator_count());
+        let chunks = chain
+            .recent_blocks
+            .iter()
+            .filter_map(|recent| recent.finalized.block.body.find_chunk(shard));
+        let transaction_count =
+            chunks.map(|chunk| chunk.header.transaction_count).max().unwrap_or(0);
+        let inbox = ledger.get_inbox(shard);
+        let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
+        let mandatory_count =
+            credit_counts().take(ledger.count_mandatory_batches(&chain.spec, shard)).sum();
+        let shortest_size = chain.head.duties().get_quorum_table().round_up_size(0);
+        let demand = Demand {
+            base_bytes: BASE_BYTES_PER_VALIDATOR * validator_count
+                / usize::from(chain.spec.shard_count()),
+            usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
+            operation_count: transaction_count as usize + credit_counts().sum::<usize>(),
+            forced_credit_count: credit_counts().fold(mandatory_count, usize::max),
+        };
+        Self::from_demand(&demand, recipient_count)
+    }
+
+    fn from_demand(demand: &Demand, recipient_count: usize) -> Self {
+        let compute_part_bytes =
+            |witness_bytes: usize| FULL_PART_BYTES.min(witness_bytes / MIN_DATA_PART_COUNT);
+        let witness_bytes = demand.base_bytes / demand.usual_recipient_count
+            + BYTES_PER_OPERATION * demand.operation_count;
+        let part_bytes = compute_part_bytes(witness_bytes) * demand.usual_recipient_count
+            / recipient_count.max(1);
+        let forced_part_bytes =
+            compute_part_bytes(BYTES_PER_OPERATION * demand.forced_credit_count);
+        Self {
+            max_data_part_count: witness_bytes
+                .div_ceil(FULL_PART_BYTES)
+                .clamp(MIN_DATA_PART_COUNT, MAX_DATA_PART_COUNT),
+            max_part_bytes: part_bytes
+                .max(forced_part_bytes)
+                .max(MIN_PART_BYTES)
+                .next_multiple_of(64),
+        }
+    }
+
+    pub fn get_max_witness_bytes(self) -> usize {
+        self.max_data_part_count * self.max_part_bytes
+    }
+
+    pub fn permits_layout(self, layout: PartLayout) -> bool {
+        usize::from(layout.data_part_count) <= self.max_data_part_count
+            && layout.count_part_bytes() <= self.max_part_bytes
+    }
+
+    /// Returns the permitted layout that is closest to `preferred`, if the witness is not too large.
+    pub fn fit_layout(self, preferred: PartLayout) -> PartLayout {
+        let min_count = (preferred.witness_bytes as usize).div_ceil(self.max_part_bytes);
+        let data_part_count =
+            min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count);
+        PartLayout { data_part_count: data_part_count as u16, ..preferred }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the allowance in a network of 800 validators and 64 shards.
+    fn compute_allowance(
+        operation_count: usize,
+        forced_credit_count: usize,
+        recipient_count: usize,
+    ) -> RelayAllowance {
+        let base_bytes = BASE_BYTES_PER_VALIDATOR * 800 / 64;
+        let demand =
+            Demand { base_bytes, usual_recipient_count: 78, operation_count, forced_credit_count };
+        RelayAllowance::from_demand(&demand, recipient_count)
+    }
+
+    #[test]
+    fn idle_shard_gets_the_same_bytes_with_every_committee() {
+        for recipient_count in [1, 39, 61, 220] {
+            let byte_count =
+                compute_allowance(0, 0, recipient_count).get_max_witness_bytes() * recipient_count;
+            assert!((26_000_000..26_500_000).contains(&byte_count), "{byte_count}");
+        }
+    }
+
+    #[test]
+    fn idle_shard_reaches_hot_witnesses_in_its_third_chunk() {
+        let grow_witness = |witness_bytes: usize| {
+            compute_allowance(witness_bytes / 400, 0, 61).get_max_witness_bytes()
+        };
+        assert!(grow_witness(grow_witness(grow_witness(0))) > 2_700_000);
+    }
+
+    #[test]
+    fn forced_credits_fit_with_the_longest_committee() {
+        for credit_count in [1, 500, 4096, 8192] {
+            let allowance = compute_allowance(credit_count, credit_count, 643);
+            assert!(allowance.get_max_witness_bytes() >= BYTES_PER_OPERATION * credit_count);
+        }
+    }
+
+    #[test]
+    fn relay_that_knows_more_demand_permits_every_layout_of_the_producer() {
+        for (operation_count, recipient_count) in (0..9000).step_by(7).zip((1..300).cycle()) {
+            let allowance = compute_allowance(operation_count, 0, recipient_count);
+            for (divisor, part_bytes) in [(1, 6000), (1, 1 << 20), (3, 58_000), (50, 58_000)] {
+                let layout = allowance.fit_layout(PartLayout::new(
+                    allowance.get_max_witness_bytes() / divisor,
+                    part_bytes,
+                ));
+                for added_count in [0, 1, 64, 5000] {
+                    let relay =
+                        compute_allowance(operation_count + added_count, 0, recipient_count);
+                    assert!(relay.permits_layout(layout), "{relay:?}, {layout:?}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The length of committees, and who gets a witness.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use basalt_chain::MAX_SEED_BIAS_LEVEL;
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, ShardId};
+
+use crate::support::*;
+
+/// Requires every chunk of `block_count` blocks, and returns the recipients of each witness.
+/// Meanwhile, it drops the messages that `is_dropped` selects by sender and content.
+fn list_recipients(
+    simulation: &mut Simulation,
+    block_count: u32,
+    is_dropped: fn(PeerId, &HeightMessage) -> bool,
+) -> Result<Vec<BTreeSet<PeerId>>, Violation> {
+    let recipients = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<_>>::new()));
+    let shared_recipients = recipients.clone();
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        let Message::AtHeight(height, message) = message else { return Some(Duration::ZERO) };
+        if let HeightMessage::WitnessPart { part, should_relay: false } = message {
+            shared_recipients
+                .borrow_mut()
+                .entry((*height, part.manifest.shard))
+                .or_default()
+                .insert(to);
+        }
+        (!is_dropped(from, message)).then_some(Duration::ZERO)
+    }));
+    let expected = usize::from(simulation.head().spec().shard_count()) * block_count as usize;
+    assert_eq!(count_chunks(finalize_blocks(simulation, block_count)?), expected);
+    Ok(recipients.take().into_values().collect())
+}
+
+fn drop_messages(simulation: &mut Simulation, is_dropped: fn(PeerId, &HeightMessage) -> bool) {
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        (!matches!(message, Message::AtHeight(_, message) if is_dropped(from, message)))
+            .then_some(Duration::ZERO)
+    }));
+}
+
+fn compute_mean_count(recipients: &[BTreeSet<PeerId>]) -> usize {
+    recipients.iter().map(BTreeSet::len).sum::<usize>() / recipients.len()
+}
+
+#[test]
+fn loss_of_a_tenth_of_stake_adds_few_copies_and_sends_it_none() -> TestResult {
+    let mut scenario = Scenario::new(1, 330, 4);
+    scenario.config.max_direct_bytes = 0;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 2)?;
+    let healthy_count = compute_mean_count(&list_recipients(&mut simulation, 3, |_, _| false)?);
+
+    let stopped = BTreeSet::from_iter((0..33).map(PeerId));
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), stopped.clone(), 60 * SECOND);
+    finalize_blocks(&mut simulation, 8)?;
+    let recipients = list_recipients(&mut simulation, 5, |_, _| false)?;
+    let degraded_count = compute_mean_count(&recipients);
+    println!("{healthy_count} recipients, then {degraded_count}");
+    assert!(healthy_count <= 66 && degraded_count <= 80);
+    assert!(recipients.iter().all(|members| members.is_disjoint(&stopped)));
+    Ok(())
+}
+
+#[test]
+fn validators_that_blocks_falsely_record_as_missing_still_get_witnesses() -> TestResult {
+    let is_dropped: fn(PeerId, &HeightMessage) -> bool =
+        |from, message| from.0 < 12 && matches!(message, HeightMessage::Acknowledgement { .. });
+    let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    drop_messages(&mut simulation, is_dropped);
+    finalize_blocks(&mut simulation, 5)?;
+    for recipients in list_recipients(&mut simulation, 10, is_dropped)? {
+        assert!(recipients.range(..PeerId(12)).count() >= 9, "{recipients:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn quarter_of_stake_that_withholds_only_endorsements_stalls_no_shard() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    drop_messages(&mut simulation, |from, message| {
+        from.0 < 12 && matches!(message, HeightMessage::Endorsement { .. })
+    });
+    let blocks = finalize_blocks(&mut simulation, 60)?;
+    println!("{} of 240 chunks", count_chunks(blocks));
+    assert!(count_chunks(blocks) >= 200);
+    assert!(
+        blocks
+            .iter()
+            .all(|record| (0..4).all(|shard| !record.head.ledger().is_stalled(ShardId(shard))))
+    );
+    Ok(())
+}
+
+#[test]
+fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult {
+    let mut scenario = Scenario::new(1, 100, 2);
+    scenario.config.fixed_seat_count = Some(200);
+    let mut simulation = start_simulation(scenario)?;
+    let [shortest, announced] = [0, 200]
+        .map(|seat_count| simulation.head().duties().draw_committee(ShardId(0), seat_count));
+    let endorsed_seats: u16 = shortest.iter_validators().map(|id| announced.count_seats(id)).sum();
+    assert!(endorsed_seats < announced.size.quorum);
+    let endorsers = BTreeSet::from_iter(shortest.iter_validators().map(PeerId::from));
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_endorsement =
+            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
+        (!is_endorsement || endorsers.contains(&from)).then_some(Duration::ZERO)
+    }));
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 1)?, ShardId(0));
+    assert_eq!(chunks[0].seat_count, shortest.size.seat_count);
+    Ok(())
+}
+
+#[test]
+fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
+    let has_reveal: fn(PeerId, &HeightMessage) -> bool = |_, message| matches!(message, HeightMessage::Proposal { proposal, .. } if proposal.block.body.seed_reveal.is_some());
+    let mut simulation = start_simulation(Scenario::new(1, 16, 2))?;
+    // With a quarter of stake stopped, producers use independent seats, whose quorums rise.
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..4).map(PeerId), 3600 * SECOND);
+    drop_messages(&mut simulation, has_reveal);
+    finalize_blocks(&mut simulation, 56)?;
+    for record in finalize_blocks(&mut simulation, 20)? {
+        let body = &record.finalized.block.body;
+        assert_eq!((body.seed.unwrap().bias_level, body.chunks.len()), (MAX_SEED_BIAS_LEVEL, 2));
+        assert!(body.chunks.iter().all(|chunk| (88..700).contains(&chunk.seat_count)));
+    }
+    Ok(())
+}

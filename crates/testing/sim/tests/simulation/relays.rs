@@ -1,0 +1,112 @@
+//! The limit on what relays forward for one shard.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Manifest, Message, WitnessPart, encode_witness};
+use basalt_sim::{Behavior, Scenario, derive_network_key};
+use basalt_types::{AccountId, Bitmap, ShardId, ValidatorId, encoding::count_encoded_bytes};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::support::*;
+
+#[test]
+fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
+    const FAULTY_COUNT: u16 = 21;
+    // Data and recovery parts of 2 MiB per validator and height, and a tenth for proofs and demand.
+    const MAX_BYTES_PER_TURN: usize = 2 * (2 << 20) * 64 / 4 * 11 / 10;
+    let behaviors = [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::RivalLayouts];
+    behaviors.into_par_iter().try_for_each(|behavior| {
+        let mut scenario = Scenario::new(1, 64, 4);
+        scenario.config.max_direct_bytes = 0;
+        scenario.adversary.validators = (0..FAULTY_COUNT).map(ValidatorId).collect();
+        (scenario.adversary.behaviors, scenario.adversary.probability) = (vec![behavior], 1.0);
+        let mut simulation = start_simulation(scenario)?;
+        let relayed_bytes = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+        let shared_bytes = relayed_bytes.clone();
+        simulation.set_interceptor(build_filter(move |from, _, message| {
+            if let Some(manifest) = find_manifest(message).filter(|_| from.0 >= FAULTY_COUNT) {
+                *shared_bytes.borrow_mut().entry((manifest.height, manifest.shard)).or_default() +=
+                    count_encoded_bytes(message);
+            }
+            Some(Duration::ZERO)
+        }));
+        for pair in finalize_blocks(&mut simulation, 30)?.windows(2) {
+            for shard in (0..4).map(ShardId) {
+                let is_honest = pair[0].head.duties().get_chunk_producer(shard).0 >= FAULTY_COUNT;
+                let is_included = pair[1].finalized.block.body.find_chunk(shard).is_some();
+                assert!(
+                    !is_honest || is_included,
+                    "{behavior:?}: shard {shard}, height {}",
+                    pair[1].head.height()
+                );
+            }
+        }
+        let turn_count = simulation.counters().get(behavior.into());
+        let max_bytes = relayed_bytes.take().into_values().max().unwrap();
+        let total_bytes = simulation.counters().get("network.bytes");
+        println!(
+            "{behavior:?}: {turn_count} turns of at most {max_bytes} bytes, {total_bytes} in total"
+        );
+        assert!(turn_count >= 10 && max_bytes <= MAX_BYTES_PER_TURN);
+        Ok(())
+    })
+}
+
+#[test]
+fn manifest_with_a_padded_bitmap_is_not_relayed() -> TestResult {
+    const PRODUCER: ValidatorId = ValidatorId(0);
+    let mut scenario = Scenario::new(1, 6, 2);
+    scenario.config.max_direct_bytes = 0;
+    scenario.adversary.validators = vec![PRODUCER];
+    let mut simulation = start_simulation(scenario)?;
+    let (spec, padding) = (simulation.head().spec().clone(), Bitmap::from_indexes(1 << 16, []));
+    let pad_part = move |part: &WitnessPart| -> Arc<WitnessPart> {
+        let manifest = Manifest { skipped_members: padding.clone(), ..part.manifest };
+        let witness = vec![0; manifest.layout.witness_bytes as usize];
+        encode_witness(&spec, &derive_network_key(PRODUCER), manifest, witness)
+            .swap_remove(part.index.into())
+    };
+    simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+        let mut message = message.clone();
+        if let Message::AtHeight(_, HeightMessage::WitnessPart { part, should_relay }) =
+            &mut message
+        {
+            assert!(count_encoded_bytes(&part.manifest) < 100, "node {from} relayed the padding");
+            if from == PRODUCER.into() && *should_relay {
+                *part = pad_part(part);
+            } else if from == PRODUCER.into() {
+                return Vec::new();
+            }
+        }
+        vec![(Duration::ZERO, message)]
+    })));
+    simulation.run_until(30 * SECOND, |state| state.counters().get("node.peer_banned") >= 2)
+}
+
+#[test]
+fn shard_that_turns_hot_grows_past_its_base_allowance_without_an_omission() -> TestResult {
+    const SHARD_COUNT: u64 = 16;
+    const TRANSFER_COUNT: u64 = 6000;
+    const BASE_WITNESS_BYTES: u32 = (2 << 20) / SHARD_COUNT as u32;
+    let mut scenario = Scenario::new(1, 4, SHARD_COUNT as u16);
+    (scenario.account_count, scenario.region_count) = (1000 * SHARD_COUNT, 1);
+    (scenario.config.max_direct_bytes, scenario.workload.requests_per_second) = (0, 0);
+    let mut simulation = start_simulation(scenario)?;
+    let replica = simulation.head().duties().get_chunk_producer(ShardId(0)).into();
+    for index in 0..TRANSFER_COUNT {
+        let accounts = [index, index + 1].map(|index| AccountId(index % 1000 * SHARD_COUNT));
+        simulation
+            .submit_transaction(replica, build_transfer(&simulation, accounts, index / 1000, 1));
+    }
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 4)?, ShardId(0));
+    let sizes = Vec::from_iter(chunks.iter().map(|chunk| chunk.witness_bytes));
+    println!("witness_bytes {sizes:?}");
+    let transaction_count: u32 = chunks.iter().map(|chunk| chunk.header.transaction_count).sum();
+    assert_eq!((chunks.len(), u64::from(transaction_count)), (4, TRANSFER_COUNT));
+    assert!(sizes[0] <= BASE_WITNESS_BYTES && sizes[1] > 2 * BASE_WITNESS_BYTES);
+    Ok(())
+}
