@@ -1,0 +1,78 @@
+"""The part of a load machine: it sends one partition of the load, and verifies the results."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from .cases import SETUP_SECONDS, ScheduledCase
+from .machine import LOAD_ROLE, Machine, fetch_text, sleep_until
+
+REFERENCE_SHARD_COUNT = 64
+MAX_BLOCK_RANGE = 256
+
+
+def get_partition(machine: Machine) -> tuple[int, int]:
+    load_hosts = [host for host in machine.hosts if host.role == LOAD_ROLE]
+    return load_hosts.index(machine.host), len(load_hosts)
+
+
+def get_history_path(machine: Machine, label: str) -> Path:
+    return machine.history_directory / f"{label}.{machine.host.name}.jsonl"
+
+
+def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> None:
+    case, label = scheduled.case, scheduled.label
+    index, count = get_partition(machine)
+    scale = machine.shard_count / REFERENCE_SHARD_COUNT
+    sleep_until(scheduled.load_start - SETUP_SECONDS)
+    generator = machine.spawn_command(
+        label,
+        "basalt",
+        "load",
+        f"--network={machine.network_path}",
+        f"--workload={case.workload}",
+        f"--rate={round(case.rate * scale)}",
+        f"--reads-per-second={round(case.reads_per_second * scale)}",
+        f"--seconds={case.seconds}",
+        f"--drain-seconds={case.drain_seconds}",
+        f"--seed={round(scheduled.load_start)}",
+        f"--start-at={round(scheduled.load_start * 1000)}",
+        f"--partition={index}/{count}",
+        f"--report={machine.get_output_path(label, 'report.json')}",
+        f"--history={get_history_path(machine, label)}",
+    )
+    if index == 0 and case.fault:
+        for phase, unix_time in zip(["begin", "end"], scheduled.fault_interval, strict=True):
+            sleep_until(unix_time)
+            subprocess.run([fault_command, case.fault, phase], check=True)
+    machine.write_result(label, "load-status", generator.wait())
+    if index == 0:
+        record_blocks(machine, scheduled)
+
+
+def record_blocks(machine: Machine, scheduled: ScheduledCase) -> None:
+    """Saves the latest blocks' chunk sizes and certificate times, for diagnosis."""
+    limit = min(MAX_BLOCK_RANGE, round(scheduled.end - scheduled.load_start))
+    if text := fetch_text(f"{machine.nodes[0]['api_url']}/v1/blocks?min_height=1&limit={limit}"):
+        machine.write_result(scheduled.label, "blocks", json.loads(text)["blocks"])
+
+
+def verify_results(machine: Machine) -> None:
+    """Checks this machine's histories against its share of the shards. The first also audits."""
+    index, count = get_partition(machine)
+    network = f"--network={machine.network_path}"
+    audit = machine.spawn_command("audit", "basalt", "audit", network) if index == 0 else None
+    for path in sorted(machine.history_directory.glob(get_history_path(machine, "*").name)):
+        label = path.name.split(".")[0]
+        checker = machine.spawn_command(
+            label,
+            "basalt-check",
+            network,
+            f"--history={path}",
+            "--skip-earlier-blocks",
+            f"--complete-for={index}/{count}",
+            "--shards=" + ",".join(map(str, range(index, machine.shard_count, count))),
+        )
+        machine.write_result(label, "check-status", checker.wait())
+    if audit:
+        machine.write_result("audit", "audit-status", audit.wait())

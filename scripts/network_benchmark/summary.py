@@ -1,0 +1,106 @@
+"""Merges the output directories of all machines, and prints each case's figures."""
+
+import gzip
+import json
+import re
+import statistics
+import subprocess
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+
+def read_results(directory: Path, label: str, kind: str) -> list[Any]:
+    paths = sorted(directory.rglob(f"{label}.*.{kind}.json.gz"))
+    return [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
+
+
+def sum_counters(machines: list[Any]) -> dict[str, float]:
+    counters: dict[str, float] = defaultdict(float)
+    for machine in machines:
+        for series, value in machine["counters"].items():
+            counters[series] += value
+    return counters
+
+
+def format_steps(counters: dict[str, float]) -> str:
+    """Formats the median and p99 of each step of a height, as upper bounds of buckets."""
+    buckets = defaultdict(list)
+    for series, count in counters.items():
+        if series.startswith("basalt_height_step_seconds_bucket"):
+            labels = dict(re.findall(r'(\w+)="([^"]*)"', series))
+            buckets[labels["step"]].append((float(labels["le"]) * 1000, count))
+    rows = []
+    for step, cumulative in buckets.items():
+        if total := max(count for _, count in cumulative):
+            bounds = [min(b for b, count in cumulative if count >= q * total) for q in (0.5, 0.99)]
+            rows.append((bounds, step))
+    return ", ".join(f"{step} {p50:.0f}/{p99:.0f}" for (p50, p99), step in sorted(rows))
+
+
+def print_report(report: dict[str, Any]) -> None:
+    def format_percentiles(values: dict[str, Any]) -> str:
+        return "/".join(str(values[name]) for name in ("p50", "p99", "max"))
+
+    print(
+        f"  finalized {report['finalized_per_second']:.0f}/s, unfinished {report['unfinished']},"
+        f" refusals {report['retryable_refusals']}, chunks {report['chunk_inclusion_rate']},"
+        f" block interval {report['mean_block_interval_ms']} ms,"
+        f" witness {report['witness_bytes_per_transfer']} B"
+    )
+    names = ["debit_ms", "credit_ms", "certified_after_ms", "last_certificate_ms"]
+    print("  p50/p99/max:", ", ".join(f"{n} {format_percentiles(report[n])}" for n in names))
+    print(f"  worst 10 s: {report['worst_10s_credit_p99_ms']} ms")
+    if (report.get("hot") or {}).get("scheduled"):
+        print("  unrelated credit_ms", format_percentiles(report["unrelated"]["credit_ms"]))
+
+
+def print_metrics(machines: list[Any], transfer_count: int) -> None:
+    counters = sum_counters(machines)
+    node_seconds = sum(machine["node_seconds"] for machine in machines)
+
+    def sum_family(name: str) -> float:
+        return sum(value for series, value in counters.items() if series.startswith(name))
+
+    busy_shares = [machine["busy_share"] for machine in machines]
+    memory_bytes = max(m["gauges"].get("process_resident_memory_bytes", 0) for m in machines)
+    print(
+        f"  per validator and second: {1e3 * sum_family('process_cpu') / node_seconds:.0f} CPU ms,"
+        f" {sum_family('basalt_network_sent_bytes') / node_seconds / 1e6:.2f} MB,"
+        f" {sum_family('basalt_network_sent_messages') / node_seconds:.0f} messages;"
+        f" largest process {memory_bytes / 1e6:.0f} MB"
+    )
+    crossing_bytes = sum_family("basalt_network_cross_region_bytes")
+    print(
+        f"  machines busy: median {statistics.median(busy_shares):.0%},"
+        f" most {max(busy_shares):.0%};"
+        f" {crossing_bytes / max(1, transfer_count):.0f} B per transfer between regions"
+    )
+    print("  steps p50/p99 ms:", format_steps(counters))
+
+
+def print_summary(directory: Path, binary_directory: Path) -> bool:
+    """Returns whether every recorded load run, history check and audit exited with status 0."""
+    has_passed = True
+    for label in sorted({path.name.split(".")[0] for path in directory.rglob("*.json.gz")}):
+        print(label)
+        transfer_count = 0
+        if parts := sorted(directory.rglob(f"{label}.*.report.json")):
+            merged_path = directory / f"{label}.json"
+            command = [binary_directory / "basalt", "report", "merge", *parts, "--output"]
+            merge = subprocess.run([*map(str, command), merged_path], stdout=subprocess.DEVNULL)
+            has_passed &= merge.returncode == 0
+            report = json.loads(merged_path.read_text())
+            print_report(report)
+            transfer_count = report["credited"] + report["declined"]
+        if machines := read_results(directory, label, "metrics"):
+            print_metrics(machines, transfer_count)
+        if starts := read_results(directory, label, "start"):
+            for state in ("ready", "connected"):
+                seconds = max(start.get(state, float("inf")) for start in starts)
+                print(f"  {len(starts)} started machines {state} after {seconds:.1f} s")
+        for tool in ("load", "check", "audit"):
+            if statuses := read_results(directory, label, f"{tool}-status"):
+                print(f"  {tool} exit statuses: {statuses}")
+                has_passed &= not any(statuses)
+    return has_passed
