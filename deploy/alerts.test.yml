@@ -43,3 +43,43 @@ tests:
           - exp_labels: {job: basalt, severity: warning}
             exp_annotations:
               summary: Blocks lack 2% of the chunks. basalt_omitted_chunks_total gives the causes.
+  - name: reports lasting gaps, corruption, and a lagging, incomplete or stopped backup
+    interval: 1m
+    input_series:
+      - {series: 'basalt_height{job="basalt",instance="archive"}', values: 0+60x60}
+      - {series: 'basalt_history_missing_heights{instance="archive",kind="chunks"}', values: 7x60}
+      - {series: 'basalt_history_missing_heights{instance="new",kind="chunks"}', values: 7x10 0x50}
+      - {series: 'basalt_corrupt_records_total{instance="archive"}', values: 0x5 1x55}
+      - {series: 'basalt_backup_last_height{instance="backup"}', values: 0+60x5 300x15}
+      - {series: 'basalt_backup_incomplete{instance="backup"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: BasaltBackupBehind, exp_alerts: []}
+      - {eval_time: 5m, alertname: BasaltBackupMissing, exp_alerts: []}
+      - eval_time: 15m
+        alertname: BasaltBackupBehind
+        exp_alerts:
+          - exp_labels: {instance: backup, severity: critical}
+            exp_annotations:
+              summary: The backup backup is 600 blocks behind. Beyond 64 it cannot restore a shard.
+      - eval_time: 15m
+        alertname: BasaltBackupIncomplete
+        exp_alerts:
+          - exp_labels: {instance: backup, severity: warning}
+            exp_annotations:
+              summary: The backup backup has lost a record that no node serves. Its log names the record.
+      - eval_time: 15m
+        alertname: BasaltDataCorrupt
+        exp_alerts:
+          - exp_labels: {instance: archive, severity: warning}
+            exp_annotations: {summary: archive found corrupt records. Check its disk.}
+      - eval_time: 35m
+        alertname: BasaltHistoryIncomplete
+        exp_alerts:
+          - exp_labels: {instance: archive, kind: chunks, severity: warning}
+            exp_annotations: {summary: archive lacks the chunks of 7 heights. /v1/status lists them.}
+      - eval_time: 35m
+        alertname: BasaltBackupMissing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No backup reports its height. Run basalt snapshot export --follow --metrics-listen, and scrape it.

@@ -78,3 +78,33 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free, and stops when it is full."
+      - alert: BasaltHistoryIncomplete
+        expr: basalt_history_missing_heights > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the {{ $labels.kind }} of {{ $value }} heights. /v1/status lists them."
+      - alert: BasaltDataCorrupt
+        expr: increase(basalt_corrupt_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt records. Check its disk."
+      - alert: BasaltBackupMissing
+        expr: absent(basalt_backup_last_height)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No backup reports its height. Run basalt snapshot export --follow --metrics-listen, and scrape it."
+      # The two heights are sampled up to one scrape interval apart.
+      - alert: BasaltBackupBehind
+        expr: scalar(max(basalt_height)) - basalt_backup_last_height > 45
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup {{ $labels.instance }} is {{ $value }} blocks behind. Beyond 64 it cannot restore a shard."
+      - alert: BasaltBackupIncomplete
+        expr: basalt_backup_incomplete > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup {{ $labels.instance }} has lost a record that no node serves. Its log names the record."

@@ -1,11 +1,11 @@
 //! `basalt audit` and `basalt snapshot` against running nodes.
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use axum::http::Uri;
-use basalt_client::build_http_client;
+use basalt_client::{NodeClient, build_http_client};
 use basalt_files::{NetworkFile, NetworkNode};
-use basalt_types::ShardId;
+use basalt_types::{Height, ShardId};
 use serde_json::Value;
 use tokio::net::TcpListener;
 
@@ -94,4 +94,66 @@ async fn restores_a_shard_whose_replicas_all_lost_their_disks() {
     network.ledger.send_transfer(4, 1, 1000).await;
     assert_eq!(network.ledger.get_balance_changes(0..5).await, [-100, 1116, -20, 4, -1000]);
     run_audit(&network, "--network net/network.json --snapshot backup");
+}
+
+/// Returns the first missing height of each gap in the chunks of shard 0 on `node`.
+async fn list_chunk_gaps(node: &NodeClient) -> Option<Vec<Height>> {
+    let mut reports = node.get_node_status().await.ok()?.history.into_iter();
+    let chunks =
+        reports.find(|report| report.kind == "chunks" && report.shard == Some(ShardId(0)))?;
+    Some(chunks.missing.iter().map(|gap| gap.first).collect())
+}
+
+#[tokio::test]
+async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies_it() {
+    let options =
+        NetworkOptions { validator_count: 8, shard_count: 4, ..NetworkOptions::default() };
+    let mut network = Network::start(options).await;
+    let (shard, nodes) = (ShardId(0), network.ledger.nodes.clone());
+    let replicas = network.ledger.spec.get_replicas(shard).iter().map(|id| id.as_index());
+    let replicas: Vec<_> = replicas.collect();
+    network.ledger.send_transfer(0, 1, 25).await;
+    let export = "snapshot export --network net/network.json --dir backup";
+    network.workspace.run_command(&format!("{export} --height 0"));
+    // This port is reserved for the network, and no node uses it.
+    let port = nodes[0].api_url().parse::<Uri>().unwrap().port_u16().unwrap() + 90;
+    let arguments = format!("{export} --follow --metrics-listen 127.0.0.1:{port}");
+    let mut exporter = network.workspace.spawn_command("export", &arguments);
+    exporter.wait_for_output("exported shards").await;
+    let create_client = |url: String| NodeClient::new(build_http_client().unwrap(), &url);
+    let metrics = create_client(format!("http://127.0.0.1:{port}")).get_metrics().await.unwrap();
+    assert!(metrics.starts_with("basalt_backup_first_height 0\nbasalt_backup_last_height "));
+
+    let node = &nodes[replicas[0]];
+    let arguments = format!("--network net/network.json --node {}", node.api_url());
+    assert_eq!(run_audit(&network, &arguments)["transaction_count"], 1);
+    for &replica in &replicas {
+        let path = format!("{}/data/shards/0/chunks/0000000000.log", network.get_home(replica));
+        let file = fs::OpenOptions::new().write(true).open(network.workspace.resolve_path(&path));
+        file.unwrap().write_all_at(b"junk", 100).unwrap();
+    }
+    wait_until("the scrubber reports the gap", async || {
+        list_chunk_gaps(node).await == Some(vec![Height(1)])
+    })
+    .await;
+    let metrics = node.get_metrics().await.unwrap();
+    assert!(metrics.contains("basalt_corrupt_records_total 1\n"), "{metrics}");
+    let series = r#"basalt_history_missing_heights{kind="chunks",shard="0"} "#;
+    assert!(!metrics.split_once(series).unwrap().1.starts_with('0'), "{metrics}");
+    let audit = format!("audit {arguments} --retry-seconds 1");
+    network.workspace.assert_failure(&audit, "the node lacks chunk");
+
+    network.stop_node(replicas[1]).await;
+    let home = network.get_home(replicas[1]);
+    network.workspace.run_command(&format!("snapshot restore --dir backup --home {home}"));
+    network.start_nodes([replicas[1]]).await;
+    wait_until("the backfill closes the gap", async || list_chunk_gaps(node).await == Some(vec![]))
+        .await;
+    assert_eq!(run_audit(&network, &arguments)["from_height"], 0);
+
+    network.stop_node(replicas[1]).await;
+    fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();
+    let output =
+        network.workspace.run_command(&format!("snapshot import {arguments} --home {home}"));
+    assert!(output.starts_with("imported heights 0 to "), "{output}");
 }

@@ -34,7 +34,7 @@ pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,
 };
 pub use id_text::TransactionIdText;
-pub use node::{NodeRole, NodeStatusResponse, StoredShardStatus};
+pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};
 pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
 pub use proof::{AccountProof, ChunkProof, ShardProof, TransactionProof};
 pub use query::{

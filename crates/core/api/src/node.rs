@@ -1,10 +1,12 @@
 //! Diagnostics of one node. They are not ledger reads: their heights may trail the chain.
 
+use std::ops::RangeInclusive;
+
 use basalt_types::{Hash, Height, ShardId, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::schema;
+use crate::{HeightRange, schema};
 
 /// Whether a node has stake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,6 +34,40 @@ pub struct StoredShardStatus {
     /// Height of the latest indexed chunk.
     #[schema(value_type = u64)]
     pub history_to_height: Height,
+}
+
+/// What a node holds of one kind of record, as of a few seconds ago.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredHistory {
+    /// `blocks`, `chunks`, `credit_details`, `snapshots` or `index`.
+    pub kind: String,
+    /// Absent for blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub shard: Option<ShardId>,
+    /// The first height that the node should hold.
+    #[schema(value_type = u64)]
+    pub from_height: Height,
+    /// The last height that it has checked.
+    #[schema(value_type = u64)]
+    pub to_height: Height,
+    /// The ranges between those heights that it lacks, in ascending order. It holds all others.
+    pub missing: Vec<HeightRange>,
+}
+
+impl StoredHistory {
+    /// Describes the records at `heights`, except those in the ascending `gaps`.
+    pub fn new(
+        kind: &str,
+        shard: Option<ShardId>,
+        heights: RangeInclusive<Height>,
+        gaps: Vec<RangeInclusive<Height>>,
+    ) -> Self {
+        let (from_height, to_height) = heights.into_inner();
+        let missing =
+            gaps.iter().map(|gap| HeightRange { first: *gap.start(), last: *gap.end() }).collect();
+        Self { kind: kind.into(), shard, from_height, to_height, missing }
+    }
 }
 
 /// The local condition of a node.
@@ -65,4 +101,7 @@ pub struct NodeStatusResponse {
     pub first_block_height: Option<Height>,
     /// The shards that the node stores.
     pub shards: Vec<StoredShardStatus>,
+    /// The history that the node holds and lacks.
+    #[serde(default)]
+    pub history: Vec<StoredHistory>,
 }

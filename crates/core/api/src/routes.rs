@@ -2,6 +2,8 @@
 
 use basalt_types::{AccountId, Height, ShardId, TransactionId};
 
+/// Prefix under which a node serves its blocks, chunks and snapshots without asking a peer.
+pub const LOCAL_PREFIX: &str = "/local";
 /// Selects the canonical binary encoding: of the request in `Content-Type`, and of the response in
 /// `Accept`. Errors are always JSON.
 pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
+use basalt_api::StoredHistory;
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
 use basalt_types::{ChainSpec, Chunk, FinalizedBlock, Hash, ShardId, ValidatorId};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -47,6 +49,8 @@ pub struct Gateway {
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
+    /// The latest report for each shard and kind of record.
+    pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
@@ -71,6 +75,7 @@ impl Gateway {
             block_cache: BlockCache::default(),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
+            history: Mutex::default(),
             limits: Limits::new(&metrics),
             metrics,
             shutdown: CancellationToken::new(),
@@ -99,6 +104,11 @@ impl Gateway {
             let replica = replica.clone();
             self.indexer.enqueue_job(move || replica.append_chunk(chunk, transaction_hashes));
         }
+    }
+
+    /// Reports what the store holds of one kind of record.
+    pub fn report_history(&self, history: StoredHistory) {
+        self.history.lock().insert((history.shard, history.kind.clone()), history);
     }
 
     /// Ends event streams and makes [`Self::serve`] return.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use basalt_api::StoredHistory;
 use basalt_gateway::Gateway;
-use basalt_protocol::{Event, NodeStatus};
+use basalt_protocol::{Event, HistoryStatus, NodeStatus};
 use parking_lot::Mutex;
 use tracing::{debug, error, info, warn};
 
@@ -33,6 +34,9 @@ impl Reporter {
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {
                 self.gateway.report_chunk(chunk, transaction_hashes)
+            }
+            Event::HistorySurveyed(HistoryStatus { kind, shard, heights, gaps, .. }) => {
+                self.gateway.report_history(StoredHistory::new(kind.into(), shard, heights, gaps))
             }
             Event::Status(status) => {
                 self.status = Some(status);

@@ -32,3 +32,4 @@ pub use peer::message::{
 };
 pub use recovery::{SILENT_BLOCK_COUNT, VotingState};
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
+pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;

@@ -96,7 +96,7 @@ async fn main() {
 
     let root = tempfile::tempdir().unwrap();
     let directory = root.path().join("backup");
-    let options = ExportOptions { shards: Vec::new(), snapshot_interval_blocks: u64::MAX };
+    let options = ExportOptions { base_interval_blocks: u64::MAX, ..ExportOptions::default() };
     measure_step(
         "export snapshots",
         Exporter::export(pool.clone(), &directory, &options, Some(Height(0))),
@@ -110,8 +110,12 @@ async fn main() {
     let files = Arc::new(DiskFileSystem::new(root.path().join("data")));
     let store =
         Store::open(files, spec.chain_id(), &[ShardId(0)], StoreOptions::default()).unwrap();
-    measure_step("restore one shard", restore_backup(&backup, &Arc::new(store))).await;
-    let options = ExportOptions { snapshot_interval_blocks: arguments.blocks, ..options };
+    measure_step(
+        "restore one shard",
+        restore_backup(&backup, &Arc::new(store), &Default::default()),
+    )
+    .await;
+    let options = ExportOptions { base_interval_blocks: arguments.blocks, ..options };
     measure_step("replace snapshots", Exporter::export(pool, &directory, &options, None)).await;
     println!("{} transactions in {} chunks", report.transaction_count, report.chunk_count);
 }

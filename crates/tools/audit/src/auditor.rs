@@ -7,19 +7,22 @@
 use std::io::IsTerminal;
 use std::sync::Arc;
 
+use basalt_api::HeightRange;
 use basalt_chain::ChainHead;
-use basalt_runtime::{ExecutionError, ShardState, derive_batches};
+use basalt_client::NodeClient;
+use basalt_runtime::{ExecutionError, ShardState, VerifiedBatch, derive_batches};
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::ed25519::{SignatureClaim, verify_batch};
-use basalt_types::{Amount, Chunk, CurrencyId, Height, MAX_CURRENCY_COUNT, ReceiptBatch, ShardId};
+use basalt_types::{Amount, Chunk, CurrencyId, Height, MAX_CURRENCY_COUNT, ShardId};
 use futures::{StreamExt, future::try_join_all};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use crate::credits::CreditTracker;
-use crate::download::download_snapshot;
+use crate::download::{download_base, download_snapshot, download_state};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
 use crate::tasks::{run_blocking, spawn_task};
-use crate::{AuditError, AuditReport, Backup, CurrencySupply, NodePool, Result};
+use crate::{AuditError, AuditReport, Backup, CurrencySupply, NodePool, Record, Result};
 
 /// Audits every shard from the genesis, or from the base of `backup`, to the current head.
 pub async fn audit_network(pool: &Arc<NodePool>, backup: Option<Backup>) -> Result<AuditReport> {
@@ -41,8 +44,60 @@ pub async fn audit_network(pool: &Arc<NodePool>, backup: Option<Backup>) -> Resu
     run_blocking(move || auditor.finish()).await
 }
 
+/// Audits the shards and the retention window of one node, from its oldest checkpoint in that window.
+/// `pool` must consist of that node's local routes.
+pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
+    let target = pool.fetch_head(Height(1)).await?;
+    let request = |node: NodeClient| async move {
+        Ok((node.get_node_status().await?, node.list_checkpoints().await?.heights))
+    };
+    let (status, checkpoints) =
+        pool.fetch_record(Record::Checkpoint(target.height), request).await?;
+    let chain_history = status.history.iter().find(|history| history.shard.is_none());
+    let base_height = chain_history
+        .filter(|history| history.from_height > Height(1))
+        .and_then(|history| {
+            checkpoints.iter().find(|&&height| height >= history.from_height).or(checkpoints.last())
+        })
+        .map_or(Height(0), |&height| height);
+    // The audit reads no earlier height, so only the node can tell what it lacks there.
+    for history in status.history {
+        if let Some(&HeightRange { first: from_height, last: to_height }) =
+            history.missing.first().filter(|gap| gap.first <= base_height)
+        {
+            return Err(AuditError::IncompleteNode {
+                kind: history.kind,
+                shard: history.shard,
+                from_height,
+                to_height,
+            });
+        }
+    }
+    let is_stored = |&shard: &ShardId| status.shards.iter().any(|stored| stored.shard == shard);
+    let shards: Vec<_> = pool.spec.iter_shards().filter(is_stored).collect();
+    let base = download_base(pool, base_height, &shards).await?;
+    let mut states = Vec::new();
+    for shard in shards {
+        let files = Arc::new(MemoryFileSystem::new());
+        let store =
+            Arc::new(Store::open(files, pool.spec.chain_id(), &[shard], StoreOptions::default())?);
+        states.push(
+            download_state(pool, &store, shard, base.head.ledger().shards()[shard.as_index()])
+                .await?,
+        );
+    }
+    let auditor = run_blocking(move || Auditor::new(base.head, states, base.in_flight)).await?;
+    let auditor =
+        auditor.advance(Source::Node(pool.clone()), target.height.max(base_height)).await?;
+    run_blocking(move || auditor.finish()).await
+}
+
 /// Audits the shards and heights of `backup`, without a network.
 pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
+    if backup.manifest.get_first_height() < backup.manifest.base_height {
+        let base = backup.load_base(backup.manifest.base_height).await?;
+        backup.load_states(&base, &backup.manifest.shards).await?;
+    }
     let auditor = Auditor::replay_backup(backup).await?;
     run_blocking(move || auditor.finish()).await
 }
@@ -62,9 +117,10 @@ impl Auditor {
     fn new(
         head: Arc<ChainHead>,
         states: Vec<ShardState>,
-        in_flight: Vec<ReceiptBatch>,
+        in_flight: Vec<VerifiedBatch>,
     ) -> Result<Self> {
         let shards: Vec<_> = states.iter().map(ShardState::shard).collect();
+        let in_flight = in_flight.iter().map(|verified| verified.batch().clone()).collect();
         let credits = CreditTracker::new(head.ledger(), &shards, in_flight)?;
         let base_height = head.height();
         let auditor = Self {
@@ -97,16 +153,10 @@ impl Auditor {
     }
 
     async fn replay_backup(backup: Backup) -> Result<Self> {
-        let base = backup.load_base().await?;
-        let (source, last_height) = (backup.get_source(), backup.manifest.last_height);
-        let auditor = run_blocking(move || {
-            let shards = backup.manifest.shards.par_iter();
-            let states = shards
-                .map(|&shard| backup.load_snapshot(&base.head, shard))
-                .collect::<Result<_>>()?;
-            Self::new(base.head, states, base.in_flight)
-        });
-        auditor.await?.advance(source, last_height).await
+        let base = backup.load_base(backup.manifest.get_first_height()).await?;
+        let states = backup.load_states(&base, &backup.manifest.shards).await?;
+        let auditor = run_blocking(move || Self::new(base.head, states, base.in_flight)).await?;
+        auditor.advance(backup.get_source(), backup.manifest.last_height).await
     }
 
     async fn advance(mut self, source: Source, last_height: Height) -> Result<Self> {

@@ -1,10 +1,11 @@
 //! The directory that `basalt snapshot export` writes: a manifest, the genesis and a store.
 //!
-//! The store holds a base (a checkpoint, its block and a snapshot of each shard, all at one height)
-//! and every later block and chunk. The manifest is replaced only after the data that it names is
-//! durable, so an interrupted export leaves the previous backup valid.
+//! A base is a checkpoint, its block and a snapshot of each shard, all at one height. The store holds
+//! a first base, every later block and chunk, and a recent base from which a restore is quick. The
+//! manifest is replaced only after the data that it names is durable, so an interrupted export
+//! leaves the previous backup valid.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use basalt_chain::ChainHead;
@@ -12,15 +13,17 @@ use basalt_files::{FileErrorKind, WithPath, read_json};
 use basalt_runtime::{ShardState, VerifiedBatch};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{ChainSpec, FinalizedBlock, Height, ReceiptBatch, ReceiptDelivery, ShardId};
+use basalt_types::{ChainSpec, FinalizedBlock, Height, ReceiptDelivery, ShardId};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::credits::list_inbox_entries;
 use crate::history::{Source, get_shard_store};
+use crate::tasks::run_blocking;
 use crate::{AuditError, Record, Result};
 
-/// Version of the backup layout.
-pub const BACKUP_VERSION: u16 = 1;
+/// Version of the backup layout. Version 1 has only one base.
+pub const BACKUP_VERSION: u16 = 2;
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.json";
 /// Differs from the data directory of a home, so that neither is mistaken for the other.
 pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
@@ -28,14 +31,20 @@ pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
 /// The content of `manifest.json`. It only selects data, which is then verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Equals [`BACKUP_VERSION`].
+    /// At most [`BACKUP_VERSION`].
     pub version: u16,
     /// The exported shards, in ascending order.
     pub shards: Vec<ShardId>,
-    /// Height of the checkpoint and of the snapshots.
+    /// Height of the first base, if it differs from `base_height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_height: Option<Height>,
+    /// Height of the newest base.
     pub base_height: Height,
     /// Height through which blocks and chunks are complete.
     pub last_height: Height,
+    /// The network.json of the last export, with which a restore checks the backup's age.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub network_path: Option<PathBuf>,
 }
 
 /// Returns `shards` in ascending order without duplicates, or all shards if it is empty.
@@ -48,11 +57,16 @@ pub(crate) fn normalize_shards(spec: &ChainSpec, shards: &[ShardId]) -> Result<V
 }
 
 impl Manifest {
+    /// Returns the height from which the backup is complete.
+    pub fn get_first_height(&self) -> Height {
+        self.first_height.unwrap_or(self.base_height).min(self.base_height)
+    }
+
     pub(crate) fn read(directory: &Path, spec: &ChainSpec) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE_NAME);
         let manifest: Self = read_json(&path)?;
         basalt_files::revoke_public_access(&directory.join(STORE_DIRECTORY_NAME));
-        if manifest.version != BACKUP_VERSION {
+        if !(1..=BACKUP_VERSION).contains(&manifest.version) {
             Err(FileErrorKind::Version { version: manifest.version, expected: BACKUP_VERSION })
                 .with_path(&path)?;
         }
@@ -69,16 +83,17 @@ impl Manifest {
 
 /// Returns the checkpoint record of a base: the chain state and the batches in flight, in
 /// ascending order of ids. The supply cannot be checked without them.
-pub(crate) fn encode_base(head: &ChainHead, in_flight: &[ReceiptDelivery]) -> Vec<u8> {
-    encode(&(encode(head.state()), in_flight))
+pub(crate) fn encode_base(head: &ChainHead, in_flight: &[VerifiedBatch]) -> Vec<u8> {
+    let deliveries: Vec<_> = in_flight.iter().map(VerifiedBatch::delivery).collect();
+    encode(&(encode(head.state()), deliveries))
 }
 
-/// The authenticated chain at a backup's base height.
+/// The authenticated chain at one height.
 pub(crate) struct Base {
     pub head: Arc<ChainHead>,
     /// `None` at the genesis.
     pub finalized: Option<FinalizedBlock>,
-    pub in_flight: Vec<ReceiptBatch>,
+    pub in_flight: Vec<VerifiedBatch>,
 }
 
 /// A backup that is open for reading. An export may extend it meanwhile.
@@ -110,8 +125,7 @@ impl Backup {
         Source::Backup(self.store.clone())
     }
 
-    pub(crate) async fn load_base(&self) -> Result<Base> {
-        let height = self.manifest.base_height;
+    pub(crate) async fn load_base(&self, height: Height) -> Result<Base> {
         let finalized = match height {
             Height(0) => None,
             _ => Some(self.get_source().fetch_block(&self.spec, height).await?),
@@ -141,13 +155,25 @@ impl Backup {
         let entries = list_inbox_entries(head.ledger(), &self.manifest.shards);
         let batches = deliveries.into_iter().zip(entries).map(|(delivery, entry)| {
             VerifiedBatch::new(&self.spec, delivery, &entry.receipts_root)
-                .map(|verified| verified.batch().clone())
         });
         Ok(Base { in_flight: batches.collect::<std::result::Result<_, _>>()?, head, finalized })
     }
 
+    /// Returns the states of `shards` at `base`.
+    pub(crate) async fn load_states(
+        &self,
+        base: &Base,
+        shards: &[ShardId],
+    ) -> Result<Vec<ShardState>> {
+        let (backup, head, shards) = (self.clone(), base.head.clone(), shards.to_vec());
+        run_blocking(move || {
+            shards.par_iter().map(|&shard| backup.load_snapshot(&head, shard)).collect()
+        })
+        .await
+    }
+
     /// Returns the state of `shard` at `base`, verified against its state root. This blocks.
-    pub(crate) fn load_snapshot(&self, base: &ChainHead, shard: ShardId) -> Result<ShardState> {
+    fn load_snapshot(&self, base: &ChainHead, shard: ShardId) -> Result<ShardState> {
         let summary = base.ledger().shards()[shard.as_index()];
         let state = get_shard_store(&self.store, shard).load_snapshot(summary)?;
         state.ok_or(AuditError::from_missing_record(Record::Snapshot(shard, base.height())))

@@ -1,19 +1,27 @@
 //! The arguments and output of `basalt audit` and `basalt snapshot`.
 
-use std::path::{Path, PathBuf};
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use basalt_config::{GENESIS_FILE_NAME, Home};
-use basalt_files::{NetworkFile, read_genesis};
-use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_api::routes::LOCAL_PREFIX;
+use basalt_config::{GENESIS_FILE_NAME, Home, NodeRole};
+use basalt_files::{NetworkFile, NetworkNode, read_genesis};
+use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
+use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId};
 use clap::{Args, Subcommand};
+use tokio::net::TcpListener;
 
 use crate::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
-    audit_network, restore_backup, verify_backup,
+    audit_network, audit_node, check_restored_shards, import_history, restore_backup,
+    verify_backup,
 };
+use crate::{monitor::BackupMonitor, tasks::spawn_task};
+
+const DEFAULT_RETRY_SECONDS: u64 = 30;
 
 /// Selects the nodes to read from.
 #[derive(Args, Debug)]
@@ -22,14 +30,23 @@ pub struct NetworkArguments {
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
     /// Fail once a record has been temporarily unavailable on every node for this long
-    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    #[arg(long, default_value_t = DEFAULT_RETRY_SECONDS, value_name = "SECONDS")]
     retry_seconds: u64,
 }
 
 impl NetworkArguments {
-    fn build_pool(&self) -> Result<Arc<NodePool>> {
-        let network = NetworkFile::read(&self.network)?;
+    /// Returns a pool of all nodes, or of the local routes of the node at `node_url`.
+    fn build_pool(&self, node_url: Option<&str>) -> Result<Arc<NodePool>> {
+        let mut network = NetworkFile::read(&self.network)?;
         let spec = Arc::new(ChainSpec::new(network.read_genesis()?)?);
+        if let Some(url) = node_url {
+            let api_url = format!("{}{LOCAL_PREFIX}", url.trim_end_matches('/'));
+            network.nodes = vec![NetworkNode {
+                api_url,
+                shards: spec.iter_shards().collect(),
+                ..NetworkNode::default()
+            }];
+        }
         NodePool::new(spec, &network.nodes, Duration::from_secs(self.retry_seconds))
     }
 }
@@ -42,6 +59,9 @@ pub struct AuditArguments {
     /// Start from this export of all shards instead of the genesis
     #[arg(long, value_name = "DIR")]
     snapshot: Option<PathBuf>,
+    /// Audit only what the node with this API URL holds on its own disk
+    #[arg(long, value_name = "URL", conflicts_with = "snapshot")]
+    node: Option<String>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -67,6 +87,9 @@ pub enum SnapshotCommand {
         /// Keep appending each new height until the process is stopped
         #[arg(long)]
         follow: bool,
+        /// Serve the backup's heights at /metrics on this address
+        #[arg(long, value_name = "IP:PORT", requires = "follow")]
+        metrics_listen: Option<SocketAddr>,
     },
     /// Verify a backup from the genesis file alone, without a network
     Verify {
@@ -88,15 +111,40 @@ pub enum SnapshotCommand {
         /// The node's home directory
         #[arg(long)]
         home: PathBuf,
+        /// The network.json with which to check that the backup is current [default: that of the export]
+        #[arg(long, value_name = "FILE")]
+        network: Option<PathBuf>,
+        /// Do not check that the backup is current
+        #[arg(long, conflicts_with = "network")]
+        offline: bool,
+    },
+    /// Copy history from an archive into a node's home. The node must be stopped
+    Import {
+        /// The nodes to read from.
+        #[command(flatten)]
+        network: NetworkArguments,
+        /// Read from the archive with this API URL instead of the nodes in network.json
+        #[arg(long, value_name = "URL")]
+        node: Option<String>,
+        /// The node's home directory
+        #[arg(long)]
+        home: PathBuf,
+        /// Start from the state at this height
+        #[arg(long, default_value = "0", value_name = "HEIGHT")]
+        from_height: Height,
     },
 }
 
 /// Runs `basalt audit`.
 pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
     raise_open_file_limit();
-    let pool = arguments.network.build_pool()?;
+    let pool = arguments.network.build_pool(arguments.node.as_deref())?;
     let backup = arguments.snapshot.map(|directory| Backup::open(&directory, pool.spec.clone()));
-    print_report(&audit_network(&pool, backup.transpose()?).await?, arguments.json);
+    let report = match arguments.node {
+        Some(_) => audit_node(&pool).await?,
+        None => audit_network(&pool, backup.transpose()?).await?,
+    };
+    print_report(&report, arguments.json);
     Ok(())
 }
 
@@ -104,11 +152,36 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
 pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     raise_open_file_limit();
     match command {
-        SnapshotCommand::Export { network, directory, options, height, follow } => {
+        SnapshotCommand::Export {
+            network,
+            directory,
+            mut options,
+            height,
+            follow,
+            metrics_listen,
+        } => {
+            let listener = match metrics_listen {
+                Some(address) => Some(
+                    TcpListener::bind(address)
+                        .await
+                        .map_err(|error| AuditError::Listen { address, error })?,
+                ),
+                None => None,
+            };
+            options.network_path =
+                std::path::absolute(&network.network).ok().filter(|path| path.to_str().is_some());
             let exporter =
-                Exporter::export(network.build_pool()?, &directory, &options, height).await?;
+                Exporter::export(network.build_pool(None)?, &directory, &options, height).await?;
+            let repairer = exporter.create_repairer();
             print_contents("exported", &exporter.manifest().shards, exporter.manifest());
-            if follow { Err(exporter.follow_chain().await) } else { Ok(()) }
+            if !follow {
+                return repairer.repair_gaps().await;
+            }
+            let monitor = BackupMonitor::new(repairer);
+            let _server =
+                listener.map(|listener| spawn_task(monitor.clone().serve_metrics(listener)));
+            let _maintenance = spawn_task(monitor.maintain_backup());
+            Err(exporter.follow_chain().await)
         }
         SnapshotCommand::Verify { directory, genesis, json } => {
             let genesis = read_genesis(&genesis.unwrap_or(directory.join(GENESIS_FILE_NAME)))?;
@@ -116,20 +189,80 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             print_report(&verify_backup(backup).await?, json);
             Ok(())
         }
-        SnapshotCommand::Restore { directory, home } => {
-            restore_home(&directory, &Home::new(home)).await
+        SnapshotCommand::Restore { directory, home, network, offline } => {
+            let home = StoppedHome::open(home)?;
+            let backup = Backup::open(&directory, home.spec.clone())?;
+            let shards = restore_backup(&backup, &home.store, &home.config).await?;
+            // No shard waits for an observer, which reports its own gaps once it runs.
+            if home.is_validator && !offline {
+                home.check_backup_age(&backup, &shards, network).await?;
+            }
+            print_contents("restored", &shards, &backup.manifest);
+            Ok(())
+        }
+        SnapshotCommand::Import { network, node, home, from_height } => {
+            let (pool, home) = (network.build_pool(node.as_deref())?, StoppedHome::open(home)?);
+            let (actual, expected) = (*pool.spec.chain_id(), *home.spec.chain_id());
+            if actual != expected {
+                let path = network.network.display().to_string();
+                return Err(StoreError::WrongChain { path, actual, expected }.into());
+            }
+            let last_height = import_history(&pool, &home.store, &home.config, from_height).await?;
+            println!("imported heights {from_height} to {last_height}");
+            Ok(())
         }
     }
 }
 
-async fn restore_home(directory: &Path, home: &Home) -> Result<()> {
-    let loaded = home.load(&[]).map_err(|error| AuditError::Config(error.into()))?;
-    let spec = Arc::new(ChainSpec::new(loaded.genesis)?);
-    let backup = Backup::open(directory, spec.clone())?;
-    let files = Arc::new(DiskFileSystem::new(home.data_directory()));
-    let store = Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?;
-    print_contents("restored", &restore_backup(&backup, &Arc::new(store)).await?, &backup.manifest);
-    Ok(())
+/// The home of a node that does not run, with its store locked.
+struct StoppedHome {
+    spec: Arc<ChainSpec>,
+    store: Arc<Store>,
+    config: ProtocolConfig,
+    is_validator: bool,
+}
+
+impl StoppedHome {
+    fn open(directory: PathBuf) -> Result<Self> {
+        let loaded =
+            Home::new(directory).load(&[]).map_err(|error| AuditError::Config(error.into()))?;
+        let spec = Arc::new(ChainSpec::new(loaded.genesis)?);
+        let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
+        let store =
+            Arc::new(Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?);
+        let config = loaded.config.protocol.try_into::<ProtocolConfig>();
+        let config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
+        let is_validator = matches!(loaded.role, NodeRole::Validator { .. });
+        Ok(Self { spec, store, config, is_validator })
+    }
+
+    async fn check_backup_age(
+        &self,
+        backup: &Backup,
+        shards: &[ShardId],
+        network: Option<PathBuf>,
+    ) -> Result<()> {
+        let last_height = backup.manifest.last_height;
+        // The chain cannot have advanced beyond the endorsers' retention since a recent block.
+        if last_height > Height(0) {
+            let block = backup.get_source().fetch_block(&self.spec, last_height).await?.block;
+            let retention_ms =
+                MIN_ENDORSED_RETENTION_BLOCKS * u64::from(self.spec.parameters().block_interval_ms);
+            let expiry =
+                Duration::from_millis(block.header.timestamp_ms.saturating_add(retention_ms));
+            if SystemTime::now() < SystemTime::UNIX_EPOCH + expiry {
+                return Ok(());
+            }
+        }
+        let build_error = |cause| AuditError::UncheckedRestore { last_height, cause };
+        let network = network.or(backup.manifest.network_path.clone());
+        let network =
+            network.ok_or_else(|| build_error("its manifest names no network.json".into()))?;
+        let pool =
+            NetworkArguments { network, retry_seconds: DEFAULT_RETRY_SECONDS }.build_pool(None);
+        let pool = pool.map_err(|error| build_error(error.to_string()))?;
+        check_restored_shards(&pool, &self.store, shards, last_height).await
+    }
 }
 
 /// Failover leaves idle connections to many nodes. With the default limit, it is only slower.

@@ -10,10 +10,11 @@ use basalt_runtime::{
     verify_snapshot_part,
 };
 use basalt_store::Store;
-use basalt_types::{Chunk, ChunkPointer, Height, ReceiptDelivery, ShardId, ShardSummary};
+use basalt_types::{Chunk, ChunkPointer, Height, ShardId, ShardSummary};
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use crate::backup::Base;
 use crate::credits::list_inbox_entries;
 use crate::history::{Source, get_shard_store, verify_chunk};
 use crate::node_pool::reject_response;
@@ -163,33 +164,55 @@ pub(crate) async fn download_head(pool: &Arc<NodePool>, height: Height) -> Resul
     Source::Network(pool.clone()).advance_head(head, height).await
 }
 
+/// Returns the chain at `height`, with the batches in flight between `shards`.
+pub(crate) async fn download_base(
+    pool: &Arc<NodePool>,
+    height: Height,
+    shards: &[ShardId],
+) -> Result<Base> {
+    complete_base(pool, download_head(pool, height).await?, shards).await
+}
+
+/// Downloads the block of `head` and the batches in flight between `shards`.
+pub(crate) async fn complete_base(
+    pool: &Arc<NodePool>,
+    head: Arc<ChainHead>,
+    shards: &[ShardId],
+) -> Result<Base> {
+    let finalized = match head.height() {
+        Height(0) => None,
+        height => Some(Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?),
+    };
+    Ok(Base { in_flight: download_in_flight(pool, &head, shards).await?, head, finalized })
+}
+
 /// Returns the batches in flight between `shards` at `head`, in ascending order of ids.
-pub(crate) async fn download_in_flight(
+async fn download_in_flight(
     pool: &Arc<NodePool>,
     head: &ChainHead,
     shards: &[ShardId],
-) -> Result<Vec<ReceiptDelivery>> {
+) -> Result<Vec<VerifiedBatch>> {
     let downloads: Vec<_> = list_inbox_entries(head.ledger(), shards)
         .chunk_by(|left, right| {
             (left.id.height, left.id.source) == (right.id.height, right.id.source)
         })
         .map(|entries| spawn_task(download_deliveries(pool.clone(), entries.to_vec())))
         .collect();
-    Ok(try_join_all(downloads).await?.concat())
+    Ok(try_join_all(downloads).await?.into_iter().flatten().collect())
 }
 
 /// Downloads the batches of `entries`, which all belong to one source chunk.
 async fn download_deliveries(
     pool: Arc<NodePool>,
     entries: Vec<InboxEntry>,
-) -> Result<Vec<ReceiptDelivery>> {
+) -> Result<Vec<VerifiedBatch>> {
     let extract_deliveries = |chunk: Chunk| {
         let mut deliveries = derive_deliveries(&pool.spec, &chunk).into_iter();
         let verify_entry = |entry: &InboxEntry| {
             let delivery = deliveries.find(|delivery| delivery.id == entry.id);
             let delivery = delivery.ok_or_else(|| format!("the chunk lacks {:?}", entry.id))?;
             let verified = VerifiedBatch::new(&pool.spec, delivery, &entry.receipts_root);
-            Ok(verified.map_err(|error| error.to_string())?.delivery().clone())
+            verified.map_err(|error| error.to_string())
         };
         entries.iter().map(verify_entry).collect()
     };

@@ -62,6 +62,20 @@ pub enum AuditError {
     Unavailable { record: Record, causes: String, is_retryable: bool },
     #[error("the backup cannot supply {record}: {cause}")]
     CorruptBackup { record: Record, cause: String },
+    #[error("the node lacks its {kind} of heights {from_height} to {to_height}{}", shard.map(|shard| format!(" of shard {shard}")).unwrap_or_default())]
+    IncompleteNode { kind: String, shard: Option<ShardId>, from_height: Height, to_height: Height },
+    #[error(
+        "the backup was copied, but is outdated: {gaps}, which endorsers no longer keep. A shard stays stalled unless another replica, a newer backup or an archive (`basalt snapshot import`) supplies them"
+    )]
+    OutdatedBackup { gaps: String },
+    #[error(
+        "the backup was copied through height {last_height}, but may be too old to restart its shards: {cause}. Pass --network to check it, or --offline to skip the check"
+    )]
+    UncheckedRestore { last_height: Height, cause: String },
+    #[error("the [protocol] table of config.toml is invalid: {0}")]
+    ProtocolConfig(String),
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: std::net::SocketAddr, error: std::io::Error },
     #[error("the backup has the shards {actual:?}, expected {expected:?}")]
     BackupShards { actual: Vec<u16>, expected: Vec<u16> },
     #[error("{} is neither empty nor a backup", path.display())]

@@ -1,4 +1,4 @@
-//! Creates a backup, extends it, and moves its base forward to bound its size.
+//! Creates a backup, extends it, and renews its snapshots. It deletes history only on request.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,14 +12,17 @@ use basalt_types::{Height, ShardId, ShardSummary};
 use futures::future::{OptionFuture, RemoteHandle};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::backup::{MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, encode_base, normalize_shards};
-use crate::download::{download_head, download_in_flight, download_state};
+use crate::backup::{
+    Base, MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, encode_base, normalize_shards,
+};
+use crate::download::{complete_base, download_head, download_state};
 use crate::history::{Source, get_shard_store, sync_history};
 use crate::tasks::{count_cores, run_blocking, spawn_task};
-use crate::{AuditError, BACKUP_VERSION, Backup, Manifest, NodePool, Result};
+use crate::{AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result};
 
 /// An export that is far behind updates the manifest after each this many heights.
 const COMMIT_INTERVAL_BLOCKS: u64 = 256;
+const BASE_INTERVAL_BLOCKS: u64 = 1024;
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What a backup holds.
@@ -28,16 +31,33 @@ pub struct ExportOptions {
     /// Shards to export, separated by commas [default: those of the existing backup, or all]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     pub shards: Vec<ShardId>,
-    /// Replace the snapshots once they are this many blocks old, and delete older history
-    #[arg(long, default_value_t = 1024, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    pub snapshot_interval_blocks: u64,
+    /// Delete history, keeping between N and 2N blocks [default: delete nothing]
+    #[arg(long, alias = "snapshot-interval-blocks", value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub retention_blocks: Option<u64>,
+    /// Age at which the newest base is replaced, unless `retention_blocks` is set.
+    #[arg(skip = BASE_INTERVAL_BLOCKS)]
+    pub base_interval_blocks: u64,
+    /// Recorded as [`Manifest::network_path`].
+    #[arg(skip)]
+    pub network_path: Option<PathBuf>,
+}
+
+impl Default for ExportOptions {
+    fn default() -> Self {
+        Self {
+            shards: Vec::new(),
+            retention_blocks: None,
+            base_interval_blocks: BASE_INTERVAL_BLOCKS,
+            network_path: None,
+        }
+    }
 }
 
 /// The only writer of a backup.
 pub struct Exporter {
     directory: PathBuf,
     writer: BaseWriter,
-    snapshot_interval_blocks: u64,
+    options: ExportOptions,
     /// Equals the file.
     manifest: Manifest,
     /// The last height in the store. It may be unsynced.
@@ -61,6 +81,7 @@ impl Exporter {
         }
         let network_head = pool.fetch_head(height.unwrap_or(last_height).max(Height(1))).await?;
         let height = height.unwrap_or(network_head.height);
+        let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
             Some(backup) => (backup.manifest.base_height, load_last_head(&backup).await?),
             None => {
@@ -72,12 +93,14 @@ impl Exporter {
         let mut exporter = Self {
             directory: directory.into(),
             writer,
-            snapshot_interval_blocks: options.snapshot_interval_blocks,
+            options: options.clone(),
             manifest: Manifest {
                 version: BACKUP_VERSION,
                 shards,
+                first_height,
                 base_height,
                 last_height: head.height(),
+                network_path: options.network_path.clone(),
             },
             head,
         };
@@ -91,6 +114,12 @@ impl Exporter {
     /// Returns the shards and heights that are durable.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// Returns a repairer of this backup, which may run while the backup is extended.
+    pub fn create_repairer(&self) -> BackupRepairer {
+        let BaseWriter { pool, store, .. } = self.writer.clone();
+        BackupRepairer { pool, store, directory: self.directory.clone() }
     }
 
     /// Appends each new height. Returns only after an error that a retry cannot resolve.
@@ -155,21 +184,25 @@ impl Exporter {
 
     fn start_new_base(&self) -> Option<BaseTask> {
         let age_blocks = self.head.height().count_blocks_since(self.manifest.base_height);
-        (age_blocks >= self.snapshot_interval_blocks)
+        (age_blocks >= self.options.retention_blocks.unwrap_or(self.options.base_interval_blocks))
             .then(|| spawn_task(self.writer.clone().write_base(self.head.clone())))
     }
 
-    /// Switches to the written `base`. History since the previous base stays, for concurrent
-    /// readers and so that a restored replica knows the outcomes of recent transactions.
+    /// Switches to the written `base`. With `retention_blocks`, history since the previous base stays,
+    /// for concurrent readers and so that a restored replica knows the outcomes of recent transactions.
     async fn move_base(&mut self, base: &ChainHead) -> Result<()> {
+        let first_height =
+            self.options.retention_blocks.is_none().then(|| self.manifest.get_first_height());
+        self.manifest.first_height = first_height;
         let previous_height = std::mem::replace(&mut self.manifest.base_height, base.height());
         self.commit_manifest().await?;
-        let (store, is_needed) = (&self.writer.store, |height: &Height| *height >= previous_height);
+        let store = &self.writer.store;
+        let is_needed = |height: &Height| first_height.is_some() || *height >= previous_height;
         for stored in store.iter_shards() {
             let current = base.ledger().shards()[stored.shard().as_index()];
-            for summary in
-                stored.snapshots().list_complete().into_iter().filter(|&summary| summary != current)
-            {
+            for summary in stored.snapshots().list_complete().into_iter().filter(|&summary| {
+                summary != current && Some(summary.last_chunk.height) > first_height
+            }) {
                 stored.snapshots().remove(summary.last_chunk.height)?;
             }
             stored.chunks().prune(is_needed)?;
@@ -180,7 +213,7 @@ impl Exporter {
 }
 
 async fn load_last_head(backup: &Backup) -> Result<Arc<ChainHead>> {
-    let base = backup.load_base().await?.head;
+    let base = backup.load_base(backup.manifest.base_height).await?.head;
     backup.get_source().advance_head(base, backup.manifest.last_height).await
 }
 
@@ -214,7 +247,7 @@ impl BaseWriter {
         let store_options = StoreOptions {
             max_segment_records: defaults
                 .max_segment_records
-                .min(options.snapshot_interval_blocks.div_ceil(4) as usize),
+                .min(options.retention_blocks.unwrap_or(u64::MAX).div_ceil(4) as usize),
             ..defaults
         };
         let files = Arc::new(DiskFileSystem::new(store_directory));
@@ -225,10 +258,10 @@ impl BaseWriter {
     /// Returns `head` once its base is in the store. The caller must sync the logs.
     async fn write_base(self, head: Arc<ChainHead>) -> Result<Arc<ChainHead>> {
         let height = head.height();
-        let in_flight = download_in_flight(&self.pool, &head, &self.shards).await?;
-        if height > Height(0) {
-            let source = Source::Network(self.pool.clone());
-            self.store.blocks().put(height, &source.fetch_block(head.spec(), height).await?)?;
+        let Base { head, finalized, in_flight } =
+            complete_base(&self.pool, head, &self.shards).await?;
+        if let Some(finalized) = &finalized {
+            self.store.blocks().put(height, finalized)?;
         }
         let writes = stream::iter(self.shards.clone()).map(|shard| {
             spawn_task(self.clone().write_snapshot(shard, head.ledger().shards()[shard.as_index()]))

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
-use basalt_store::{ShardStore, Store};
+use basalt_store::{RecordLog, ShardStore, Store};
 use basalt_types::{
     ChainSpec, Chunk, ChunkBody, ChunkHeader, ChunkPointer, FinalizedBlock, Height, ShardId,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
@@ -37,14 +38,28 @@ pub(crate) struct HeightRecord {
 }
 
 impl HeightRecord {
-    /// Puts the block and the chunks into `store`, without syncing.
+    /// Puts the block, and the chunks of the shards of `store`, into it without syncing.
     pub fn write(&self, store: &Store) -> Result<()> {
         let height = self.head.height();
         for chunk in &self.chunks {
-            get_shard_store(store, chunk.header.shard).chunks().put(height, chunk)?;
+            if let Some(stored) = store.get_shard(chunk.header.shard) {
+                put_missing(stored.chunks(), height, chunk)?;
+            }
         }
-        Ok(store.blocks().put(height, &self.finalized)?)
+        put_missing(store.blocks(), height, &self.finalized)
     }
+}
+
+/// Puts `value` unless `log` has an intact record at `height`.
+pub(crate) fn put_missing<V: BorshSerialize + BorshDeserialize>(
+    log: &RecordLog<Height, V>,
+    height: Height,
+    value: &V,
+) -> Result<()> {
+    if log.get(&height)?.is_none() {
+        log.put(height, value)?;
+    }
+    Ok(())
 }
 
 /// Returns the data of `shard`, for which `store` must be open.
@@ -52,13 +67,16 @@ pub(crate) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
     store.get_shard(shard).expect("the store is open for every selected shard")
 }
 
-/// Makes the blocks, checkpoints and chunks of `store` durable. The syncs are concurrent, so that
+/// Makes the finalized records of `store` durable. The syncs are concurrent, so that
 /// the file system can combine them.
 pub(crate) async fn sync_history(store: &Arc<Store>) -> Result<()> {
     let shards: Vec<_> = store.iter_shards().map(ShardStore::shard).collect();
     let syncs = shards.into_iter().map(|shard| {
         let store = store.clone();
-        run_blocking(move || get_shard_store(&store, shard).chunks().sync())
+        run_blocking(move || {
+            let stored = get_shard_store(&store, shard);
+            stored.chunks().sync().and_then(|()| stored.credit_details().sync())
+        })
     });
     try_join_all(syncs).await?;
     let store = store.clone();
@@ -96,6 +114,8 @@ pub(crate) fn verify_chunk(pointer: ChunkPointer, chunk: Chunk) -> Verification<
 #[derive(Clone)]
 pub(crate) enum Source {
     Network(Arc<NodePool>),
+    /// One node under audit, which must serve even the chunks that follow from their headers.
+    Node(Arc<NodePool>),
     Backup(Arc<Store>),
 }
 
@@ -116,7 +136,7 @@ impl Source {
             verify(node.get_block(height).await?).map_err(reject_response)
         };
         match self {
-            Self::Network(pool) => pool.fetch_record(record, request).await,
+            Self::Network(pool) | Self::Node(pool) => pool.fetch_record(record, request).await,
             Self::Backup(store) => verify_stored(record, store.blocks().get(&height)?, verify),
         }
     }
@@ -133,7 +153,7 @@ impl Source {
             verify(node.get_chunk(shard, height).await?).map_err(reject_response)
         };
         match self {
-            Self::Network(pool) => pool.fetch_record(record, request).await,
+            Self::Network(pool) | Self::Node(pool) => pool.fetch_record(record, request).await,
             Self::Backup(store) => {
                 verify_stored(record, get_shard_store(store, shard).chunks().get(&height)?, verify)
             }
@@ -145,9 +165,10 @@ impl Source {
         self.fetch_chunk_with(shard, pointer.height, |chunk| verify_chunk(pointer, chunk)).await
     }
 
-    async fn fetch_included_chunk(self, header: ChunkHeader) -> Result<Chunk> {
+    /// Returns the chunk with the authentic `header`.
+    pub async fn fetch_included_chunk(self, header: ChunkHeader) -> Result<Chunk> {
         let body = ChunkBody::default();
-        if header.body_hash == body.compute_hash() {
+        if header.body_hash == body.compute_hash() && !matches!(self, Self::Node(_)) {
             return Ok(Chunk { header, body });
         }
         spawn_task(async move { self.fetch_chunk(header.shard, header.compute_pointer()).await })

@@ -6,6 +6,7 @@ mod chain;
 mod codec;
 mod connection;
 mod events;
+mod local;
 mod node;
 mod server;
 mod shards;
@@ -76,6 +77,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(shards::get_chunk))
         .routes(describe!(shards::list_snapshots))
         .routes(describe!(shards::get_snapshot_part))
+        .merge(local::build_local_router().into())
         .route_layer(middleware::from_fn_with_state(gateway.clone(), enforce_limits))
         // Diagnostics read no body and never wait.
         .routes(describe!(node::get_node_status))

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::{Json, Router, extract::State, response::IntoResponse, routing::get};
-use basalt_api::{ErrorCode, NodeRole, NodeStatusResponse, StoredShardStatus, routes};
+use basalt_api::{
+    ErrorCode, NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus, routes,
+};
+use basalt_store::subtract_ranges;
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult};
@@ -70,7 +73,24 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         head_height: gateway.chain.get_head_height(),
         first_block_height: gateway.store.blocks().get_first_key(),
         shards: shards.collect(),
+        history: list_stored_history(&gateway),
     })
+}
+
+/// Returns the node's reports, and the same for the index of each shard's chunks.
+fn list_stored_history(gateway: &Gateway) -> Vec<StoredHistory> {
+    let reports: Vec<_> = gateway.history.lock().values().cloned().collect();
+    let indexes = reports.iter().filter(|report| report.kind == "chunks").filter_map(|chunks| {
+        let covered = gateway.replicas.get(&chunks.shard?)?.index.list_covered_ranges();
+        let heights = chunks.from_height..=chunks.to_height;
+        Some(StoredHistory::new(
+            "index",
+            chunks.shard,
+            heights.clone(),
+            subtract_ranges(heights, covered),
+        ))
+    });
+    reports.iter().cloned().chain(indexes).collect()
 }
 
 /// Check that the process serves requests

@@ -7,7 +7,7 @@ use basalt_api::{
     TransactionStatus, get_currency_code, routes, schema,
 };
 use basalt_runtime::count_snapshot_parts;
-use basalt_types::{ChainSpec, Chunk, Height, ShardId};
+use basalt_types::{ChainSpec, Chunk, Height, ShardId, ShardSummary};
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query};
@@ -113,6 +113,13 @@ pub(super) async fn list_snapshots(
     check_shard(&gateway.spec, shard)?;
     let summaries =
         Route::new(&gateway, shard).fetch_valid_reply(&SnapshotListQuery, |_| true).await?;
+    Ok(Json(describe_snapshots(shard, &summaries)))
+}
+
+pub(super) fn describe_snapshots(
+    shard: ShardId,
+    summaries: &[ShardSummary],
+) -> SnapshotListResponse {
     let snapshots = summaries.iter().map(|summary| SnapshotJson {
         height: summary.last_chunk.height,
         chunk_hash: summary.last_chunk.hash,
@@ -120,7 +127,7 @@ pub(super) async fn list_snapshots(
         account_count: summary.account_count,
         part_count: count_snapshot_parts(summary.account_count),
     });
-    Ok(Json(SnapshotListResponse { shard, snapshots: snapshots.collect() }))
+    SnapshotListResponse { shard, snapshots: snapshots.collect() }
 }
 
 /// Download one part of a snapshot

@@ -11,7 +11,7 @@ use crate::{Lane, ProtocolConfig, driver::context::Context};
 
 const PRUNE_INTERVAL_BLOCKS: u64 = 16;
 /// An endorser keeps every chunk at least this long, for replicas restored from a backup.
-const MIN_ENDORSED_RETENTION_BLOCKS: u64 = 64;
+pub const MIN_ENDORSED_RETENTION_BLOCKS: u64 = 64;
 /// The newest snapshots serve restarts and peers' downloads.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
 

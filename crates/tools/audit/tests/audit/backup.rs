@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use basalt_audit::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, NodePool, Record, Result,
-    audit_network, restore_backup, verify_backup,
+    audit_network, check_restored_shards, import_history, restore_backup, verify_backup,
 };
+use basalt_protocol::ProtocolConfig;
+use basalt_runtime::compute_details_hash;
 use basalt_store::{DiskFileSystem, MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId};
 use tempfile::TempDir;
@@ -31,7 +33,7 @@ impl Setup {
         chain.add_blocks(2, &[ShardId(2)]);
         let (spec, chain) = (chain.ledger.spec().clone(), chain.into_shared());
         let pool = start_nodes(&[MockNode::new(&chain)]).await;
-        let options = ExportOptions { shards: Vec::new(), snapshot_interval_blocks: 100 };
+        let options = ExportOptions::default();
         Self { chain, spec, pool, directory: TempDir::new().unwrap(), options }
     }
 
@@ -62,7 +64,15 @@ impl Setup {
         let files = Arc::new(MemoryFileSystem::new());
         let open_store =
             || Store::open(files.clone(), self.spec.chain_id(), &[shard], StoreOptions::default());
-        assert_eq!(restore_backup(&self.open_backup(), &Arc::new(open_store()?)).await?, [shard]);
+        assert_eq!(
+            restore_backup(
+                &self.open_backup(),
+                &Arc::new(open_store()?),
+                &ProtocolConfig::default()
+            )
+            .await?,
+            [shard]
+        );
         files.lose_power(shard.0.into());
         Ok(Arc::new(open_store()?))
     }
@@ -228,7 +238,7 @@ async fn neither_verifies_nor_restores_a_falsified_record() {
 #[tokio::test]
 async fn bounds_the_number_of_files_over_many_exports() {
     let mut setup = Setup::new().await;
-    setup.options.snapshot_interval_blocks = 4;
+    setup.options.retention_blocks = Some(4);
     let mut file_counts = Vec::new();
     for _ in 0..6 {
         setup.add_blocks(4);
@@ -249,7 +259,7 @@ async fn bounds_the_number_of_files_over_many_exports() {
 #[tokio::test]
 async fn follows_the_chain_and_moves_the_base() {
     let mut setup = Setup::new().await;
-    setup.options.snapshot_interval_blocks = 4;
+    setup.options.retention_blocks = Some(4);
     let follower = tokio::spawn(setup.export_backup(None).await.unwrap().follow_chain());
     for (block_count, expected) in [(1, (12, 13)), (4, (17, 17)), (2, (17, 19))] {
         setup.add_blocks(block_count);
@@ -262,4 +272,101 @@ async fn follows_the_chain_and_moves_the_base() {
         setup.assert_restores_head_state(ShardId(2)).await;
     }
     assert!(!follower.is_finished());
+}
+
+impl Setup {
+    /// Returns a backup from the genesis through height 28, whose base has moved four times.
+    async fn with_long_backup() -> Self {
+        let mut setup = Self::new().await;
+        setup.options.retention_blocks = Some(1_000_000);
+        setup.export_backup(Some(0)).await.unwrap();
+        setup.options = ExportOptions { base_interval_blocks: 4, ..ExportOptions::default() };
+        for _ in 0..4 {
+            setup.add_blocks(4);
+            setup.export_backup(None).await.unwrap();
+        }
+        setup
+    }
+
+    fn open_node_store(&self, files: &MemoryFileSystem, shard: ShardId) -> Arc<Store> {
+        let files = Arc::new(files.clone());
+        Arc::new(
+            Store::open(files, self.spec.chain_id(), &[shard], StoreOptions::default()).unwrap(),
+        )
+    }
+}
+
+#[tokio::test]
+async fn export_without_a_retention_option_deletes_no_history() {
+    let setup = Setup::with_long_backup().await;
+    assert_eq!(setup.open_backup().manifest.base_height, Height(28));
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 28));
+    let store = setup.open_writable_store();
+    let snapshots = store.get_shard(ShardId(0)).unwrap().snapshots().list_complete();
+    assert!(snapshots.iter().map(|summary| summary.last_chunk.height.0).eq([0, 28]));
+}
+
+#[tokio::test]
+async fn fills_a_new_archive_from_a_backup_or_from_another_archive() {
+    let (setup, shard) = (Setup::with_long_backup().await, ShardId(2));
+    let snapshot_interval_blocks = 1.try_into().unwrap();
+    let config = ProtocolConfig { archive: true, snapshot_interval_blocks, ..Default::default() };
+    for is_backup in [true, false] {
+        let files = MemoryFileSystem::new();
+        let store = setup.open_node_store(&files, shard);
+        if is_backup {
+            restore_backup(&setup.open_backup(), &store, &config).await.unwrap();
+        } else {
+            import_history(&setup.pool, &store, &config, Height(0)).await.unwrap();
+        }
+        files.lose_power(0);
+
+        let (store, heights) = (setup.open_node_store(&files, shard), Height(1)..=Height(28));
+        let stored = store.get_shard(shard).unwrap();
+        assert_eq!(store.blocks().list_gaps(heights.clone()), []);
+        assert_eq!(store.checkpoints().list_gaps(heights.clone()), []);
+        assert_eq!(stored.find_chunk_gaps(heights), Ok(Some(Vec::new())));
+        for height in stored.chunks().list_keys(..) {
+            let incoming = stored.chunks().get(&height).unwrap().unwrap().body.incoming;
+            let batches = stored.credit_details().get(&height).unwrap().unwrap().batches;
+            let hashes = batches.iter().map(|batch| compute_details_hash(&setup.spec, batch));
+            assert!(hashes.eq(incoming.iter().map(|batch| batch.details_hash)), "height={height}");
+        }
+        let snapshots = stored.snapshots().list_complete();
+        assert!(snapshots[..2].iter().map(|summary| summary.last_chunk.height.0).eq([0, 16]));
+    }
+}
+
+#[tokio::test]
+async fn restore_names_the_heights_that_endorsers_no_longer_keep() {
+    let (setup, shard) = (Setup::new().await, ShardId(0));
+    setup.export_backup(None).await.unwrap();
+    let store = setup.restore_shard(shard).await.unwrap();
+    setup.add_blocks(64);
+    check_restored_shards(&setup.pool, &store, &[shard], Height(12)).await.unwrap();
+    setup.add_blocks(1);
+    let result = check_restored_shards(&setup.pool, &store, &[shard], Height(12)).await;
+    let expected = "shard 0 lacks heights 13 to 13";
+    assert!(
+        matches!(&result, Err(AuditError::OutdatedBackup { gaps }) if gaps == expected),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn export_repairs_a_lost_chunk_or_names_it() {
+    let setup = Setup::with_long_backup().await;
+    let path = setup.directory.path().join("store/shards/0/chunks/0000000000.log");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let key = (ShardId(0), Height(1));
+    let chunk = setup.chain.write().unwrap().encoded_chunks.remove(&key).unwrap();
+
+    let repairer = setup.export_backup(None).await.unwrap().create_repairer();
+    let error = repairer.repair_gaps().await.unwrap_err().to_string();
+    assert!(error.starts_with("no node served chunk 1 of shard 0"), "{error}");
+    setup.chain.write().unwrap().encoded_chunks.insert(key, chunk);
+    repairer.repair_gaps().await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 28));
 }

@@ -141,6 +141,7 @@ fn build_block(height: Height) -> FinalizedBlock {
 
 async fn get_node_status(State(network): Network) -> Json<NodeStatusResponse> {
     Json(NodeStatusResponse {
+        history: Vec::new(),
         version: String::new(),
         chain_id: *network.spec.chain_id(),
         role: NodeRole::Observer,
