@@ -82,7 +82,7 @@ impl LeaseTable {
     }
 }
 
-fn compute_class_id(class: impl Hash) -> u64 {
+pub(crate) fn compute_class_id(class: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(class)
 }
 

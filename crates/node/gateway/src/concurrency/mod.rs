@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use basalt_api::{Disposition, ErrorCode, Problem};
 
-pub(crate) use lease::{Lease, LeasePool, get_size_class};
+pub(crate) use lease::{Lease, LeasePool, compute_class_id, get_size_class};
 pub(crate) use queue::Limit;
 pub(crate) use requester::{ClientId, Requester};
 

@@ -13,14 +13,19 @@ use super::{ClientId, Requester, report_internal_error};
 #[derive(PartialEq, Eq, Hash)]
 enum QueueKey {
     Requester(u64),
-    /// Expensive requesters are polled late, so the client's other ones do not queue behind them.
-    Client {
-        client: ClientId,
-        is_expensive: bool,
-    },
+    Route(ClientKey, u64),
+    Client(ClientKey),
 }
 
-/// A named number of permits. Waiting clients alternate, as do the requesters of each client.
+/// Expensive requesters are polled late, so the client's other ones do not queue behind them.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ClientKey {
+    client: ClientId,
+    is_expensive: bool,
+}
+
+/// A named number of permits. Waiting clients alternate, as do the routes of each client and the
+/// requesters of each route.
 pub(crate) struct Limit {
     name: &'static str,
     permit_count: usize,
@@ -61,13 +66,14 @@ impl Limit {
         task.await.map_err(report_internal_error)?
     }
 
-    /// Passes three FIFO queues. Only the first waiter of one queue enters the next, so the
+    /// Passes four FIFO queues. Only the first waiter of one queue enters the next, so the
     /// semaphore has one waiter for each client.
     pub(super) async fn wait_for_permit(&self) -> OwnedSemaphorePermit {
-        let Requester { id, client, is_expensive, .. } = Requester::get_current();
+        let Requester { id, client, route_id, is_expensive, .. } = Requester::get_current();
+        let client = ClientKey { client, is_expensive };
         let _requester_guard = self.get_queue(QueueKey::Requester(id)).lock_owned().await;
-        let _client_guard =
-            self.get_queue(QueueKey::Client { client, is_expensive }).lock_owned().await;
+        let _route_guard = self.get_queue(QueueKey::Route(client, route_id)).lock_owned().await;
+        let _client_guard = self.get_queue(QueueKey::Client(client)).lock_owned().await;
         self.semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
@@ -104,12 +110,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn alternates_between_clients_and_between_their_requesters() {
+    async fn alternates_between_clients_routes_and_requesters() {
         let (limit, order) = (Limit::new("items", 1, TIMEOUT), Mutex::new(Vec::new()));
         let create_requester = |peer| Requester::new(ClientId::Peer(PeerId(peer)));
         let mut waiters = vec![("one connection", create_requester(0)); 100];
         waiters.extend((0..100).map(|_| ("many connections", create_requester(1))));
         waiters.extend([("last", create_requester(0)), ("last", create_requester(2))]);
+        waiters.push(("last", Requester { route_id: 1, ..create_requester(1) }));
         let hold_permit = async |name| {
             let _permit = limit.acquire().await.unwrap();
             order.lock().push(name);
@@ -117,6 +124,6 @@ mod tests {
         };
         join_all(waiters.into_iter().map(|(name, waiter)| waiter.run_future(hold_permit(name))))
             .await;
-        assert_eq!(order.lock()[..7].iter().filter(|name| **name == "last").count(), 2);
+        assert_eq!(order.lock()[..8].iter().filter(|name| **name == "last").count(), 3);
     }
 }

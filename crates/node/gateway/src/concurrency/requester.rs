@@ -35,6 +35,8 @@ impl From<IpAddr> for ClientId {
 pub(crate) struct Requester {
     pub id: u64,
     pub client: ClientId,
+    /// Identifies the route of its current request.
+    pub route_id: u64,
     /// Whether its recent polls took much CPU time.
     pub is_expensive: bool,
     /// Cancelled when one of its leases is evicted. Its owner must then drop all of them.
@@ -45,7 +47,7 @@ impl Requester {
     pub fn new(client: ClientId) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self { id, client, is_expensive: false, eviction: CancellationToken::new() }
+        Self { id, client, route_id: 0, is_expensive: false, eviction: CancellationToken::new() }
     }
 
     pub fn get_current() -> Self {

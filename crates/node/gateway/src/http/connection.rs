@@ -7,7 +7,7 @@ use axum::extract::{MatchedPath, Request};
 use axum::{http::HeaderMap, middleware::Next, response::Response};
 use http_body_util::BodyExt;
 
-use crate::concurrency::{ClientId, Lease, Requester};
+use crate::concurrency::{ClientId, Lease, Requester, compute_class_id};
 
 /// The class of a connection's lease.
 #[derive(Hash)]
@@ -43,8 +43,9 @@ pub(super) async fn track_activity(mut request: Request, next: Next) -> Response
     };
     let client =
         identify_client(connection.remote_address, request.headers(), &connection.trusted_proxies);
-    Requester::update_current(|requester| requester.client = client);
     let route = request.extensions().get().map(MatchedPath::as_str);
+    let route_id = compute_class_id(route);
+    Requester::update_current(|current| (current.client, current.route_id) = (client, route_id));
     connection.lease.reassign(client, Activity::Serving { route });
     let guard = ActivityGuard(connection, client);
     let retain_guard = move |error| {
