@@ -5,11 +5,12 @@
 //! the summary.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use basalt_runtime::{FrozenState, count_snapshot_parts};
 use basalt_types::{Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
 use crate::format::Magic;
@@ -24,6 +25,9 @@ const TEMPORARY_EXTENSION: &str = ".temporary";
 /// A snapshot is synced in steps of this size, because one large fsync would delay the fsyncs of
 /// votes and endorsements on the same disk.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+/// An archive has thousands of snapshots. A backup has fewer than this, so its reader opens all at
+/// once, and they stay readable after an export has deleted them.
+const MAX_OPEN_SNAPSHOTS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum RecordKey {
@@ -82,7 +86,9 @@ pub struct SnapshotStore {
     volume: Arc<Volume>,
     directory: String,
     /// Never held during I/O.
-    complete: RwLock<BTreeMap<Height, (RecordFile, SnapshotIndex)>>,
+    complete: RwLock<BTreeMap<Height, ShardSummary>>,
+    /// The recently used complete snapshots. Never held during I/O.
+    open: Mutex<LruCache<Height, Arc<(RecordFile, SnapshotIndex)>>>,
     download: Mutex<Option<PartialSnapshot>>,
     /// Serializes the changes to complete snapshots.
     write_lock: Mutex<()>,
@@ -91,7 +97,7 @@ pub struct SnapshotStore {
 impl SnapshotStore {
     /// Opens or creates `directory` and deletes unusable files. The caller must sync its parent.
     pub(crate) fn open(volume: &Arc<Volume>, directory: &str) -> Result<Self> {
-        let mut complete = BTreeMap::new();
+        let (mut complete, mut open) = (BTreeMap::new(), LruCache::new(MAX_OPEN_SNAPSHOTS));
         let names = volume.open_directory(directory)?;
         for path in names.iter().map(|name| format!("{directory}/{name}")) {
             if path.ends_with(TEMPORARY_EXTENSION) {
@@ -103,7 +109,8 @@ impl SnapshotStore {
                 if let Some(index) =
                     index.filter(|index| index.iter_missing_parts().next().is_none())
                 {
-                    complete.insert(index.summary.last_chunk.height, (file, index));
+                    complete.insert(index.summary.last_chunk.height, index.summary);
+                    open.put(index.summary.last_chunk.height, Arc::new((file, index)));
                 } else {
                     volume.report_corruption(&path, "the snapshot is deleted");
                     volume.remove_file(&path)?;
@@ -117,6 +124,7 @@ impl SnapshotStore {
             volume: volume.clone(),
             directory: directory.into(),
             complete: complete.into(),
+            open: open.into(),
             download: Mutex::default(),
             write_lock: Mutex::default(),
         })
@@ -138,14 +146,16 @@ impl SnapshotStore {
         let (index, height) = (snapshot.build_index(), snapshot.summary.last_chunk.height);
         let mut reader = snapshot.writer.reader;
         reader.file.rename_synced(&self.build_path(height, COMPLETE_EXTENSION))?;
+        let summary = index.summary;
         // A replaced file is closed after the lock is released, because that frees its blocks.
-        let _replaced = self.complete.write().insert(height, (reader, index));
+        let _replaced = self.open.lock().push(height, Arc::new((reader, index)));
+        self.complete.write().insert(height, summary);
         Ok(())
     }
 
     /// Returns the summaries of all complete snapshots, in ascending order of height.
     pub fn list_complete(&self) -> Vec<ShardSummary> {
-        self.complete.read().values().map(|(_, index)| index.summary).collect()
+        self.complete.read().values().copied().collect()
     }
 
     /// Durably stores `state`, replacing a snapshot at the same height.
@@ -209,15 +219,31 @@ impl SnapshotStore {
 
     /// Returns a part of the complete snapshot at `height`, unless it is missing or corrupt.
     pub fn read_part(&self, height: Height, index: u32) -> Result<Option<Vec<u8>>> {
-        let location = (self.complete.read().get(&height))
-            .and_then(|(file, snapshot)| Some((file.clone(), *snapshot.parts.get(&index)?)));
-        location.map_or(Ok(None), |(file, extent)| file.read_value(extent))
+        let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
+        snapshot.1.parts.get(&index).map_or(Ok(None), |&extent| snapshot.0.read_value(extent))
+    }
+
+    fn open_snapshot(&self, height: Height) -> Result<Option<Arc<(RecordFile, SnapshotIndex)>>> {
+        if !self.complete.read().contains_key(&height) {
+            return Ok(None);
+        }
+        let mut snapshot = self.open.lock().get(&height).cloned();
+        if snapshot.is_none()
+            && let Some(file) =
+                RecordFile::open(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?
+            && let Some(index) = SnapshotIndex::from_records(&file.scan_keys(MAGIC)?)
+        {
+            let _evicted =
+                self.open.lock().push(height, snapshot.insert(Arc::new((file, index))).clone());
+        }
+        Ok(snapshot)
     }
 
     /// Deletes the complete snapshot at `height`, if it exists.
     pub fn remove(&self, height: Height) -> Result<()> {
         let _guard = self.write_lock.lock();
-        let _removed = self.complete.write().remove(&height);
+        self.complete.write().remove(&height);
+        let _removed = self.open.lock().pop(&height);
         self.volume.remove_file(&self.build_path(height, COMPLETE_EXTENSION))?;
         self.volume.sync_directory(&self.directory)
     }

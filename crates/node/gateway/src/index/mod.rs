@@ -250,9 +250,11 @@ impl ShardIndex {
         let ranges = self.list_covered_ranges();
         for (index, range) in ranges.iter().enumerate().rev() {
             let gap_start = ranges[..index].last().map_or(Height(0), |lower| lower.end().next());
-            let heights = chunks.list_keys(gap_start..*range.start());
-            if let Some(newest_heights) = heights.rchunks(MAX_SEGMENT_CHUNKS).next() {
-                self.index_stored_chunks(chunks, newest_heights)?;
+            let heights = chunks.iter_keys_descending(gap_start..=range.start().saturating_sub(1));
+            let mut newest_heights: Vec<_> = heights.take(MAX_SEGMENT_CHUNKS).collect();
+            if !newest_heights.is_empty() {
+                newest_heights.reverse();
+                self.index_stored_chunks(chunks, &newest_heights)?;
                 return Ok(true);
             }
         }

@@ -2,7 +2,7 @@
 
 use basalt_runtime::ShardState;
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_store::{MemoryFileSystem, Result, Store, StoreError};
+use basalt_store::{FileSystem, MemoryFileSystem, Result, Store, StoreError};
 use basalt_types::{AccountId, Chunk, Hash, Height, ShardSummary};
 
 use crate::support::*;
@@ -147,4 +147,23 @@ fn discards_another_download_and_refuses_an_incomplete_one() {
     let path = "/shards/1/snapshots/000000000002.download".into();
     let expected = StoreError::IncompleteDownload { path, missing_part_count: 1 };
     assert_eq!(snapshots.finish(Height(2)), Err(expected));
+}
+
+#[test]
+fn reads_more_snapshots_than_it_keeps_open() {
+    let (history, file_system) = (History::new(), MemoryFileSystem::new());
+    let store = open_store(&file_system);
+    for state in &history.states {
+        store.get_shard(SHARD).unwrap().snapshots().write(&state.freeze()).unwrap();
+    }
+    for height in 0..=6 {
+        assert_eq!(history.load_height(&store, height), Some(height as usize));
+    }
+    // Only an open file stays readable after its removal.
+    for (path, _) in file_system.list_files() {
+        file_system.remove_file(&path).unwrap();
+    }
+    let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+    let is_open = |&height: &u64| snapshots.read_part(Height(height), 0).unwrap().is_some();
+    assert!((0..=6).filter(is_open).eq(3..=6));
 }

@@ -1,11 +1,17 @@
 //! The check that backfill and scrubbing have completed every honest node's history.
 
+use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store};
 use basalt_types::{Height, PeerId};
 
 use super::Simulation;
 
 impl Simulation {
+    /// Changes the settings with which nodes start from now on.
+    pub fn set_config(&mut self, config: ProtocolConfig) {
+        self.scenario.config = config;
+    }
+
     /// Returns the disk of `node`, which a test may corrupt while the node runs.
     pub fn get_disk(&self, node: PeerId) -> &MemoryFileSystem {
         &self.machines[node.as_index()].disk

@@ -277,6 +277,7 @@ impl Simulation {
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),
+            Event::HistoryUnavailable { .. } => self.counters.add("node.history_unavailable", 1),
             Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
             _ => {}
         }

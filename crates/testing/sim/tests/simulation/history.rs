@@ -135,3 +135,25 @@ fn backfill_stores_no_falsified_record_and_limits_its_request_rate() -> TestResu
     assert_early_history(&simulation, OBSERVER);
     Ok(())
 }
+
+#[test]
+fn former_archive_prunes_nothing_after_a_start_without_the_setting() -> TestResult {
+    let mut simulation = start_network(true)?;
+    simulation.set_config(Scenario::new(1, 12, 3).config);
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [OBSERVER], SECOND);
+    finalize_blocks(&mut simulation, 50)?;
+    assert_early_history(&simulation, OBSERVER);
+    Ok(())
+}
+
+#[test]
+fn replica_reports_chunks_that_no_peer_serves() -> TestResult {
+    let mut simulation = start_network(false)?;
+    assert_eq!(simulation.counters().get("node.history_unavailable"), 0);
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [OBSERVER], SECOND);
+    simulation.set_interceptor(build_filter(|_, to, message| {
+        let is_shard_data = matches!(message, Message::Chunks(_) | Message::SnapshotOffer { .. });
+        (to != OBSERVER || !is_shard_data).then_some(Duration::ZERO)
+    }));
+    simulation.run_until(20 * SECOND, |state| state.counters().get("node.history_unavailable") > 0)
+}
