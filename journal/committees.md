@@ -2,7 +2,7 @@
 
 Every transfer is checked once per committee member, so the size multiplies all CPU and bytes on the
 witness path. The bound is fixed: capture at most 1e-6 a year over all shards, with a third of stake
-faulty and a factor of 4 for seed bias.
+faulty. The first four sections describe version 1, which had four sizes and allowed a factor of 4 for seed bias.
 
 Runs on the quarter network (192 validators, 16 shards, 24 machines of 4 cores, four regions) put the
 same load on a machine as four times the rate on the reference network. Each row is one run of 15 to
@@ -68,10 +68,75 @@ seats were invalid, so they now select this draw and the format is unchanged.
 load selected 58 seats on the quarter network. At 35,000/s the run that used them most (173 of 439 chunks) included
 98.0% at credit p99 4.06 s, and the run fixed at 76 seats 100% at 3.01 s. The accepted risk is now 0.1% at any load.
 
-## Seed bias
+## Seed bias in version 1
 
-`seed_bias.rs` lets a third of stake try every combination of revealing and withholding up to the next
+A simulation let a third of stake try every combination of revealing and withholding up to the next
 honest proposer, with duties drawn two blocks ahead. Over 1,000,000 heights it sees 2.06 seeds per height
 if it ignores who proposes next, and 2.32 if it steers toward its own proposers. The factor of 4 holds.
 The model does not cover an adversary that can also suppress honest proposers' blocks, by delaying them
 or by recording their proposers as absent in two consecutive faulty blocks.
+
+## The seed bias level
+
+That gap was real. With honest blocks suppressed, every seed has a child without a reveal, and with probability
+1/3 one with a faulty reveal. The tree grows by 4/3 per height for ever, and about 1.8e14 seeds capture a committee.
+
+Version 2 gives a seed of level `l` the weight `r^l` with `r = 13/16`, and sizes its quorums for that share of the
+risk. A missing reveal adds 5 and a reveal subtracts 3, so children weigh `r^5 + r^-3 / 3 = 0.976` of their parent.
+`r` is within 0.03% of `2^-0.3`, and rational, which the integer tables need. A threshold-BLS beacon would have no
+bias, but needs a key generation for each validator set.
+
+| Question | Answer |
+|---|---|
+| Weight of a tree with the clamp at 0 | `W(l) = r^l + W(l + 5) + W(max(l - 3, 0)) / 3` gives `W(0) = 10.83`. Without the clamp it is 40.9. `W` falls with `l`, so level 0 is the worst root |
+| How many trees | One per honest reveal, even if its block is then suppressed. Nothing else is unpredictable |
+| Lookahead of two heights | Whether a root has a faulty child depends on the seed before it, which the adversary may have chosen. Such a tree weighs `1 + W(5) + W(0) = 18.05`, slightly over 18. But the next height then has no honest reveal, so the mean per height is at most 9.03. The factor of 18 stays; halving it would save under one seat |
+| The cap | A seed at level 268 adds at most `41 * 2^-80`. The unused half of the factor pays for 2^100 such seeds a year |
+| Excluded replicas | A seat is faulty with `threshold / (1 - largest excluded share)`, at most 8/21, computed for each validator set. A fixed limit of 1/32 would change the draw and cost the reference network a seat |
+| A faulty proposer's other choices | The seed covers only the height and the reveal, which is verified alone with a subgroup check. Naming another proposer only selects the child without a reveal. Timestamps limit the heights per year |
+| The upgrade | Levels start at 0, so seeds until the first honest reveal after the switch have only version 1's protection |
+
+`seed_search_stays_within_the_bound_only_with_the_bias_level` searches 18 heights below 100 honest reveals, through
+the production blocks and draw, with a risk setting of one capture in two heights. Its 104,667 seeds held 10 captured
+committees against a bound of 50. With the tables of level 0 they held 498.
+
+## Any prefix
+
+With four sizes, losing a tenth of the machines moved most chunks from 71 to 153 seats. Permitting all lengths costs
+little, because their captures mostly coincide: 71 seats need 61 instead of 59, including the larger seed factor.
+
+The first plan gave each length the same binomial tail and lowered it until the exact union fit, which takes several
+passes. The tables instead take one pass over the number of missing seats, and give each the lowest quorum whose
+first captures use at most a fixed part of the unused risk. The sum then cannot exceed the bound.
+
+| Part of the unused risk | Risk used | Seats that get the witness with 0, 10, 20 and 25% of stake down (9 spares, calculated) |
+|---|---|---|
+| 1/8 | 99% | 66, 79, 101, 119 |
+| 1/16 | 92% | 66, 79, 100, 116 |
+| 1/32, kept | 70% | 67, 80, 99, 116 |
+| 1/64 | 45% | 67, 81, 100, 116 |
+| 1/32 at level 21 | 74% | 71, 86, 107, 126 |
+| 1/32 at level 268 | 94% | 124, 154, 201, 235 |
+
+The choice hardly matters at level 0, and 1/32 leaves more for the long tables of high levels. A table takes 0.3 ms at
+level 0 and 2.4 ms at level 268 in a debug build, once per level and process.
+
+The fault threshold is derived from `committee_sizes` rather than stored. A version-1 genesis has nothing else, so a
+field would have been a second mechanism.
+
+A constant of 9 spare seats means nothing where one validator holds 400. The root of the sum of squared seat counts is
+proportional to the standard deviation of the late seats. It gives 9 seats on the reference network and 5 members
+among 64 equal validators, which is what version 1's estimate chose there.
+
+Acknowledgements alone cannot say who is unreachable: a faulty proposer could leave out honest members, and the
+producer would then rely on faulty ones. So the producer also pings them. In the simulator, with 330 validators, a
+witness has 57 recipients, and 69 from eight blocks after a tenth loses power, none of them stopped. False records
+can still hold prefixes at about 171 seats, where version 1 went to 153.
+
+A quarter of stake that answers everything but never endorses cost 34 of 240 chunks among 48 validators, because the
+estimate from omissions decays and is learned again. Remembering who does not endorse would avoid that.
+
+One throttling test began to fail with the new message order: 3 of 12 chunks. The limit for direct sending counted
+the producer's copy to itself, so a witness over 64 kB took two slow hops, and overdue credits then kept every chunk
+above that size. The count is corrected. A shard whose overdue credits exceed what its links carry still gets only
+one chunk in five.
