@@ -1,8 +1,8 @@
 //! Blocks, chunks, shards, snapshots and checkpoints.
 
 use basalt_types::{
-    AccountId, Amount, BlockHeader, ChunkPointer, Commit, DeclineReason, Hash, Height, Round,
-    ShardId, ShardSummary, TransactionId, ValidatorId,
+    AccountId, Amount, BlockHeader, BlsSignature, ChunkPointer, Commit, DeclineReason, Hash,
+    Height, Round, ShardId, ShardSummary, TransactionId, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -51,6 +51,15 @@ pub struct IncludedChunkJson {
     pub outgoing_credit_count: u32,
     /// Size of the committee.
     pub seat_count: u16,
+    /// Number of those seats that must endorse the chunk.
+    pub quorum: u16,
+    /// The committee as `[validator, seat count]` pairs, in the order of the draw. Empty in a
+    /// version-1 block.
+    #[schema(value_type = Vec<Vec<u16>>)]
+    pub seats: Vec<(ValidatorId, u16)>,
+    /// The validators in the certificate, in the same order. Empty in a version-1 block.
+    #[schema(value_type = Vec<u16>)]
+    pub signers: Vec<ValidatorId>,
     /// Number of validators in the certificate. One validator may hold several seats.
     pub endorser_count: u32,
     /// Size of the witness according to its producer.
@@ -82,6 +91,15 @@ pub struct BlockResponse {
     /// Merkle root of the summaries of all shards.
     #[schema(value_type = schema::Hash)]
     pub shards_root: Hash,
+    /// The seed from which this height's committees are drawn. Null in a version-1 block.
+    #[schema(value_type = Option<schema::Hash>)]
+    pub seed: Option<Hash>,
+    /// Rises with each recent block that lacks `seed_reveal`. Quorums rise with it.
+    pub seed_bias_level: u16,
+    /// The base proposer's contribution to the seed of `height + 2`, in hexadecimal. Null if another
+    /// validator built the block.
+    #[schema(value_type = Option<String>)]
+    pub seed_reveal: Option<BlsSignature>,
     /// The included chunks, in shard order.
     pub chunks: Vec<IncludedChunkJson>,
     /// The shards without a chunk in this block.

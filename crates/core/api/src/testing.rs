@@ -7,7 +7,7 @@ use basalt_runtime::testing::{TestLedger, derive_consensus_key};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
     AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSignature, ChainSpec, Chunk,
-    Commit, FinalizedBlock, Hash, IncludedChunk, Round, SigningPayload, ValidatorId, Vote,
+    Commit, FinalizedBlock, Hash, IncludedChunk, Round, Seed, SigningPayload, ValidatorId, Vote,
     VoteKind,
 };
 
@@ -29,7 +29,8 @@ pub fn finalize_chunks<'a>(
         witness_bytes: 700,
         certified_after_ms: 250,
     });
-    let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
+    let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
+    let body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };
     let height = ledger.ledger().height();
     let header = BlockHeader {
         version: body.version,

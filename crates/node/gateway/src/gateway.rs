@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use basalt_api::StoredHistory;
+use basalt_chain::CommitteeRules;
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
-use basalt_types::{ChainSpec, Chunk, FinalizedBlock, Hash, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, Chunk, FinalizedBlock, Hash, Height, ShardId, ValidatorId};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -44,6 +45,7 @@ pub struct Gateway {
     pub(crate) validator: Option<ValidatorId>,
     pub(crate) region: String,
     pub(crate) chain: ChainView,
+    pub(crate) committee_rules: CommitteeRules,
     pub(crate) barrier: ReadBarrier,
     pub(crate) replicas: BTreeMap<ShardId, Arc<Replica>>,
     pub(crate) block_cache: BlockCache,
@@ -72,6 +74,7 @@ impl Gateway {
             indexer: Indexer::start(indexes, Arc::downgrade(&store))?,
             barrier: ReadBarrier::new(backend.clone()),
             chain: ChainView::default(),
+            committee_rules: CommitteeRules::new(&spec, spec.get_validator_set(Height(0)).clone()),
             block_cache: BlockCache::default(),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),

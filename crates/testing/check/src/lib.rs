@@ -3,7 +3,9 @@
 //! The crate shares no code with the node. It reads histories and the JSON API, and replays the
 //! chunks in its own ledger model. It verifies no hashes or signatures; `basalt audit` does.
 
+mod certificates;
 mod chain;
+mod committee;
 mod history;
 mod listing;
 mod network;

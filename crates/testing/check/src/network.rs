@@ -43,13 +43,20 @@ pub struct Node {
 
 #[derive(Deserialize)]
 pub struct Genesis {
+    pub version: u16,
+    pub parameters: Parameters,
     pub committee_sizes: Vec<CommitteeSize>,
     pub currencies: Vec<GenesisCurrency>,
     pub shards: Vec<AccountCount>,
     pub validators: Vec<Validator>,
 }
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Deserialize)]
+pub struct Parameters {
+    pub block_interval_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct CommitteeSize {
     pub seat_count: u32,
     pub quorum: u32,
@@ -65,6 +72,7 @@ pub struct GenesisCurrency {
 #[derive(Deserialize)]
 pub struct Validator {
     pub stake: u64,
+    pub shards: Vec<usize>,
 }
 
 pub struct Network {

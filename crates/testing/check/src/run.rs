@@ -98,6 +98,7 @@ fn check_chain(
     let first_height = if options.skip_earlier_blocks { *history_heights.start() } else { 1 };
     let chain = Chain::fetch(network, first_height..=head_height)?;
     chain.check_hashes(network.chain_id, history, report);
+    chain.check_seeds(network.chain_id, &network.genesis, report);
     chain.check_certificates(&network.genesis, report);
 
     let context = ReplayContext {

@@ -34,7 +34,7 @@ macro_rules! deserialize_from_text {
     )*};
 }
 
-deserialize_from_text!(Account, Currency, Decimal, Hash, PaymentId, TransactionId);
+deserialize_from_text!(Account, BlsSignature, Currency, Decimal, Hash, PaymentId, TransactionId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Account(pub u64);
@@ -85,6 +85,14 @@ impl fmt::Debug for Currency {
     }
 }
 
+pub struct BlsSignature(pub [u8; 48]);
+
+impl ParseText for BlsSignature {
+    fn parse_text(text: &str) -> Option<Self> {
+        const_hex::decode_to_array(text).ok().map(Self)
+    }
+}
+
 /// An amount or a nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Decimal(pub u64);
@@ -96,7 +104,7 @@ impl ParseText for Decimal {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Hash([u8; 32]);
+pub struct Hash(pub [u8; 32]);
 
 impl ParseText for Hash {
     fn parse_text(text: &str) -> Option<Self> {

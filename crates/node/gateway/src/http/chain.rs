@@ -7,10 +7,11 @@ use basalt_api::{
     BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse,
     Encoded, ErrorCode, HeadQuery, HeadResponse, IncludedChunkJson, routes, schema,
 };
-use basalt_types::{ChainSpec, FinalizedBlock, Height};
+use basalt_types::{BlockBody, ChainSpec, FinalizedBlock, Height, IncludedChunk};
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query, resolve_wait_timeout};
+use crate::Gateway;
 use crate::concurrency::report_internal_error;
 
 /// Get the genesis, whose hash is the chain id
@@ -108,14 +109,23 @@ pub(super) async fn get_block(
     format: Format,
 ) -> ApiResult<Response> {
     let finalized = gateway.load_block(height).await?;
-    Ok(format.build_response(finalized, |finalized| describe_block(&gateway.spec, &finalized)))
+    Ok(format.build_response(finalized, |finalized| describe_block(&gateway, &finalized)))
 }
 
-fn describe_block(
-    spec: &ChainSpec,
-    FinalizedBlock { block, commit }: &FinalizedBlock,
-) -> BlockResponse {
-    let chunks = block.body.chunks.iter().map(|chunk| IncludedChunkJson {
+fn describe_certified_chunk(
+    gateway: &Gateway,
+    body: &BlockBody,
+    chunk: &IncludedChunk,
+) -> IncludedChunkJson {
+    let rules = &gateway.committee_rules;
+    let table = rules.get_quorum_table(body.version, body.seed.map_or(0, |seed| seed.bias_level));
+    let committee = body.seed.and_then(|seed| {
+        rules.find_committee(body.version, seed, chunk.header.shard, chunk.seat_count)
+    });
+    let members = committee.iter().flat_map(|committee| &committee.members);
+    let signers =
+        committee.iter().flat_map(|committee| committee.iter_signers(&chunk.endorsements.signers));
+    IncludedChunkJson {
         shard: chunk.header.shard,
         hash: chunk.header.compute_hash(),
         state_root: chunk.header.state_root,
@@ -123,10 +133,21 @@ fn describe_block(
         transaction_count: chunk.header.transaction_count,
         outgoing_credit_count: chunk.header.credit_counts.iter().copied().map(u32::from).sum(),
         seat_count: chunk.seat_count,
+        quorum: table.round_up_size(chunk.seat_count).quorum,
+        seats: members.map(|member| (member.validator, member.seat_count)).collect(),
+        signers: signers.map(|member| member.validator).collect(),
         endorser_count: chunk.endorsements.signers.iter().count() as u32,
         witness_bytes: chunk.witness_bytes,
         certified_after_ms: chunk.certified_after_ms,
-    });
+    }
+}
+
+fn describe_block(
+    gateway: &Gateway,
+    FinalizedBlock { block, commit }: &FinalizedBlock,
+) -> BlockResponse {
+    let chunks =
+        block.body.chunks.iter().map(|chunk| describe_certified_chunk(gateway, &block.body, chunk));
     BlockResponse {
         height: block.header.height,
         hash: block.header.compute_hash(),
@@ -135,8 +156,12 @@ fn describe_block(
         proposer: block.header.proposer,
         round: commit.round,
         shards_root: block.header.shards_root,
+        seed: block.body.seed.map(|seed| seed.hash),
+        seed_bias_level: block.body.seed.map_or(0, |seed| seed.bias_level),
+        seed_reveal: block.body.seed_reveal,
         chunks: chunks.collect(),
-        omitted_shards: spec
+        omitted_shards: gateway
+            .spec
             .iter_shards()
             .filter(|&shard| block.body.find_chunk(shard).is_none())
             .collect(),

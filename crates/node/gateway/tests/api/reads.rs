@@ -134,6 +134,11 @@ async fn describes_included_and_omitted_chunks() {
     let node = cluster.add_node(None, &[]);
 
     let block: BlockResponse = cluster.get_json(node, "/v1/blocks/2").await.unwrap();
+    let included = &block.chunks[0];
+    let (members, seat_counts): (Vec<_>, Vec<u16>) = included.seats.iter().copied().unzip();
+    assert_eq!((block.seed, block.seed_bias_level), (Some(block.parent_hash), 0));
+    assert_eq!((seat_counts.iter().sum(), included.quorum), (included.seat_count, 3));
+    assert_eq!(included.signers, members[..members.len().min(3)]);
     assert_eq!((block.omitted_shards, block.chunks[0].transaction_count), (vec![ShardId(1)], 1));
     let range: BlockRangeResponse = cluster.get_json(node, "/v1/blocks?limit=2").await.unwrap();
     let counts = range.blocks.into_iter().map(|block| (block.height.0, block.transaction_counts));

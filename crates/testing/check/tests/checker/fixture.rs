@@ -6,6 +6,8 @@ use std::{fs, path::Path, sync::Arc};
 
 use axum::{Json, Router, http::Uri};
 use basalt_check::{CheckError, CheckOptions, Partition, Promise, Report, run_check};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 pub const HEAD_HEIGHT: u64 = 20;
@@ -34,6 +36,23 @@ pub fn build_batches(amount: u64) -> Value {
     json!([{ "source_shard": 0, "debit_height": 2, "credits": [credit] }])
 }
 
+fn hash_seed_input(fields: &[&[u8]]) -> [u8; 32] {
+    blake3::Hasher::new().update(&[13]).update(&fields.concat()).finalize().into()
+}
+
+/// The chain id and every seed reveal consist of zeros.
+fn derive_seed(height: u64) -> [u8; 32] {
+    match height {
+        ..=2 => hash_seed_input(&[&[0; 32], &height.to_le_bytes()]),
+        _ => hash_seed_input(&[
+            &derive_seed(height - 1),
+            &(height - 2).to_le_bytes(),
+            &[1],
+            &[0; 48],
+        ]),
+    }
+}
+
 pub struct Fixture {
     pub genesis: Value,
     pub options: CheckOptions,
@@ -51,22 +70,26 @@ impl Fixture {
             let chunks = [0, 1].map(|shard| {
                 responses[format!("/v1/shards/{shard}/chunks/{height}")] =
                     json!({ "hash": hash, "applied_batches": [], "transactions": [] });
-                json!({ "shard": shard, "hash": hash, "account_count": 2, "transaction_count": 0,
-                        "seat_count": 90, "endorser_count": 20 })
+                json!({ "shard": shard, "hash": hash, "account_count": 2, "transaction_count": 0 })
             });
             responses[format!("/v1/blocks/{height}")] = json!({
                 "height": height, "hash": hash, "parent_hash": format_hash(height - 1),
-                "chunks": chunks,
+                "seed": const_hex::encode(derive_seed(height)), "seed_bias_level": 0,
+                "seed_reveal": const_hex::encode([0; 48]), "chunks": chunks,
             });
         }
         let genesis = json!({
-            "committee_sizes": [{ "seat_count": 90, "quorum": 61 }],
+            "version": 2, "parameters": { "block_interval_ms": 1000 },
+            "committee_sizes": [{ "seat_count": 180, "quorum": 121 }],
             "currencies": [{ "code": "USD", "supply": "9000000000", "treasury": "BP89-3" }],
             "shards": [{ "account_count": 2 }, { "account_count": 2 }],
-            "validators": vec![json!({ "stake": 1 }); 30],
+            "validators": vec![json!({ "stake": 1, "shards": [] }); 30],
         });
         let options = CheckOptions { complete_for: Some(Partition::ALL), ..Default::default() };
         let mut fixture = Self { genesis, options, responses, records: Vec::new() };
+        for (height, shard) in (1..=HEAD_HEIGHT).flat_map(|height| [(height, 0), (height, 1)]) {
+            fixture.set_certificate(height, shard, [180, 121], usize::MAX);
+        }
         fixture.set_transaction(2, build_transaction(1, 0, 5));
         fixture.get_chunk(1, 3)["applied_batches"] = build_batches(5);
         fixture.add_head(Some(1), 1);
@@ -84,6 +107,29 @@ impl Fixture {
 
     pub fn get_chunk(&mut self, shard: u64, height: u64) -> &mut Value {
         &mut self.responses[format!("/v1/shards/{shard}/chunks/{height}")]
+    }
+
+    /// Draws a committee from the 30 equal validators. Its first `signer_count` members sign.
+    pub fn set_certificate(
+        &mut self,
+        height: u64,
+        shard: u8,
+        [seat_count, quorum]: [u16; 2],
+        signer_count: usize,
+    ) {
+        let mut stream =
+            ChaCha8Rng::from_seed(hash_seed_input(&[&derive_seed(height), &[3, shard]]));
+        let (mut members, mut held_seats) = (Vec::new(), [0; 30]);
+        while let free_seats @ 1.. = seat_count - held_seats.iter().sum::<u16>() {
+            let validator = ((u128::from(stream.next_u64()) * 30) >> 64) as usize;
+            let held = &mut held_seats[validator];
+            members.extend((*held == 0).then_some(validator));
+            *held += if seat_count > 4096 { free_seats.min(666 - *held) } else { 1 };
+        }
+        let chunk = &mut self.get_block(height)["chunks"][usize::from(shard)];
+        (chunk["seat_count"], chunk["quorum"]) = (json!(seat_count), json!(quorum));
+        chunk["seats"] = members.iter().map(|&id| json!([id, held_seats[id]])).collect();
+        chunk["signers"] = members.into_iter().take(signer_count).collect();
     }
 
     pub fn get_submission_result(&mut self) -> &mut Value {

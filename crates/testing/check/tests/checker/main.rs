@@ -39,23 +39,48 @@ fn requires_one_chain() {
 
 #[test]
 fn requires_over_a_third_of_stake_in_a_committee_without_replacement() {
-    for (endorser_count, expected) in [(10, &[P2][..]), (11, &[])] {
+    for (quorum, signer_count, expected) in
+        [(6667, 10, &[P2][..]), (6660, 10, &[P2]), (6667, 11, &[])]
+    {
         assert_violations(expected, |fixture| {
-            let sizes = fixture.genesis["committee_sizes"].as_array_mut().unwrap();
-            sizes.push(json!({ "seat_count": 9000, "quorum": 6667 }));
-            let chunk = &mut fixture.get_block(4)["chunks"][1];
-            (chunk["seat_count"], chunk["endorser_count"]) = (json!(9000), json!(endorser_count));
+            fixture.set_certificate(4, 1, [9000, quorum], signer_count)
         });
     }
 }
 
 #[test]
-fn requires_a_quorum() {
-    assert_violations(&[P2], |fixture| fixture.genesis["committee_sizes"][0]["quorum"] = json!(60));
-    assert_violations(&[P2], |fixture| fixture.get_block(4)["chunks"][1]["seat_count"] = json!(12));
+fn requires_a_safe_quorum_above_two_thirds() {
+    for (size, signer_count, expected) in [
+        ([240, 161], 30, NONE),
+        ([240, 160], 30, &[P2]),
+        ([240, 161], 12, &[P2]),
+        ([32, 32], 30, NONE),
+        ([31, 31], 30, &[P2]),
+        ([12, 9], 30, &[P2]),
+    ] {
+        assert_violations(expected, |fixture| fixture.set_certificate(4, 1, size, signer_count));
+    }
+}
+
+#[test]
+fn requires_the_seats_and_bias_level_that_follow_from_the_seeds() {
     assert_violations(&[P2], |fixture| {
-        fixture.get_block(4)["chunks"][1]["endorser_count"] = json!(5)
+        fixture.get_block(4)["chunks"][1]["seats"][0][1] = json!(99)
     });
+    assert_violations(&[P2], |fixture| fixture.get_block(4)["seed_bias_level"] = json!(1));
+    assert_violations(&[P2], |fixture| fixture.get_block(4)["seed_reveal"] = Value::Null);
+    assert_violations(&[P2], |fixture| fixture.get_block(4)["seed"] = Value::Null);
+}
+
+#[test]
+fn requires_a_size_of_the_genesis_in_a_version_1_block() {
+    for (size, expected) in [([180, 121], NONE), ([183, 123], &[P2])] {
+        assert_violations(expected, |fixture| {
+            fixture.genesis["version"] = json!(1);
+            fixture.get_block(1)["seed"] = Value::Null;
+            fixture.set_certificate(1, 0, size, 0);
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,131 @@
+//! The draw of seeds and committees, and the probability that faulty validators capture one.
+
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+
+use crate::network::{CommitteeSize, Genesis};
+use crate::values::Hash;
+
+/// In a larger committee, a seat stands for `1 / TOTAL_STAKE_SEATS` of the stake.
+const MAX_INDEPENDENT_SEATS: u32 = 4096;
+const TOTAL_STAKE_SEATS: u32 = 20_000;
+const SEED_DOMAIN: u8 = 13;
+const COMMITTEE_PURPOSE: u8 = 3;
+/// A fault threshold is a multiple of one part in this many.
+const SHARE_DENOMINATOR: u32 = 3_000_000;
+/// Ends the draw of a size that the validators cannot fill.
+const MAX_DRAW_COUNT: usize = 1_000_000;
+/// The bound, with a margin for rounding errors.
+pub const MAX_YEARLY_RISK: f64 = 1.000_000_001e-6;
+
+pub fn hash_seed_input(fields: &[&[u8]]) -> Hash {
+    Hash(blake3::hash(&[&[SEED_DOMAIN], &fields.concat()[..]].concat()).into())
+}
+
+impl Genesis {
+    fn sum_stake(&self) -> u128 {
+        self.validators.iter().map(|validator| u128::from(validator.stake)).sum()
+    }
+
+    /// Returns the stake of the replicas of `shard`, or 0 if it is so high that they are drawn too.
+    fn sum_excluded_stake(&self, shard: usize) -> u128 {
+        let replicas = self.validators.iter().filter(|validator| validator.shards.contains(&shard));
+        let stake = replicas.map(|validator| u128::from(validator.stake)).sum();
+        if 8 * stake <= self.sum_stake() { stake } else { 0 }
+    }
+
+    /// Returns each member with its number of seats, in the order of the draw.
+    pub fn draw_seats(&self, seed: Hash, shard: usize, seat_count: u32) -> Vec<(u16, u16)> {
+        let (total_stake, excludes_replicas) =
+            (self.sum_stake(), self.sum_excluded_stake(shard) > 0);
+        let stake_ends = Vec::from_iter(self.validators.iter().scan(0, |sum, validator| {
+            *sum += u128::from(validator.stake);
+            Some(*sum)
+        }));
+        // A varint; shard ids are below 1,024.
+        let shard_bytes = if shard < 128 {
+            vec![shard as u8]
+        } else {
+            vec![shard as u8 | 0x80, (shard >> 7) as u8]
+        };
+        let mut stream = ChaCha8Rng::from_seed(
+            hash_seed_input(&[&seed.0, &[COMMITTEE_PURPOSE], &shard_bytes]).0,
+        );
+        let (mut seats, mut free_seats) = (Vec::<(u16, u16)>::new(), seat_count as u16);
+        for _ in 0..MAX_DRAW_COUNT {
+            let position = (u128::from(stream.next_u64()) * total_stake) >> 64;
+            let index = stake_ends.partition_point(|&end| end <= position);
+            let Some(validator) = self.validators.get(index).filter(|_| free_seats > 0) else {
+                break;
+            };
+            let member = seats.iter_mut().find(|(id, _)| usize::from(*id) == index);
+            let stake_seats =
+                u128::from(validator.stake) * u128::from(TOTAL_STAKE_SEATS) / total_stake;
+            let added_seats = match member {
+                _ if excludes_replicas && validator.shards.contains(&shard) => 0,
+                _ if seat_count <= MAX_INDEPENDENT_SEATS => 1,
+                Some(_) => 0,
+                None => free_seats.min(stake_seats as u16),
+            };
+            match member {
+                Some((_, held_seats)) => *held_seats += added_seats,
+                None => seats.extend((added_seats > 0).then_some((index as u16, added_seats))),
+            }
+            free_seats -= added_seats;
+        }
+        seats
+    }
+
+    /// Returns the probability that `faulty_share` captures any of the ascending `sizes` within a
+    /// year, at bias level 0 and under the assumptions of protocol `version`.
+    pub fn compute_yearly_risk(
+        &self,
+        sizes: &[CommitteeSize],
+        faulty_share: u32,
+        version: u16,
+    ) -> f64 {
+        let excluded_stake =
+            (0..self.shards.len()).map(|shard| self.sum_excluded_stake(shard)).max();
+        let eligible_share = 1.0 - excluded_stake.unwrap_or(0) as f64 / self.sum_stake() as f64;
+        let probability = (f64::from(faulty_share) / eligible_share) / f64::from(SHARE_DENOMINATOR);
+        // Element `k` is the probability of `k` faulty seats without an earlier capture.
+        let (mut distribution, mut drawn_count, mut risk) = (vec![1.0], 0, 0.0);
+        for &CommitteeSize { seat_count, quorum } in sizes {
+            if seat_count > MAX_INDEPENDENT_SEATS {
+                risk += f64::from(faulty_share / (SHARE_DENOMINATOR / TOTAL_STAKE_SEATS) >= quorum);
+                continue;
+            }
+            for _ in std::mem::replace(&mut drawn_count, seat_count)..seat_count {
+                let pairs =
+                    distribution.iter().chain(&[0.0]).zip([0.0].iter().chain(&distribution));
+                distribution = pairs
+                    .map(|(same, fewer)| same * (1.0 - probability) + fewer * probability)
+                    .collect();
+            }
+            risk += distribution.iter().skip(quorum as usize).sum::<f64>();
+            distribution.truncate(quorum as usize);
+        }
+        let weighted_days = if version == 1 { 4.0 * 365.0 } else { 18.0 * 365.25 };
+        risk * weighted_days * 86_400_000.0 / f64::from(self.parameters.block_interval_ms)
+            * self.shards.len() as f64
+    }
+
+    /// Returns the largest faulty share, up to a third, at which the risks of `committee_sizes`
+    /// add up to at most the bound.
+    pub fn compute_fault_threshold(&self) -> u32 {
+        let (mut tolerated, mut excessive) = (0, SHARE_DENOMINATOR / 3 + 1);
+        while tolerated + 1 < excessive {
+            let share = u32::midpoint(tolerated, excessive);
+            let risks = self
+                .committee_sizes
+                .iter()
+                .map(|&size| self.compute_yearly_risk(&[size], share, self.version));
+            if risks.sum::<f64>() <= MAX_YEARLY_RISK {
+                tolerated = share;
+            } else {
+                excessive = share;
+            }
+        }
+        tolerated
+    }
+}
