@@ -14,6 +14,8 @@ mod peer;
 mod recovery;
 mod replica;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 pub use chunk::{
     Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,

@@ -1,0 +1,6 @@
+//! Tables of inputs and expected outputs for single components.
+
+mod consensus;
+mod endorser;
+mod fixture;
+mod producer;
