@@ -54,6 +54,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::CandidateRequest { block_hash },
         HeightMessage::Candidate(block),
         HeightMessage::ProposalRequest { round: Round(1) },
+        HeightMessage::CertificateNotice { shard, witness_bytes: 1000 },
     ]
 }
 

@@ -1,8 +1,8 @@
 //! Which validators are often late.
 //!
 //! The chain restores a validator's duties after one timely acknowledgement, so a validator that
-//! is late only at times keeps them. This local record has a longer memory. It affects only which
-//! parts a producer sends first and how it plans its chunks.
+//! is late only at times keeps them. This local record has a longer memory. It affects only how
+//! a producer plans its chunks, because faulty proposers can put any validator into it.
 
 use basalt_types::{Acknowledgements, ChainSpec, ValidatorId};
 

@@ -68,6 +68,11 @@ fn compute_window(lead_time: f64) -> f64 {
     lead_time + 1.0 - FIXED_TIME
 }
 
+/// Returns the share of that window which a certificate at `certificate_time` has used.
+pub(super) fn compute_utilization(lead_time: f64, certificate_time: f64) -> f64 {
+    (lead_time + certificate_time - FIXED_TIME).max(f64::EPSILON) / compute_window(lead_time)
+}
+
 impl Budget {
     pub fn new(max_bytes: usize) -> Self {
         let max_bytes = max_bytes as f64;
@@ -130,6 +135,10 @@ impl Budget {
         self.set_byte_count(byte_count.min(self.compute_retry_limit()));
     }
 
+    pub fn raise_to(&mut self, min_bytes: f64) {
+        self.set_byte_count(self.byte_count.max(min_bytes));
+    }
+
     pub fn scale(&mut self, factor: f64) {
         self.set_byte_count(factor * self.byte_count);
     }
@@ -160,8 +169,8 @@ impl Budget {
     }
 
     fn compute_from_times(&self, feedback: &Feedback) -> f64 {
-        let used_time = (feedback.lead_time + feedback.slow_time - FIXED_TIME).max(f64::EPSILON);
-        let headroom = TARGET_UTILIZATION * compute_window(feedback.lead_time) / used_time;
+        let headroom =
+            TARGET_UTILIZATION / compute_utilization(feedback.lead_time, feedback.slow_time);
         let proven_bytes =
             self.last_witness_bytes.max(feedback.load.median_bytes).max(MIN_PROVEN_BYTES);
         let max_bytes =

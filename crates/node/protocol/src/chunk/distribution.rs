@@ -63,13 +63,7 @@ impl Distribution {
             + CONFIRMATION_MS_PER_MEGABYTE * (manifest.layout.witness_bytes >> 20);
         let relays = duties.get_relays(manifest.shard, parts.len());
         let mut unsent_indexes = Vec::from_iter((0..parts.len()).rev());
-        unsent_indexes.sort_by_key(|&index| {
-            let relay = relays[index];
-            Reverse((
-                context.chain.acknowledgement_history.is_unreliable(relay),
-                context.get_latency_class(relay),
-            ))
-        });
+        unsent_indexes.sort_by_key(|&index| Reverse(context.get_latency_class(relays[index])));
         let mut distribution = Self {
             relays,
             parts,

@@ -3,6 +3,7 @@
 mod acknowledgement_history;
 mod aggregator;
 mod budget;
+mod budget_floor;
 mod coding;
 mod distribution;
 mod endorser;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use basalt_types::{Block, Height, ShardId};
 
 use super::budget::{Budget, Feedback};
+use super::budget_floor::BudgetFloor;
 use super::network_load::NetworkLoad;
 use super::recipients::{choose_recipients, list_unreachable, ping_missing_validators};
 use super::redundancy::{Redundancy, RedundancyEstimator, count_omissions};
@@ -48,6 +49,7 @@ pub(crate) struct Planner {
     shard: ShardId,
     timeout_ms: f64,
     budget: Budget,
+    floor: BudgetFloor,
     schedule: Schedule,
     estimator: RedundancyEstimator,
     redundancy: Redundancy,
@@ -63,6 +65,7 @@ impl Planner {
             shard,
             timeout_ms: chain.spec.parameters().endorsement_timeout_ms.into(),
             budget: Budget::new(chain.config.max_chunk_bytes),
+            floor: BudgetFloor::default(),
             schedule: Schedule::default(),
             redundancy: estimator.choose_redundancy(chain),
             estimator,
@@ -104,9 +107,18 @@ impl Planner {
         }
     }
 
+    /// Takes note of the producer's claim, `elapsed` into the height, that its chunk is certified.
+    /// A false claim raises the budget no further than false times in a block could.
+    pub fn observe_certificate(&mut self, witness_bytes: u32, elapsed: Duration) {
+        let witness_bytes = self.byte_budget().min(witness_bytes as usize);
+        let time = elapsed.as_millis() as f64 / self.timeout_ms;
+        self.floor.record_certificate(witness_bytes as f64, self.schedule.lead_time, time);
+    }
+
     /// Takes note of `block`, which has just become the head.
     pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
         self.check_reachability(context);
+        self.floor.finish_height(context.timers.now(), context.chain.get_endorsement_deadline());
         // The first blocks and the empty block that ends a halt say nothing about capacity.
         if block.header.height <= LAST_STARTUP_HEIGHT
             || (block.body.chunks.is_empty() && block.body.acknowledgements.is_none())
@@ -132,6 +144,7 @@ impl Planner {
                 (self.count_copies(context, old) / self.count_copies(context, new)).min(1.0),
             );
         }
+        self.budget.raise_to(self.floor.byte_count());
     }
 
     /// Pings one height before this node's turn, so that the pings can time out, and again at its

@@ -38,6 +38,8 @@ pub(crate) struct Producer {
     pub distribution: Option<Distribution>,
     /// The body and the receipts. They wait so that they do not compete with witness parts.
     results: Vec<(Vec<ValidatorId>, Message)>,
+    /// What the replicas are told once the chunk is certified.
+    certificate_notice: Option<HeightMessage>,
 }
 
 impl Producer {
@@ -50,7 +52,19 @@ impl Producer {
             prepared: None,
             distribution: None,
             results: Vec::new(),
+            certificate_notice: None,
         }
+    }
+
+    /// Tells the replicas, once, that the chunk is certified, and sends its results.
+    pub fn report_certificate(&mut self, context: &mut Context) {
+        if let Some(notice) = self.certificate_notice.take() {
+            context.send_at_height(
+                context.chain.head.validators().get_replicas(self.shard).to_vec(),
+                notice,
+            );
+        }
+        self.send_results(context);
     }
 
     /// Sends the body to the replicas and the receipts to their destinations, once.
@@ -175,6 +189,7 @@ impl Producer {
             height, shard, seat_count, layout: PartLayout { witness_bytes, .. }, ..
         } = parts[0].manifest;
         self.omission_cause = None;
+        self.certificate_notice = Some(HeightMessage::CertificateNotice { shard, witness_bytes });
         self.distribution =
             Some(Distribution::start(context, parts, replica.planner.get_plan(context)));
         let header = Box::new(built.chunk.header.clone());

@@ -21,15 +21,14 @@ const AVAILABLE_PROPOSER_COUNT: usize = 2;
 const SLOW_MARGIN_MS: u32 = 300;
 /// Replaces that margin while seed reveals are scarce.
 const SILENT_MARGIN_MS: u32 = 1000;
-/// Among the recent blocks.
-const MAX_MISSING_REVEALS: usize = 9;
+/// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
+const MAX_SPARE_BIAS_LEVEL: u16 = 40;
 const CHECK_INTERVAL_MS: u32 = 50;
 
 /// Returns whether a running proposer may be skipped. Each missing seed reveal enlarges the
 /// committees, which in an overloaded network would make further proposers slow.
 pub(crate) fn can_spare_reveal(chain: &HeightContext) -> bool {
-    let bodies = chain.recent_blocks.iter().map(|recent| &recent.finalized.block.body);
-    bodies.filter(|body| body.seed_reveal.is_none()).count() < MAX_MISSING_REVEALS
+    chain.head.following_duties().get_seed().bias_level < MAX_SPARE_BIAS_LEVEL
 }
 
 fn list_proposers(duties: &Duties, first_round: Round) -> Vec<ValidatorId> {

@@ -196,6 +196,15 @@ impl Node {
                     aggregator.handle_endorsement(from, chunk_hash, share);
                 }
             }
+            HeightMessage::CertificateNotice { shard, witness_bytes } => {
+                if let Some(replica) = self.replicas.get_mut(&shard)
+                    && from == context.chain.head.duties().get_chunk_producer(shard)
+                {
+                    replica
+                        .planner
+                        .observe_certificate(witness_bytes, context.get_time_since_height_start());
+                }
+            }
             HeightMessage::CertifiedChunk(chunk) => {
                 current.assembler.handle_chunk(context, from, *chunk)
             }

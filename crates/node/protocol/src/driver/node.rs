@@ -286,7 +286,7 @@ impl Node {
         if context.chain.height() >= self.recovery.first_chunk_height {
             for (shard, producer) in &mut current.producers {
                 if current.aggregators[shard].is_certified() {
-                    producer.send_results(context);
+                    producer.report_certificate(context);
                 }
                 producer.poll(
                     context,

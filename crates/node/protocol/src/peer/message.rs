@@ -83,6 +83,8 @@ pub enum HeightMessage {
     Candidate(Arc<Block>),
     /// Voter to block proposer, if no relay has delivered its proposal.
     ProposalRequest { round: Round },
+    /// Chunk producer to replicas: it holds a certificate for its chunk.
+    CertificateNotice { shard: ShardId, witness_bytes: u32 },
 }
 
 /// A request for stored data. A node that lacks the data does not answer.

@@ -113,6 +113,22 @@ fn false_absences_end_with_the_next_honest_block() -> TestResult {
 }
 
 #[test]
+fn empty_blocks_do_not_shrink_honest_chunks() -> TestResult {
+    let mut scenario = build_scenario(12, 4, 33, &[Behavior::OmitChunks]);
+    (scenario.account_count, scenario.region_count) = (20_000, 1);
+    (scenario.workload.requests_per_second, scenario.workload.max_batch_length) = (10, 80);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 10)?;
+    for _ in 0..40 {
+        finalize_blocks(&mut simulation, 1)?;
+        // From the blocks alone, the budget would fall to its minimum of 32,000 bytes.
+        let byte_budget = simulation.get_status(PeerId(11)).unwrap().shards[0].byte_budget;
+        assert!(byte_budget > 48_000, "byte_budget {byte_budget}");
+    }
+    Ok(())
+}
+
+#[test]
 fn early_empty_blocks_do_not_move_the_schedule() -> TestResult {
     const HONEST_NODE: PeerId = PeerId(11);
     for region_count in [1, 4] {
