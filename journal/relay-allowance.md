@@ -23,6 +23,11 @@ With 21 of 64 validators faulty and 4 idle shards, over 30 blocks, every honest 
 | Padded hints, with all recovery parts | 42 | 38.3 MB | 0.58 GB |
 | A different layout for each relay | 46 | 14.4 MB | 0.39 GB |
 
+Since that run, members also reject surplus hints and ban their producer.
+
+A simulated shard of 4 validators that went from idle to 5,800 scattered transfers a second had witnesses of 0.15,
+0.84, 2.12, 2.82 and 2.97 MB in consecutive blocks, all through relays.
+
 The price is a ramp: an idle shard of the reference network starts at 430 kB and can pass 2.7 MB in its third chunk.
 The slack that permits this also lets a faulty producer of a busy shard cause about ten times an honest turn's
 traffic (calculated for 25,000 transfers/s).

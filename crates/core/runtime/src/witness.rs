@@ -3,7 +3,7 @@
 //! A witness holds the producer's choices, the touched leaves and proofs, and nothing that follows
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
 //! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness,
-//! apart from an optional prefix of signature hints, which cannot change the verdict.
+//! apart from an optional prefix of signature hints, whose values cannot change the verdict.
 
 use std::{convert::identity, io};
 
@@ -43,6 +43,8 @@ pub enum WitnessError {
     Version { version: u8 },
     #[error("inbox index {index} is out of order or not below batch_count {batch_count}")]
     InboxIndex { index: u32, batch_count: usize },
+    #[error("hint_count {hint_count} exceeds transaction_count {transaction_count}")]
+    SurplusHints { hint_count: usize, transaction_count: u32 },
     #[error(transparent)]
     Batch(#[from] BatchError),
     #[error("invalid state proof: {0}")]
@@ -190,6 +192,9 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
     let incoming = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
     let Varint(transaction_count) = reader.read()?;
+    if hints.len() > transaction_count as usize {
+        return Err(WitnessError::SurplusHints { hint_count: hints.len(), transaction_count });
+    }
     let transactions: Vec<SignedTransaction> =
         reader.read_list(transaction_count as usize, identity)?;
 

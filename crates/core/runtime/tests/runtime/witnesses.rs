@@ -109,6 +109,19 @@ fn signature_hints_never_change_the_verdict() {
 }
 
 #[test]
+fn rejects_more_hints_than_transactions() {
+    let fixture = TestLedger::default();
+    let transfer = fixture.sign_transfer(AccountId(0), AccountId(1), 1, 0);
+    let built = fixture.build_chunk(ShardId(0), &[transfer], usize::MAX);
+    let error = WitnessError::SurplusHints { hint_count: 2, transaction_count: 1 };
+    for (hint_count, expected) in [(1, Ok(built.chunk)), (2, Err(error))] {
+        let hints = vec![0; 64 * usize::from(hint_count)];
+        let witness = [&[0xff, hint_count], &hints[..], &built.witness].concat();
+        assert_eq!(validate_witness(&fixture.context, &witness), expected);
+    }
+}
+
+#[test]
 fn binds_the_height_and_the_parent_block() {
     let mut fixture = TestLedger::default();
     let witness = fixture.build_chunk(ShardId(0), &[], 0).witness;
