@@ -103,7 +103,9 @@ fn shard_that_turns_hot_grows_past_its_base_allowance_without_an_omission() -> T
             .submit_transaction(replica, build_transfer(&simulation, accounts, index / 1000, 1));
     }
     let chunks = list_chunks(finalize_blocks(&mut simulation, 4)?, ShardId(0));
-    let sizes = Vec::from_iter(chunks.iter().map(|chunk| chunk.witness_bytes));
+    // The first chunk may be built before any transfer is admitted.
+    let loaded = chunks.iter().skip_while(|chunk| chunk.header.transaction_count == 0);
+    let sizes = Vec::from_iter(loaded.map(|chunk| chunk.witness_bytes));
     println!("witness_bytes {sizes:?}");
     let transaction_count: u32 = chunks.iter().map(|chunk| chunk.header.transaction_count).sum();
     assert_eq!((chunks.len(), u64::from(transaction_count)), (4, TRANSFER_COUNT));
