@@ -30,6 +30,8 @@ pub(crate) struct Limits {
     pub chunk_encodings: Limit,
     /// Chunks that are fetched from peers to verify their claims.
     pub remote_chunks: Limit,
+    /// Requests that collect a page of up to 500 KB: statements and block ranges.
+    pub listings: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
@@ -52,6 +54,7 @@ impl Limits {
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
             chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
             remote_chunks: Limit::new("chunks from peers", 32, DOWNLOAD_QUEUE_TIMEOUT),
+            listings: Limit::new("concurrent listings", 512, DOWNLOAD_QUEUE_TIMEOUT),
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),

@@ -159,7 +159,7 @@ async fn new_event_stream_evicts_the_least_recently_read_one() {
     let server = Server::start(1000).await;
     let mut streams = Vec::new();
     for _ in 0..513 {
-        streams.push(server.start_download("/v1/events?shard=0").await);
+        streams.push(server.start_download("/v1/events?shard=0&min_height=1").await);
     }
     assert_eq!(server.count_evictions("streams"), 1);
     let response = read_until_closed(&mut streams[0]).await;
