@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_protocol::{
-    HeadReply, HeightMessage, Manifest, Message, PartLayout, Proposal, Request, SignedVote,
-    VotingState, WitnessPart, decode_witness, encode_witness,
+    HeadReply, HeightMessage, Manifest, Message, PartLayout, Proposal, Request, SafetyMessage,
+    SignedVote, VotingState, WitnessPart, decode_witness, encode_witness,
 };
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
@@ -100,6 +100,8 @@ pub fn build_message_seeds() -> Seeds {
         Message::HeadQuery { nonce: 1 },
         Message::HeadReply(reply),
         Message::Head(height),
+        Message::Safety(SafetyMessage::Head(block.to_finalized_header().into())),
+        Message::Safety(SafetyMessage::LatestVote(signed)),
         Message::Ping { nonce: 1 },
         Message::Pong { nonce: 1, unix_ms: 2000, can_propose: true },
         Message::Blocks(vec![block.clone()]),

@@ -24,6 +24,7 @@ pub enum HashDomain {
     BlockHeaderV1 = 9,
     /// From version 2 on, so that a version-1 client rejects the commit of a newer header.
     BlockHeader = 32,
+    Objection = 33,
     BlockBody = 10,
     ChainState = 11,
     SigningPayload = 12,

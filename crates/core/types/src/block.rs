@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, Hash, HashDomain, Height,
-    ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet,
+    ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -155,6 +155,15 @@ impl BorshDeserialize for Block {
 pub struct Commit {
     pub round: Round,
     pub precommits: AggregateSignature,
+}
+
+impl Commit {
+    /// Returns the precommits as a certificate for the block with `header`.
+    pub fn to_certificate(&self, header: &BlockHeader) -> VoteCertificate {
+        let kind = VoteKind::Precommit(header.compute_hash());
+        let vote = Vote { height: header.height, round: self.round, kind };
+        VoteCertificate { vote, aggregate: self.precommits.clone() }
+    }
 }
 
 /// A block header with its proof of finality.

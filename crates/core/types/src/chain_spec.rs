@@ -6,7 +6,7 @@ use crate::bls::{AggregateClaim, BlsScheme, ValidatorScheme};
 use crate::{
     AccountId, AggregateSignature, BlockHeader, CertificateError, Commit, CurrencyId, Genesis,
     GenesisError, Hash, Height, Parameters, ShardId, SigningPayload, ValidatorId, ValidatorSet,
-    Vote, VoteCertificate, VoteKind,
+    VoteCertificate,
 };
 
 /// The immutable description of a chain, shared by all components.
@@ -125,8 +125,6 @@ impl ChainSpec {
         header: &BlockHeader,
         commit: &Commit,
     ) -> Result<(), CertificateError> {
-        let kind = VoteKind::Precommit(header.compute_hash());
-        let vote = Vote { height: header.height, round: commit.round, kind };
-        self.verify_certificate(&VoteCertificate { vote, aggregate: commit.precommits.clone() })
+        self.verify_certificate(&commit.to_certificate(header))
     }
 }

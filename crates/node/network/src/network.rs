@@ -165,6 +165,7 @@ impl NetworkDriver {
     /// Closes the listener and all connections, and waits until they are closed.
     pub async fn shut_down(mut self) {
         self.tasks.shutdown().await;
+        self.mesh.metrics.connected_peers.set(0);
         self.mesh.peers.iter().for_each(|(_, peer)| peer.drop_offered_session());
         if let Some(endpoint) = &self.mesh.quic_endpoint {
             endpoint.shut_down().await;

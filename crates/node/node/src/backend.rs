@@ -43,6 +43,8 @@ pub(crate) enum Phase {
     Rejoining,
     /// The node is partitioned or the chain is halted.
     Stalled,
+    /// The node has found a duplicate process or a fork, and waits for its operator.
+    Halted,
     Voting,
     Observing,
 }

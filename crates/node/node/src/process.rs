@@ -44,6 +44,8 @@ const DESCRIPTORS_PER_PEER: usize = 3;
 /// For the runtimes, the listeners and the handshakes of unknown hosts.
 const RESERVED_DESCRIPTORS: usize = 256;
 const MIN_API_CONNECTIONS: usize = 16;
+/// Time for which a halted node stays connected, so that its proof reaches its peers.
+const HALT_FLUSH_TIME: Duration = Duration::from_secs(1);
 /// Time that blocking tasks of a runtime get to finish at shutdown.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -143,6 +145,7 @@ impl RunningNode {
             status: None,
             block_interval: Duration::from_millis(spec.parameters().block_interval_ms.into()),
             head_advanced_at: Instant::now(),
+            halt_signal: Arc::default(),
         };
         let pending_replies = PendingReplies::default();
         let event_loop = EventLoop {
@@ -169,7 +172,18 @@ impl RunningNode {
             gateway.stop();
             let _ = self.api_server.await;
         };
+        let halt_signal = self.event_loop.reporter.halt_signal.clone();
+        let mut network_driver = Some(self.network_driver);
+        // A halted process keeps serving metrics, because a supervisor would restart it if it
+        // exited. Its connections would displace those of another process with the same key.
+        let disconnect_after_halt = async {
+            halt_signal.notified().await;
+            tokio::time::sleep(HALT_FLUSH_TIME).await;
+            network_driver.take().expect("the node halts once").shut_down().await;
+            std::future::pending().await
+        };
         let result = tokio::select! {
+            result = disconnect_after_halt => result,
             () = drain_api => Ok(()),
             error = self.event_loop.handle_inputs() => {
                 tracing::error!(error = &error as &dyn std::error::Error, "storage failed, stopping the node");
@@ -177,7 +191,9 @@ impl RunningNode {
                 Err(error.into())
             }
         };
-        self.network_driver.shut_down().await;
+        if let Some(driver) = network_driver {
+            driver.shut_down().await;
+        }
         tokio::task::block_in_place(|| drop(self.event_loop));
         result
     }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use basalt_api::StoredHistory;
 use basalt_gateway::Gateway;
-use basalt_protocol::{Event, HistoryStatus, NodeStatus};
+use basalt_protocol::{Event, HaltCause, HistoryStatus, NodeStatus};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tracing::{debug, error, info, warn};
 
 use crate::{backend::Phase, metrics::ProtocolMetrics};
@@ -21,6 +22,8 @@ pub(crate) struct Reporter {
     pub status: Option<NodeStatus>,
     pub block_interval: Duration,
     pub head_advanced_at: Instant,
+    /// Notified once the node has halted.
+    pub halt_signal: Arc<Notify>,
 }
 
 impl Reporter {
@@ -38,6 +41,11 @@ impl Reporter {
             Event::HistorySurveyed(HistoryStatus { kind, shard, heights, gaps, .. }) => {
                 self.gateway.report_history(StoredHistory::new(kind.into(), shard, heights, gaps))
             }
+            Event::Halted(_) => {
+                *self.phase.lock() = Phase::Halted;
+                self.metrics.record_readiness(false);
+                self.halt_signal.notify_one();
+            }
             Event::Status(status) => {
                 self.status = Some(status);
                 self.update_phase();
@@ -49,6 +57,9 @@ impl Reporter {
     /// Must also be called periodically, because a stalled node has no events.
     pub fn update_phase(&self) {
         let Some(status) = &self.status else { return };
+        if *self.phase.lock() == Phase::Halted {
+            return;
+        }
         let phase =
             Phase::from_status(status, self.head_advanced_at.elapsed(), self.block_interval);
         self.metrics.record_readiness(phase.is_ready());
@@ -86,6 +97,23 @@ fn log_event(event: &Event) {
             info!(height = height.0, round = round.0, "round entered")
         }
         Event::PeerBanned { peer, reason } => warn!(peer = peer.0, reason, "peer banned"),
+        Event::FinalizedBlocksMissing { peer, height } => {
+            warn!(
+                peer = peer.0,
+                height = height.0,
+                "cannot fetch the blocks that a peer has proved final"
+            )
+        }
+        Event::Halted(HaltCause::DuplicateProcess) => {
+            error!("halted: another process uses this validator's keys")
+        }
+        Event::Halted(HaltCause::ConflictingCommits { height, peer }) => {
+            error!(
+                height = height.0,
+                peer = peer.0,
+                "halted: two different blocks are finalized at one height"
+            )
+        }
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
         Event::HistoryUnavailable { kind, shard, heights } => {
             let (kind, shard) = (<&str>::from(kind), shard.map(|shard| shard.0));

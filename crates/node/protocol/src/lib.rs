@@ -32,6 +32,8 @@ pub use driver::node::Node;
 pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
 };
-pub use recovery::{SILENT_BLOCK_COUNT, VotingState};
+pub use recovery::{
+    HaltCause, Objection, ProcessId, SILENT_BLOCK_COUNT, SafetyMessage, VotingState,
+};
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
 pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;

@@ -48,6 +48,9 @@ pub enum FaultKind {
     Backup,
     /// The disk has no free space. The node stops at its first failed write.
     FullDisk,
+    /// A second process runs with the validator's keys and a copy of its disk. Together with
+    /// [`Self::Pause`], the first one later continues from outdated memory.
+    Duplicate,
     /// The process handles no input, while its clocks advance.
     Pause,
     /// Messages between the fault's nodes and all others are lost in the given directions.
@@ -121,7 +124,7 @@ impl Conditions {
             FaultKind::SlowCpu { factor } => self.cpu_factor = factor,
             FaultKind::SlowDisk { latency } => self.disk_latency = latency,
             FaultKind::SlowLink { bytes_per_second } => self.bytes_per_second = bytes_per_second,
-            FaultKind::Backup | FaultKind::Partition { .. } => {}
+            FaultKind::Backup | FaultKind::Duplicate | FaultKind::Partition { .. } => {}
         }
     }
 }

@@ -86,6 +86,12 @@ impl Scenario {
         } else if rng.random_bool(0.4) {
             scenario.draw_lasting_fault(rng);
         }
+        if rng.random_bool(0.2) {
+            // It accompanies another fault of its node, as when an operator replaces a machine.
+            let mut fault = scenario.faults[rng.random_range(0..scenario.faults.len())].clone();
+            fault.nodes.truncate(1);
+            scenario.faults.push(Fault { kind: FaultKind::Duplicate, ..fault });
+        }
         scenario
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use basalt_protocol::HaltCause;
 use basalt_types::{
     AccountId, BatchId, CurrencyId, Hash, Height, Nonce, Outcome, PeerId, Round, ShardId,
 };
@@ -65,6 +66,8 @@ pub enum Violation {
     HonestPeerBanned { node: PeerId, peer: PeerId, reason: String },
     #[error("node {node} reported a rollback of a disk that lost no synced data")]
     FalseRollback { node: PeerId },
+    #[error("node {node} halted: {cause:?}")]
+    Halted { node: PeerId, cause: HaltCause },
     #[error("node {node} reported an invalid chunk of shard {shard} at height {height}: {reason}")]
     InvalidChunkReported { node: PeerId, shard: ShardId, height: Height, reason: String },
     #[error("the store of node {node} failed on a working disk: {reason}")]

@@ -35,7 +35,7 @@ pub struct Network {
     pub ledger: Ledger,
     pub workspace: Workspace,
     node_arguments: &'static str,
-    _reservation: Reservation,
+    reservation: Reservation,
 }
 
 impl Network {
@@ -57,15 +57,15 @@ impl Network {
             reservation.base_port
         ));
         let ledger = Ledger::open(&workspace.resolve_path("net/network.json"));
-        let mut network = Self {
-            processes: BTreeMap::new(),
-            ledger,
-            workspace,
-            node_arguments,
-            _reservation: reservation,
-        };
+        let mut network =
+            Self { processes: BTreeMap::new(), ledger, workspace, node_arguments, reservation };
         network.start_nodes(network.list_node_indexes()).await;
         network
+    }
+
+    /// Returns a reserved port that no node uses.
+    pub fn get_spare_port(&self) -> u16 {
+        self.reservation.base_port + 2 * self.ledger.nodes.len() as u16
     }
 
     pub fn list_node_indexes(&self) -> Vec<usize> {

@@ -81,6 +81,8 @@ define_protocol_metrics! {
     peer_bans: Counter, "Bans of peers that violated the protocol";
     installed_snapshots: Counter, "Snapshots downloaded from peers";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
+    missing_block_reports: Counter, "Periods of 10 block intervals spent below a certified head";
+    halted: Labeled<Gauge>, "1 once the node has halted, by cause";
     invalid_chunks: Counter, "Finalized chunks that failed to execute or had false credits";
 }
 
@@ -106,6 +108,11 @@ impl ProtocolMetrics {
             Event::ChunkProduced { .. } => &self.produced_chunks,
             Event::RoundEntered { .. } => &self.extra_rounds,
             Event::PeerBanned { .. } => &self.peer_bans,
+            Event::Halted(cause) => {
+                self.halted.get_or_create(&[("cause", cause.into())]).set(1);
+                return;
+            }
+            Event::FinalizedBlocksMissing { .. } => &self.missing_block_reports,
             Event::RollbackDetected => &self.detected_rollbacks,
             Event::SnapshotInstalled { .. } => &self.installed_snapshots,
             Event::InvalidChunkFinalized { .. } => &self.invalid_chunks,

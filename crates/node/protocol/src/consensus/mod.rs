@@ -148,6 +148,16 @@ impl Consensus {
         self.voter.round()
     }
 
+    /// The certificate with which this node entered the current round.
+    pub fn entry_certificate(&self) -> Option<&VoteCertificate> {
+        self.round_state.entry_certificate.as_ref()
+    }
+
+    /// Permits only timeout votes for the rest of the current round.
+    pub fn abstain_from_round(&mut self) {
+        self.voter.abstain_from_round();
+    }
+
     /// Returns how often this validator has sent its timeout vote of the current round.
     pub fn count_timeout_votes(&self) -> u32 {
         self.round_state.timeout_retry.attempt_count

@@ -76,6 +76,11 @@ impl Voter {
         self.step == Step::Entered
     }
 
+    /// Forgoes the proposal, prevote and precommit of this round. The lock stays.
+    pub fn abstain_from_round(&mut self) {
+        self.step = Step::Precommitted;
+    }
+
     /// Records a proposal in this round.
     pub fn record_proposal(&mut self) {
         self.step = self.step.max(Step::Proposed);

@@ -159,6 +159,9 @@ impl WriteAhead {
     /// their evidence only in memory.
     pub fn invalidate_log(&mut self) {
         self.pending.invalidates_log = true;
+        // A pending record would replace the marker, and its signatures must not leave the node.
+        self.pending.record = None;
+        self.pending.messages.clear();
     }
 
     /// Sends `message` once everything stored so far is on disk.

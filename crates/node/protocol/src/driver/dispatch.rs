@@ -43,11 +43,15 @@ impl Node {
 
     pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
         let context = &mut self.context;
-        if context.peers.is_ignored(&context.timers, peer, &message) {
+        if self.recovery.is_halted || context.peers.is_ignored(&context.timers, peer, &message) {
             return;
         }
         match (message, context.chain.spec.find_validator(peer)) {
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
+            (Message::Safety(message), _) => {
+                let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
+                self.recovery.handle_safety_message(context, record, consensus, peer, message)
+            }
             (Message::HeadQuery { nonce }, _) => {
                 self.recovery.handle_query(context, self.write_ahead.record(), peer, nonce)
             }

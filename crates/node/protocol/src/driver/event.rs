@@ -6,7 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_runtime::BuildError;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId};
 
-use crate::{HistoryKind, HistoryStatus, VotingState};
+use crate::{HaltCause, HistoryKind, HistoryStatus, VotingState};
 
 /// A report from the node.
 #[derive(Clone, Debug)]
@@ -37,6 +37,10 @@ pub enum Event {
     PeerBanned { peer: PeerId, reason: String },
     /// This validator signed something that its vote log lacks.
     RollbackDetected,
+    /// `peer` has proved that `height` is final, and the head stays below it. The report repeats.
+    FinalizedBlocksMissing { peer: PeerId, height: Height },
+    /// The node ignores its peers from now on. The driver should disconnect them.
+    Halted(HaltCause),
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },
     /// The node compared its store with the history that it should have.

@@ -10,6 +10,7 @@ use basalt_types::{Hash, Height, PeerId, ShardId, ValidatorId, Vote};
 use crate::Message;
 use crate::chunk::{DurableEndorsements, PreparedChunk, ValidatedChunk};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
+use crate::recovery::HeadComparison;
 use crate::replica::job::ReplicaJobResult;
 use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
 
@@ -104,6 +105,10 @@ pub(crate) enum JobResult {
         answer: Option<Message>,
     },
     BackfillStepped(Option<ShardId>, StepResult),
+    HeadCompared {
+        from: PeerId,
+        comparison: HeadComparison,
+    },
     StorePruned,
 }
 

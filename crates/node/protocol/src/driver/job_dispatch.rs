@@ -32,6 +32,9 @@ impl Node {
             JobResult::BackfillStepped(shard, result) => {
                 self.backfill.finish_step(context, &mut self.replicas, shard, result)
             }
+            JobResult::HeadCompared { from, comparison } => {
+                self.recovery.finish_comparison(context, from, comparison)
+            }
             JobResult::StorePruned => self.retention.finish_pruning(),
         }
     }

@@ -119,7 +119,7 @@ impl Node {
         // A killed process leaves unsynced blocks, on which the next vote record will rely.
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
-        if let Some(block) = head_block {
+        if let Some(block) = head_block.clone() {
             context
                 .outbox
                 .report_event(Event::BlockFinalized { block, head: context.chain.head.clone() });
@@ -131,7 +131,7 @@ impl Node {
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
         let record = VoteRecord::load(store)?;
-        let recovery = Recovery::new(&mut context, record.as_ref());
+        let recovery = Recovery::new(&mut context, record.as_ref(), head_block.as_ref());
         let write_ahead = WriteAhead::new(record.unwrap_or_default());
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
@@ -207,7 +207,7 @@ impl Node {
         let Context { chain, timers, .. } = &self.context;
         let is_slow = self.stall_detector.is_stalling(timers)
             || self.write_ahead.get_write_time() > timers.scale_ms(MAX_PROPOSER_WRITE_MS);
-        self.recovery.voting_state == VotingState::Voting && !(is_slow && can_spare_reveal(chain))
+        self.recovery.may_vote() && !(is_slow && can_spare_reveal(chain))
     }
 
     /// Makes `finalized` the head, unless the head is already there, and starts the next height.
@@ -230,6 +230,7 @@ impl Node {
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
+        self.recovery.observe_block(context, &finalized);
         self.block_sync.observe_head(&context.chain);
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.outbox.push_local_messages(self.early_messages.drain());
@@ -240,12 +241,12 @@ impl Node {
         let context = &mut self.context;
         let timer_deadline = context.timers.reset_deadline(MAX_POLL_INTERVAL_MS);
         self.stall_detector.poll(&mut context.timers, timer_deadline);
-        self.recovery.poll(context, self.write_ahead.record());
+        self.recovery.poll(context, self.write_ahead.record(), &mut self.current.consensus);
         if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
             self.write_ahead.invalidate_log();
         }
         self.replicas.values_mut().for_each(|replica| replica.poll(context));
-        if context.chain.validator_id().is_some() {
+        if context.chain.validator_id().is_some() && !self.recovery.is_halted {
             self.poll_duties();
         }
         let context = &mut self.context;
@@ -262,8 +263,8 @@ impl Node {
     fn poll_duties(&mut self) {
         let (context, current) = (&mut self.context, &mut self.current);
         let round = current.consensus.round();
-        let is_voting = self.recovery.voting_state == VotingState::Voting
-            && context.chain.height() >= self.write_ahead.record().height;
+        let is_voting =
+            self.recovery.may_vote() && context.chain.height() >= self.write_ahead.record().height;
         context.poll_pings();
         let expected_round = if is_voting {
             self.proposer_monitor.poll(context, round, current.consensus.count_timeout_votes())

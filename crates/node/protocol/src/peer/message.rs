@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{HistoryRecords, HistoryRequest, VotingState, WitnessPart};
+use crate::{HistoryRecords, HistoryRequest, SafetyMessage, VotingState, WitnessPart};
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
@@ -179,6 +179,8 @@ pub enum Message {
         unix_ms: u64,
         can_propose: bool,
     },
+    /// A step of the checks for rollbacks, duplicate processes and forks.
+    Safety(SafetyMessage),
 }
 
 impl Message {
@@ -190,6 +192,7 @@ impl Message {
             | Self::HeadQuery { .. }
             | Self::HeadReply(_)
             | Self::Head(_)
+            | Self::Safety(_)
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::Request(_) => Priority::Consensus,

@@ -4,21 +4,29 @@
 //! validators for their heads and stays silent through every height at which it could have voted
 //! before. If that quorum cannot form without it, a node with an intact vote log resumes from
 //! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
-//! that neither reveals counts as faulty stake.
+//! that neither reveals counts as faulty stake. It may have signed in the round that its peers have
+//! reached, so it casts only timeout votes in that round.
 
 mod barrier;
+mod certified_heads;
+mod checks;
+mod duplicate;
 mod probe;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::bls::AggregateClaim;
-use basalt_types::{Height, PeerId, SigningPayload, ValidatorId, VoteKind};
+use basalt_types::{FinalizedBlock, Height, PeerId, SigningPayload, ValidatorId, VoteKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(crate) use self::barrier::ReadBarrier;
-use self::probe::Probe;
+pub use self::checks::{HaltCause, SafetyMessage};
+pub use self::duplicate::{Objection, ProcessId};
+pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
+use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
+use crate::consensus::Consensus;
 use crate::driver::height_context::HeightContext;
-use crate::driver::outbox::Outbox;
 use crate::{
     Event, HeadReply, Message, SignedVote, consensus::write_ahead::VoteRecord,
     driver::context::Context,
@@ -74,10 +82,21 @@ pub(crate) struct Recovery {
     pub first_chunk_height: Height,
     /// Whether the vote log is known to be outdated but is not yet marked as such on disk.
     pub has_unrecorded_rollback: bool,
+    /// Own signatures below this height may stem from before a rollback that the node has overcome.
+    first_voting_height: Height,
+    /// Whether the node ignores its peers and signs nothing until it is restarted.
+    pub is_halted: bool,
+    heads: CertifiedHeads,
+    duplicates: DuplicateDetector,
+    next_check_at: Duration,
 }
 
 impl Recovery {
-    pub fn new(context: &mut Context, record: Option<&VoteRecord>) -> Self {
+    pub fn new(
+        context: &mut Context,
+        record: Option<&VoteRecord>,
+        head_block: Option<&FinalizedBlock>,
+    ) -> Self {
         let voting_state = match context.chain.validator_id() {
             None => VotingState::Observing,
             Some(_) if record.is_some() => VotingState::Resumable,
@@ -92,6 +111,11 @@ impl Recovery {
             logged_height: record.map_or(Height(0), |record| record.height),
             first_chunk_height: Height(0),
             has_unrecorded_rollback: false,
+            first_voting_height: Height(0),
+            is_halted: false,
+            heads: CertifiedHeads::new(head_block),
+            duplicates: DuplicateDetector::new(context),
+            next_check_at: Duration::ZERO,
         }
     }
 
@@ -99,7 +123,16 @@ impl Recovery {
         let has_reached = |probe: &Probe| {
             probe.find_voting_height(chain).is_some_and(|height| height <= chain.head.height())
         };
-        self.probe.as_ref().is_none_or(has_reached)
+        !self.is_halted && self.probe.as_ref().is_none_or(has_reached)
+    }
+
+    /// Returns whether the node may propose, vote and acknowledge at the current height.
+    pub fn may_vote(&self) -> bool {
+        self.voting_state == VotingState::Voting && self.heads.higher_head.is_none()
+    }
+
+    pub fn observe_block(&mut self, context: &Context, finalized: &FinalizedBlock) {
+        self.heads.observe_block(context.timers.now(), finalized);
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -143,19 +176,66 @@ impl Recovery {
         reply: &HeadReply,
     ) {
         if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(&context.chain, from, reply))
-            && self.voting_state == VotingState::Resumable
-            && let Some(signed @ SignedVote { vote, .. }) = reply.latest_vote
-            && vote.height >= record.height
-            && (vote.height > record.height || !record.voter.covers_vote(vote.round, vote.kind))
-            // Timeout votes are not logged, so a faulty peer could present one as evidence.
-            && vote.kind != VoteKind::Timeout
-            && is_own_vote(context, signed)
+            && let Some(signed) = reply.latest_vote
         {
-            self.report_rollback(&mut context.outbox);
+            self.check_own_vote(context, record, from, signed);
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context, record: &VoteRecord) {
+    /// Returns whether `record` must cover this validator's signatures at `height`.
+    fn is_logged_height(&self, height: Height) -> bool {
+        self.voting_state >= VotingState::Resumable && height >= self.first_voting_height
+    }
+
+    fn check_own_vote(
+        &mut self,
+        context: &mut Context,
+        record: &VoteRecord,
+        from: ValidatorId,
+        signed: SignedVote,
+    ) {
+        let vote = signed.vote;
+        let is_covered = vote.height < record.height
+            || (vote.height == record.height && record.voter.covers_vote(vote.round, vote.kind));
+        // Timeout votes are not logged, so a faulty peer could present one as evidence.
+        if is_covered || vote.kind == VoteKind::Timeout || !self.is_logged_height(vote.height) {
+            return;
+        }
+        if is_own_vote(context, signed) {
+            self.report_rollback(context);
+        } else {
+            context.ban_peer(from, "returned a vote that this validator did not sign");
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, record: &VoteRecord, consensus: &mut Consensus) {
+        if self.is_halted {
+            return;
+        }
+        self.poll_checks(context, consensus.round());
+        if let Some(own_id) = context.chain.validator_id() {
+            let height = context.chain.head.state().get_acknowledged_height(own_id);
+            if height > record.height && self.is_logged_height(height) {
+                self.report_rollback(context);
+            }
+            // The block may survive only in the locks of its signers, where consensus finds it.
+            if let Some((_, higher)) = &self.heads.higher_head {
+                consensus.handle_certificate(
+                    context,
+                    own_id,
+                    higher.commit.to_certificate(&higher.header),
+                );
+            }
+        }
+        self.poll_probe(context, record, consensus);
+    }
+
+    fn poll_probe(
+        &mut self,
+        context: &mut Context,
+        record: &VoteRecord,
+        consensus: &mut Consensus,
+    ) {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
         let head_height = context.chain.head.height();
@@ -165,15 +245,10 @@ impl Recovery {
             .find_voting_height(&context.chain)
             .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)
         {
-            return self.finish_recovery();
+            return self.finish_recovery(&context.chain);
         }
-        if self.voting_state != VotingState::Resumable {
+        if self.voting_state != VotingState::Resumable || self.heads.higher_head.is_some() {
             return;
-        }
-        if context.chain.head.state().get_acknowledged_height(context.chain.identity().id)
-            > record.height
-        {
-            return self.report_rollback(&mut context.outbox);
         }
         let is_new_network = head_height == Height(0) && record.height == Height(0);
         if is_new_network {
@@ -183,7 +258,7 @@ impl Recovery {
         }
         let Some(reported_height) = probe.find_resumable_height(&context.chain) else { return };
         if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
-            return self.finish_recovery();
+            return self.finish_recovery(&context.chain);
         }
         self.halt = self.halt.filter(|&(height, _)| height == head_height);
         let (_, halted_since) = *self.halt.get_or_insert((head_height, context.timers.now()));
@@ -196,7 +271,7 @@ impl Recovery {
                 .is_ready()
             {
                 self.probe = Some(Probe::new(context));
-                self.poll(context, record);
+                self.poll_probe(context, record, consensus);
             }
             return;
         }
@@ -209,21 +284,23 @@ impl Recovery {
         {
             if !is_new_network {
                 self.first_chunk_height = context.chain.height().next();
+                consensus.abstain_from_round();
             }
-            self.finish_recovery();
+            self.finish_recovery(&context.chain);
         }
     }
 
-    fn finish_recovery(&mut self) {
-        self.probe = None;
+    fn finish_recovery(&mut self, chain: &HeightContext) {
+        (self.probe, self.first_voting_height) = (None, chain.height());
         if self.voting_state != VotingState::Observing {
             self.voting_state = VotingState::Voting;
         }
     }
 
-    fn report_rollback(&mut self, outbox: &mut Outbox) {
+    fn report_rollback(&mut self, context: &mut Context) {
         (self.voting_state, self.has_unrecorded_rollback) = (VotingState::Rejoining, true);
-        outbox.report_event(Event::RollbackDetected);
+        self.probe.get_or_insert_with(|| Probe::new(context));
+        context.outbox.report_event(Event::RollbackDetected);
     }
 }
 

@@ -28,6 +28,19 @@ impl Simulation {
         self.schedule_fault(Fault { start: self.now, duration, nodes, kind });
     }
 
+    /// Reverts the disk of the stopped `node` to its backup, even beyond the ledger's assumptions.
+    pub fn restore_backup(&mut self, node: PeerId) {
+        let height = self.head().height();
+        let machine = &mut self.machines[node.as_index()];
+        assert!(machine.process.is_none(), "node {node} is running");
+        (machine.data_loss_height, machine.last_endorsement) = (Some(height), None);
+        let backup = machine.backup.as_ref().map(MemoryFileSystem::deep_copy);
+        machine.disk = backup.unwrap_or_else(|| self.chain.create_disk(&machine.role));
+        if self.scenario.permits_undetected_rollback {
+            self.checker.signatures.forget_signer(node);
+        }
+    }
+
     pub(super) fn schedule_fault(&mut self, fault: Fault) {
         self.faults_end = self.faults_end.max(fault.start + fault.duration);
         self.schedule_task(fault.start, Task::StartFault(fault));
@@ -43,6 +56,7 @@ impl Simulation {
             match fault.kind {
                 FaultKind::Outage(outage) => self.start_outage(node, outage),
                 FaultKind::Backup => machine.backup = Some(machine.disk.deep_copy()),
+                FaultKind::Duplicate => self.start_duplicate(node)?,
                 _ => {}
             }
             self.update_conditions(node)?;
@@ -53,6 +67,12 @@ impl Simulation {
     pub(super) fn end_fault(&mut self, fault_id: u64) -> Result<(), Violation> {
         let fault = self.active_faults.remove(&fault_id).expect("a fault ends once");
         tracing::info!("{:.3?} height {}: end {fault:?}", self.now, self.head().height());
+        if fault.kind == FaultKind::Duplicate {
+            for &node in &fault.nodes {
+                self.stop_duplicate(node);
+                self.restart_halted_original(node);
+            }
+        }
         fault.nodes.into_iter().try_for_each(|node| self.update_conditions(node))
     }
 
@@ -100,13 +120,7 @@ impl Simulation {
             Outage::PowerLoss => machine.disk.lose_power(self.rng.random()),
             Outage::CorruptFiles => self.corrupt_files(node),
             Outage::EmptyDisk => machine.disk = MemoryFileSystem::new(),
-            Outage::OldDisk => {
-                let backup = machine.backup.as_ref().map(MemoryFileSystem::deep_copy);
-                machine.disk = backup.unwrap_or_else(|| self.chain.create_disk(&machine.role));
-                if self.scenario.permits_undetected_rollback {
-                    self.checker.signatures.forget_signer(node);
-                }
-            }
+            Outage::OldDisk => self.restore_backup(node),
         }
     }
 
@@ -136,7 +150,7 @@ impl Simulation {
 
     /// Returns whether less than a third of stake is faulty, and each shard has an intact honest
     /// replica, even if `node` loses its data.
-    fn tolerates_data_loss(&self, node: PeerId) -> bool {
+    pub(super) fn tolerates_data_loss(&self, node: PeerId) -> bool {
         let spec = &self.chain.spec;
         let is_faulty = |&validator: &ValidatorId| {
             let peer = validator.into();
@@ -145,6 +159,7 @@ impl Simulation {
                 || lasting_faults.any(|fault| fault.nodes.contains(&peer))
                 || !self.is_honest(peer)
                 || self.lacks_data(peer)
+                || self.find_duplicate(peer).is_some()
         };
         3 * spec.sum_stake(spec.iter_validators().filter(is_faulty)) < spec.total_stake()
             && spec.iter_shards().all(|shard| !spec.get_replicas(shard).iter().all(is_faulty))

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use basalt_protocol::{
-    Action, Completion, Event, HeightMessage, Input, Lane, Message, Node, NodeSetup, NodeStatus,
-    Now, Role, SharedShardView,
+    Action, Completion, Event, HaltCause, HeightMessage, Input, Lane, Message, Node, NodeSetup,
+    NodeStatus, Now, Role, SharedShardView,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreError};
 use basalt_types::{ChunkPointer, Height, PeerId, ShardId};
@@ -37,11 +37,15 @@ pub(super) struct Process {
     pub store: Store,
     pub lanes: Lanes,
     pub status: Option<NodeStatus>,
+    pub halt_cause: Option<HaltCause>,
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
 }
 
 pub(super) struct Machine {
+    /// The node whose keys the machine has. It differs from the machine's id only for a duplicate.
+    pub identity: PeerId,
+    pub was_duplicated: bool,
     pub role: Role,
     pub disk: MemoryFileSystem,
     pub backup: Option<MemoryFileSystem>,
@@ -61,6 +65,8 @@ impl Machine {
         Self {
             disk: chain.create_disk(&role),
             role,
+            identity: node,
+            was_duplicated: false,
             backup: None,
             conditions: Conditions::from_faults([]),
             uplink: Uplink::new(scenario.get_region_index(node)),
@@ -95,8 +101,15 @@ impl Simulation {
         let store = self.chain.open_store(&machine.disk, &machine.role)?;
         let node = Node::open(setup, &store, machine.read_clocks(self.now))?;
         let (views, lanes, deadline) = (node.get_shard_views(), Lanes::default(), self.now);
-        machine.process =
-            Some(Process { node, store, lanes, status: None, views, timer_deadline: deadline });
+        machine.process = Some(Process {
+            node,
+            store,
+            lanes,
+            status: None,
+            halt_cause: None,
+            views,
+            timer_deadline: deadline,
+        });
         machine.start_count += 1;
         self.checker.record_restart(id);
         self.schedule_event(deadline, id, ProcessEvent::Timer { deadline });
@@ -200,9 +213,12 @@ impl Simulation {
                     self.machines[node.as_index()].last_endorsement =
                         Some((shard, ChunkPointer { height, hash }));
                 }
-                let envelope = Envelope { from: node, recipients, message };
+                let from = self.machines[node.as_index()].identity;
+                let envelope = Envelope { from, recipients, message };
                 if self.is_honest(node) {
-                    self.checker.signatures.check_message(node, &envelope.message)?;
+                    if from == node || !self.scenario.permits_undetected_rollback {
+                        self.checker.signatures.check_message(from, &envelope.message)?;
+                    }
                     self.send_message(envelope, expires_at);
                 } else {
                     let process = self.machines[node.as_index()].process.as_ref();
@@ -274,6 +290,16 @@ impl Simulation {
             Event::InvalidChunkFinalized { shard, height, reason } => {
                 return Err(Violation::InvalidChunkReported { node, shard, height, reason });
             }
+            Event::Halted(cause) => {
+                self.get_process(node).halt_cause = Some(cause);
+                let Machine { identity, was_duplicated, .. } = self.machines[node.as_index()];
+                if cause != HaltCause::DuplicateProcess || !was_duplicated {
+                    return Err(Violation::Halted { node, cause });
+                }
+                self.counters.add("node.duplicate_halted", 1);
+                self.restart_halted_original(identity);
+            }
+            Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),

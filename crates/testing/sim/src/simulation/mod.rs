@@ -1,6 +1,7 @@
 //! The event loop that drives every node in virtual time.
 
 mod clients;
+mod duplicates;
 mod faults;
 mod history;
 mod machine;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_chain::ChainHead;
-use basalt_protocol::{Message, NodeStatus};
+use basalt_protocol::{HaltCause, Message, NodeStatus};
 use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -151,6 +152,11 @@ impl Simulation {
     /// Returns the latest status of `node`, or `None` while it is stopped.
     pub fn get_status(&self, node: PeerId) -> Option<&NodeStatus> {
         self.machines[node.as_index()].process.as_ref()?.status.as_ref()
+    }
+
+    /// Returns why the running process of `node` has halted.
+    pub fn get_halt_cause(&self, node: PeerId) -> Option<HaltCause> {
+        self.machines[node.as_index()].process.as_ref()?.halt_cause
     }
 
     /// Returns when `node` starts the height after its head, or `None` while it is stopped.

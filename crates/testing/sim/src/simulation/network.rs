@@ -101,7 +101,7 @@ impl Simulation {
             let delay =
                 Duration::from_millis(round_trip_ms) / 2 + max_delay.mul_f64(self.rng.random());
             let event = ProcessEvent::Message { from, message: message.clone() };
-            self.schedule_event(sent_at + delay, to, event);
+            self.schedule_event(sent_at + delay, self.resolve_recipient(from, to), event);
         }
     }
 }

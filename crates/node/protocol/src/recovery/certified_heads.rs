@@ -1,0 +1,193 @@
+//! Compares the finalized headers that peers hold with this node's chain.
+//!
+//! Only a verified commit has an effect. A commit above the head suspends voting until the node has
+//! that block. This cannot halt a chain within the fault assumptions: the honest signers have
+//! synced the block in their vote records, and its parent in their block logs.
+
+use std::{collections::VecDeque, time::Duration};
+
+use basalt_store::{Store, StoreError};
+use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
+
+use super::{HaltCause, SafetyMessage};
+use crate::driver::{context::Context, job::JobResult};
+use crate::{Event, Lane, Message, peer::retry::Retry};
+
+/// Age of the head from which the chain counts as stalled.
+const STALL_TIMEOUT_MS: u32 = 2000;
+/// Time between the reports of a node that stays below a certified head without advancing.
+const REPORT_INTERVAL_MS: u32 = 10_000;
+
+/// How a peer's header relates to this node's chain.
+pub(crate) enum HeadComparison {
+    /// It is on the chain, or this node has pruned its height.
+    Consistent,
+    Higher(Box<FinalizedHeader>),
+    /// This node's header and the peer's, which no chain can both contain.
+    Conflicting(Box<[FinalizedHeader; 2]>),
+    Invalid(CertificateError),
+}
+
+#[derive(Default)]
+pub(super) struct CertifiedHeads {
+    pub own_head: Option<FinalizedHeader>,
+    /// `None` until the head first advances.
+    advanced_at: Option<Duration>,
+    /// The highest verified header above the head, with its sender.
+    pub higher_head: Option<(PeerId, FinalizedHeader)>,
+    /// At most one header per peer.
+    queue: VecDeque<(PeerId, FinalizedHeader)>,
+    is_comparing: bool,
+    report_retry: Retry,
+}
+
+impl CertifiedHeads {
+    pub fn new(head_block: Option<&FinalizedBlock>) -> Self {
+        Self { own_head: head_block.map(FinalizedBlock::to_finalized_header), ..Self::default() }
+    }
+
+    pub fn observe_block(&mut self, now: Duration, finalized: &FinalizedBlock) {
+        self.higher_head
+            .take_if(|(_, higher)| higher.header.height <= finalized.block.header.height);
+        self.own_head = Some(finalized.to_finalized_header());
+        (self.advanced_at, self.report_retry) = (Some(now), Retry::default());
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        let timeout = context.timers.scale_ms(STALL_TIMEOUT_MS);
+        self.advanced_at.is_none_or(|time| context.timers.has_passed(time + timeout))
+    }
+
+    pub fn send_own_head(
+        &self,
+        context: &mut Context,
+        recipients: impl IntoIterator<Item: Into<PeerId>>,
+    ) {
+        if let Some(head) = &self.own_head {
+            context.send(recipients, Message::Safety(SafetyMessage::Head(head.clone().into())));
+        }
+    }
+
+    pub fn handle_head(&mut self, from: PeerId, head: FinalizedHeader) {
+        if self.queue.iter().all(|(peer, _)| *peer != from) {
+            self.queue.push_back((from, head));
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        while !self.is_comparing
+            && let Some((from, head)) = self.queue.pop_front()
+        {
+            self.start_comparison(context, from, head);
+        }
+        if let Some((peer, higher)) = &self.higher_head
+            && self
+                .report_retry
+                .poll(&mut context.timers, REPORT_INTERVAL_MS, REPORT_INTERVAL_MS)
+                .is_some()
+        {
+            context.outbox.report_event(Event::FinalizedBlocksMissing {
+                peer: *peer,
+                height: higher.header.height,
+            });
+        }
+    }
+
+    /// Returns the cause for which the node must halt, after sending its proof to all validators.
+    pub fn finish_comparison(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        comparison: HeadComparison,
+    ) -> Option<HaltCause> {
+        self.is_comparing = false;
+        match comparison {
+            HeadComparison::Higher(head) if head.header.height > self.get_certified_height() => {
+                self.higher_head = Some((from, *head));
+            }
+            HeadComparison::Consistent | HeadComparison::Higher(_) => {}
+            HeadComparison::Invalid(error) => context.ban_peer(from, error),
+            HeadComparison::Conflicting(heads) => {
+                let height = heads[0].header.height;
+                let validators =
+                    context.chain.head.validators().iter_validators().map(PeerId::from);
+                let recipients = validators.filter(|&peer| peer != from).chain([from]);
+                context.send(recipients, Message::Safety(SafetyMessage::Conflict(heads)));
+                return Some(HaltCause::ConflictingCommits { height, peer: from });
+            }
+        }
+        None
+    }
+
+    /// Handles a peer's claim that `heads` are certified and conflict. One such claim either halts
+    /// the node or bans its sender, so the event loop can verify it.
+    pub fn handle_conflict(
+        context: &mut Context,
+        from: PeerId,
+        heads: &[FinalizedHeader; 2],
+    ) -> Option<HaltCause> {
+        let is_certified = |head: &FinalizedHeader| {
+            context.chain.spec.verify_commit(&head.header, &head.commit).is_ok()
+        };
+        if !is_conflict(&heads[0], &heads[1]) || !heads.iter().all(is_certified) {
+            context.ban_peer(from, "invalid proof of conflicting commits");
+            return None;
+        }
+        Some(HaltCause::ConflictingCommits { height: heads[0].header.height, peer: from })
+    }
+
+    fn get_certified_height(&self) -> Height {
+        let highest = self.higher_head.as_ref().map(|(_, head)| head).or(self.own_head.as_ref());
+        highest.map_or(Height(0), |head| head.header.height)
+    }
+
+    fn start_comparison(&mut self, context: &mut Context, from: PeerId, head: FinalizedHeader) {
+        let height = head.header.height;
+        let own_header = if height >= context.chain.head.height() {
+            self.own_head.clone()
+        } else {
+            let mut blocks = context.chain.recent_blocks.iter().map(|recent| &recent.finalized);
+            blocks
+                .find(|own| own.block.header.height == height)
+                .map(FinalizedBlock::to_finalized_header)
+        };
+        let is_higher = height > self.get_certified_height();
+        if !is_higher && own_header.as_ref().is_some_and(|own| !is_conflict(own, &head)) {
+            return;
+        }
+        self.is_comparing = true;
+        let spec = context.chain.spec.clone();
+        context.outbox.spawn_job(Lane::Background, "compare_head", move |store| {
+            let comparison = compare_head(&spec, store, own_header, head, is_higher)?;
+            Ok(JobResult::HeadCompared { from, comparison })
+        });
+    }
+}
+
+/// Returns whether `second` is, or extends, another block of the height of `first`.
+fn is_conflict(first: &FinalizedHeader, second: &FinalizedHeader) -> bool {
+    let (first, second) = (&first.header, &second.header);
+    (second.height == first.height && second != first)
+        || (second.height == first.height.next() && second.parent_hash != first.compute_hash())
+}
+
+fn compare_head(
+    spec: &ChainSpec,
+    store: &Store,
+    mut own_header: Option<FinalizedHeader>,
+    head: FinalizedHeader,
+    is_higher: bool,
+) -> Result<HeadComparison, StoreError> {
+    if own_header.is_none() {
+        own_header = store.blocks().get(&head.header.height)?.map(|own| own.to_finalized_header());
+    }
+    let conflicting = own_header.filter(|own| is_conflict(own, &head));
+    if conflicting.is_none() && !is_higher {
+        return Ok(HeadComparison::Consistent);
+    }
+    Ok(match (spec.verify_commit(&head.header, &head.commit), conflicting) {
+        (Err(error), _) => HeadComparison::Invalid(error),
+        (Ok(()), Some(own)) => HeadComparison::Conflicting([own, head].into()),
+        (Ok(()), None) => HeadComparison::Higher(head.into()),
+    })
+}

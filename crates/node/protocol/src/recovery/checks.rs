@@ -1,0 +1,146 @@
+//! The checks that a node keeps making after its start: for signatures of its own that its vote
+//! record lacks, for a second process with its keys, and for commits that its chain lacks.
+
+use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::certified_heads::{CertifiedHeads, HeadComparison};
+use super::{Objection, ProcessId, Recovery, VotingState};
+use crate::consensus::{Consensus, write_ahead::VoteRecord};
+use crate::{Event, HeightMessage, Message, SignedVote, driver::context::Context};
+
+const CHECK_INTERVAL_MS: u32 = 500;
+/// A voting validator checks with one peer for this many blocks. The height selects the peer, so
+/// that two processes of one validator select the same.
+const BLOCKS_PER_PEER: u64 = 4;
+
+/// A message of the checks. Each one that can stop a node carries its own proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum SafetyMessage {
+    /// Asks a validator for evidence that the sender must not vote.
+    Check { process: ProcessId, head_hash: Hash, round: Round, is_voting: bool },
+    /// The sender's head. It answers a `Check` with another head, and a stalled observer sends it.
+    Head(Box<FinalizedHeader>),
+    /// Two certified headers that no chain can both contain.
+    Conflict(Box<[FinalizedHeader; 2]>),
+    /// The latest vote that the sender has received from the recipient's validator.
+    LatestVote(SignedVote),
+    /// Another process of the recipient's validator has sent a `Check`.
+    OtherProcess(ProcessId),
+    /// Answers `OtherProcess`.
+    Objection(Objection),
+    /// Answers a `Check` from the process that the objection names.
+    RelayedObjection(Objection),
+}
+
+/// Why a node has stopped following the chain until an operator restarts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum HaltCause {
+    /// A process that started earlier uses this validator's keys.
+    DuplicateProcess,
+    /// `peer` revealed a second finalized block at `height`.
+    ConflictingCommits { height: Height, peer: PeerId },
+}
+
+impl Recovery {
+    pub fn handle_safety_message(
+        &mut self,
+        context: &mut Context,
+        record: &VoteRecord,
+        consensus: &Consensus,
+        peer: PeerId,
+        message: SafetyMessage,
+    ) {
+        let validator =
+            context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
+        match (message, validator) {
+            (SafetyMessage::Head(head), _) => self.heads.handle_head(peer, *head),
+            (SafetyMessage::Conflict(heads), _) => {
+                if let Some(cause) = CertifiedHeads::handle_conflict(context, peer, &heads) {
+                    self.halt_node(context, cause);
+                }
+            }
+            // The other messages pass only between validators.
+            (_, None) => {}
+            (SafetyMessage::Check { process, head_hash, round, is_voting }, Some(from)) => {
+                self.duplicates.handle_check(context, from, process);
+                if let Some(&signed) = self.latest_votes.get(&from).filter(|_| is_voting) {
+                    context.send([from], Message::Safety(SafetyMessage::LatestVote(signed)));
+                }
+                if head_hash != context.chain.head.hash() {
+                    self.heads.send_own_head(context, [from]);
+                } else if let Some(certificate) =
+                    consensus.entry_certificate().filter(|_| consensus.round() > round)
+                {
+                    context.send_at_height([from], HeightMessage::Certificate(certificate.clone()));
+                }
+            }
+            (SafetyMessage::LatestVote(signed), Some(from)) => {
+                self.check_own_vote(context, record, from, signed)
+            }
+            (SafetyMessage::OtherProcess(process), Some(from)) => {
+                self.duplicates.handle_other_process(context, from, process)
+            }
+            (SafetyMessage::Objection(objection), Some(from)) => {
+                self.duplicates.store_objection(from, objection)
+            }
+            (SafetyMessage::RelayedObjection(objection), Some(from)) => {
+                if self.duplicates.verify_objection(context, from, objection) {
+                    self.halt_node(context, HaltCause::DuplicateProcess);
+                }
+            }
+        }
+    }
+
+    pub fn finish_comparison(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        comparison: HeadComparison,
+    ) {
+        if let Some(cause) = self.heads.finish_comparison(context, from, comparison) {
+            self.halt_node(context, cause);
+        }
+    }
+
+    pub(super) fn poll_checks(&mut self, context: &mut Context, round: Round) {
+        self.heads.poll(context);
+        if context.timers.poll_deadline(self.next_check_at).is_pending() {
+            return;
+        }
+        self.next_check_at = context.timers.compute_deadline(CHECK_INTERVAL_MS);
+        let head = context.chain.head.clone();
+        let (validators, is_stalled) = (head.validators(), self.heads.is_stalled(context));
+        let Some(own_id) = context.chain.validator_id() else {
+            if is_stalled {
+                self.heads.send_own_head(context, validators.iter_validators());
+            }
+            return;
+        };
+        let is_voting = self.voting_state == VotingState::Voting;
+        let mut recipients: Vec<_> =
+            validators.iter_validators().filter(|&id| id != own_id).collect();
+        if is_voting {
+            let turn = own_id.as_index() + (head.height().0 / BLOCKS_PER_PEER) as usize;
+            recipients = vec![recipients[turn % recipients.len()]];
+            if is_stalled {
+                recipients.extend(
+                    head.duties().get_collectors(round).into_iter().filter(|&id| id != own_id),
+                );
+            }
+        }
+        let process = self.duplicates.own_process;
+        let check = SafetyMessage::Check { process, head_hash: head.hash(), round, is_voting };
+        context.send(recipients, Message::Safety(check));
+    }
+
+    fn halt_node(&mut self, context: &mut Context, cause: HaltCause) {
+        if !std::mem::replace(&mut self.is_halted, true) {
+            self.voting_state = self.voting_state.min(VotingState::Rejoining);
+            context.outbox.report_event(Event::Halted(cause));
+        }
+    }
+}

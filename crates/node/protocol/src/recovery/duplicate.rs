@@ -1,0 +1,109 @@
+//! Detects a second process with this validator's keys.
+//!
+//! Each process has an unpredictable id, which peers pass on to other processes of its validator.
+//! A process that learns of a higher id signs an objection to it. A process halts only on a valid
+//! objection to its own id, which proves that another holder of the key ran after it started. A
+//! faulty peer can therefore neither forge nor replay one, and two processes never halt each other.
+
+use std::collections::BTreeMap;
+
+use basalt_types::{Hash, HashDomain, Signature, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::RngExt;
+
+use super::SafetyMessage;
+use crate::{Message, driver::context::Context};
+
+/// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct ProcessId {
+    pub started_unix_ms: u64,
+    pub nonce: u128,
+}
+
+/// A demand that `process` halts, signed with its own validator's network key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Objection {
+    pub process: ProcessId,
+    pub signature: Signature,
+}
+
+/// What this node has received from the processes of one other validator.
+#[derive(Default)]
+struct PeerProcesses {
+    /// The last two distinct ids, the latest first.
+    ids: [Option<ProcessId>; 2],
+    objection: Option<Objection>,
+}
+
+pub(super) struct DuplicateDetector {
+    pub own_process: ProcessId,
+    peers: BTreeMap<ValidatorId, PeerProcesses>,
+}
+
+fn compute_digest(context: &Context, process: ProcessId) -> Hash {
+    Hash::from_value(HashDomain::Objection, &(context.chain.spec.chain_id(), process))
+}
+
+impl DuplicateDetector {
+    pub fn new(context: &mut Context) -> Self {
+        let own_process =
+            ProcessId { started_unix_ms: context.timers.unix_ms(), nonce: context.rng.random() };
+        Self { own_process, peers: BTreeMap::new() }
+    }
+
+    /// Tells `process` of `from` about an objection to it, or about a process with a higher id.
+    pub fn handle_check(&mut self, context: &mut Context, from: ValidatorId, process: ProcessId) {
+        let peer = self.peers.entry(from).or_default();
+        if peer.ids[0] != Some(process) {
+            peer.ids = [Some(process), peer.ids[0]];
+        }
+        let objection = peer.objection.filter(|objection| objection.process == process);
+        let other = peer.ids[1].filter(|&other| other > process).map(SafetyMessage::OtherProcess);
+        if let Some(answer) = objection.map(SafetyMessage::RelayedObjection).or(other) {
+            context.send([from], Message::Safety(answer));
+        }
+    }
+
+    /// Objects to `process` if its id is higher. That has no effect if no such process runs.
+    pub fn handle_other_process(
+        &self,
+        context: &mut Context,
+        from: ValidatorId,
+        process: ProcessId,
+    ) {
+        if process > self.own_process
+            && context.peers.quotas.admit_request(&context.timers, from.into(), 1)
+        {
+            let signature =
+                context.chain.identity().network_key.sign(&compute_digest(context, process));
+            let objection = SafetyMessage::Objection(Objection { process, signature });
+            context.send([from], Message::Safety(objection));
+        }
+    }
+
+    pub fn store_objection(&mut self, from: ValidatorId, objection: Objection) {
+        self.peers.entry(from).or_default().objection = Some(objection);
+    }
+
+    /// Returns whether `objection` proves that this process is a duplicate.
+    pub fn verify_objection(
+        &self,
+        context: &mut Context,
+        from: ValidatorId,
+        objection: Objection,
+    ) -> bool {
+        if objection.process != self.own_process {
+            return false;
+        }
+        let own_key = context.chain.identity().network_key.get_public_key();
+        let is_valid =
+            own_key.verify(&compute_digest(context, self.own_process), &objection.signature);
+        if !is_valid {
+            context.ban_peer(from, "objection with an invalid signature");
+        }
+        is_valid
+    }
+}

@@ -1,0 +1,270 @@
+//! `Recovery` of validator 0 among four of equal stake, with scripted peers.
+
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_runtime::testing::{TestConfig, TestLedger, derive_consensus_key, derive_network_key};
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
+use basalt_types::{bls::ShareSigner, *};
+
+use super::*;
+use crate::{Action, NodeSetup, Now, Role, driver::job::JobResult};
+
+const PEER: PeerId = PeerId(1);
+
+struct Fixture {
+    context: Context,
+    record: VoteRecord,
+    consensus: Consensus,
+    recovery: Recovery,
+    store: Store,
+    sent_messages: Vec<Message>,
+}
+
+fn build_time(time_ms: u64) -> Now {
+    Now { monotonic: Duration::from_millis(time_ms), unix_ms: time_ms }
+}
+
+impl Fixture {
+    /// Starts a process at `start_ms`, with a vote log that has signed nothing at height 1.
+    fn start_process(start_ms: u8, has_log: bool) -> Self {
+        let spec =
+            TestLedger::new(&TestConfig { shard_count: 2, ..TestConfig::default() }).spec().clone();
+        let id = ValidatorId(0);
+        let role = Role::Validator {
+            id,
+            consensus_key: Arc::new(derive_consensus_key(id)),
+            network_key: derive_network_key(id),
+        };
+        let head = Arc::new(ChainHead::from_genesis(spec.clone()));
+        let store = Store::open(
+            Arc::new(MemoryFileSystem::new()),
+            spec.chain_id(),
+            &[],
+            StoreOptions::default(),
+        )
+        .unwrap();
+        let setup =
+            NodeSetup { spec, config: Default::default(), role, random_seed: [start_ms; 32] };
+        let mut context = Context::new(setup, head, build_time(start_ms.into()));
+        let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
+        let consensus = Consensus::new(&mut context, &record);
+        let recovery = Recovery::new(&mut context, has_log.then_some(&record), None);
+        let mut fixture =
+            Self { context, record, consensus, recovery, store, sent_messages: Vec::new() };
+        fixture.poll_recovery();
+        fixture
+    }
+
+    /// Starts a process that may resume at 1,000 ms, because a quorum is restarting.
+    fn start_after_power_loss() -> Self {
+        let mut fixture = Self::start_process(0, true);
+        fixture.receive_replies(&[VotingState::Resumable; 3]);
+        fixture
+    }
+
+    fn start_voting() -> Self {
+        let mut fixture = Self::start_after_power_loss();
+        assert_eq!(fixture.advance_clock(1000), VotingState::Voting);
+        fixture
+    }
+
+    fn poll_recovery(&mut self) {
+        self.recovery.poll(&mut self.context, &self.record, &mut self.consensus);
+        for action in self.context.outbox.take_actions() {
+            match action {
+                Action::Send { message, .. } => self.sent_messages.push(message),
+                Action::Run(job) => {
+                    let result = *job.run(&self.store, Duration::ZERO).unwrap().0;
+                    let JobResult::HeadCompared { from, comparison } = result else {
+                        panic!("Recovery starts only comparisons")
+                    };
+                    self.recovery.finish_comparison(&mut self.context, from, comparison);
+                    self.poll_recovery();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn advance_clock(&mut self, time_ms: u64) -> VotingState {
+        self.context.timers.set_time(build_time(time_ms));
+        self.poll_recovery();
+        self.recovery.voting_state
+    }
+
+    fn receive_replies(&mut self, voting_states: &[VotingState]) {
+        let nonce = self.sent_messages.iter().find_map(|message| match message {
+            Message::HeadQuery { nonce } => Some(*nonce),
+            _ => None,
+        });
+        for (&voting_state, id) in voting_states.iter().zip(0..) {
+            let reply = HeadReply {
+                nonce: nonce.unwrap(),
+                height: Height(0),
+                voting_state,
+                latest_vote: None,
+            };
+            self.recovery.handle_reply(&mut self.context, &self.record, ValidatorId(id), &reply);
+        }
+        self.poll_recovery();
+    }
+
+    /// Returns the first message that the node sends in response.
+    fn receive_message(&mut self, message: SafetyMessage) -> Option<SafetyMessage> {
+        self.sent_messages.clear();
+        self.recovery.handle_safety_message(
+            &mut self.context,
+            &self.record,
+            &self.consensus,
+            PEER,
+            message,
+        );
+        self.poll_recovery();
+        let Message::Safety(answer) = self.sent_messages.first()? else { return None };
+        Some(answer.clone())
+    }
+
+    fn has_banned_peer(&self) -> bool {
+        self.context.peers.is_banned(&self.context.timers, PEER)
+    }
+
+    fn sign_vote(&self, signer: u16, height: u64, kind: VoteKind) -> SignedVote {
+        let vote = Vote { height: Height(height), round: Round(0), kind };
+        let digest = SigningPayload::Vote(vote).compute_digest(self.context.chain.spec.chain_id());
+        SignedVote { vote, share: derive_consensus_key(ValidatorId(signer)).sign_share(&digest) }
+    }
+
+    /// Headers of one height with different values of `timestamp_ms` conflict.
+    fn certify_header(&self, height: u64, timestamp_ms: u64, signer_count: u16) -> FinalizedHeader {
+        let hash = Hash::default();
+        let header = BlockHeader {
+            version: ProtocolVersion::LATEST,
+            epoch: 0,
+            height: Height(height),
+            parent_hash: hash,
+            timestamp_ms,
+            proposer: ValidatorId(1),
+            body_hash: hash,
+            shards_root: hash,
+            chain_state_hash: hash,
+        };
+        let kind = VoteKind::Precommit(header.compute_hash());
+        let shares =
+            Vec::from_iter((1..=signer_count).map(|id| self.sign_vote(id, height, kind).share));
+        let signature =
+            self.context.chain.head.validators().scheme().aggregate_shares(&shares).unwrap();
+        let signers = Bitmap::from_indexes(4, 1..=signer_count.into());
+        FinalizedHeader {
+            header,
+            commit: Commit {
+                round: Round(0),
+                precommits: AggregateSignature { signers, signature },
+            },
+        }
+    }
+}
+
+#[test]
+fn resumes_after_a_proven_or_suspected_halt() {
+    use VotingState::{Resumable, Voting};
+    for (replies, delay_ms) in
+        [([Resumable, Resumable, Voting], 1000), ([Resumable, Voting, Voting], 3000)]
+    {
+        let mut fixture = Fixture::start_process(0, true);
+        fixture.receive_replies(&replies);
+        assert_eq!(fixture.advance_clock(delay_ms - 1), Resumable);
+        assert_eq!(fixture.advance_clock(delay_ms), Voting);
+    }
+}
+
+#[test]
+fn never_resumes_without_a_log_or_a_quorum_of_logs() {
+    use VotingState::{Rejoining, Resumable};
+    for (has_log, last_reply, expected) in
+        [(false, Resumable, Rejoining), (true, Rejoining, Resumable)]
+    {
+        let mut fixture = Fixture::start_process(0, has_log);
+        fixture.receive_replies(&[Resumable, Resumable, last_reply]);
+        assert_eq!(fixture.advance_clock(60_000), expected);
+    }
+}
+
+#[test]
+fn stops_voting_on_an_own_vote_that_the_log_lacks() {
+    let mut fixture = Fixture::start_voting();
+    let signed = fixture.sign_vote(0, 1, VoteKind::Prevote(Hash::default()));
+    fixture.receive_message(SafetyMessage::LatestVote(signed));
+    assert_eq!(fixture.advance_clock(60_000), VotingState::Rejoining);
+    assert!(fixture.recovery.has_unrecorded_rollback);
+}
+
+#[test]
+fn keeps_voting_on_logged_timeout_and_forged_votes() {
+    let (mut fixture, hash) = (Fixture::start_voting(), Hash::default());
+    let logged = fixture.record.voter.cast_prevote(hash, None).unwrap();
+    for (signer, height, kind) in [(0, 1, logged), (0, 2, VoteKind::Timeout), (1, 2, logged)] {
+        fixture.receive_message(SafetyMessage::LatestVote(fixture.sign_vote(signer, height, kind)));
+        assert!(fixture.recovery.may_vote(), "{kind:?} at height {height}");
+        assert_eq!(fixture.has_banned_peer(), signer != 0);
+    }
+}
+
+#[test]
+fn halts_only_the_later_of_two_concurrent_processes() {
+    let [mut earlier, mut later, mut restarted] =
+        [0, 1, 2].map(|start_ms| Fixture::start_process(start_ms, true));
+    let build_report =
+        |fixture: &Fixture| SafetyMessage::OtherProcess(fixture.recovery.duplicates.own_process);
+    assert_eq!(later.receive_message(build_report(&earlier)), None);
+    assert_eq!(later.receive_message(build_report(&later)), None);
+    let Some(SafetyMessage::Objection(objection)) = earlier.receive_message(build_report(&later))
+    else {
+        panic!("the earlier process must object");
+    };
+    let halt_flags = [&mut earlier, &mut later, &mut restarted].map(|fixture| {
+        fixture.receive_message(SafetyMessage::RelayedObjection(objection));
+        fixture.recovery.is_halted
+    });
+    assert_eq!(halt_flags, [false, true, false]);
+
+    let forged = Objection { process: restarted.recovery.duplicates.own_process, ..objection };
+    restarted.receive_message(SafetyMessage::RelayedObjection(forged));
+    assert!(!restarted.recovery.is_halted && restarted.has_banned_peer());
+}
+
+#[test]
+fn does_not_vote_below_a_certified_head() {
+    for start_fixture in [Fixture::start_after_power_loss, Fixture::start_voting] {
+        for (signer_count, is_certified) in [(2, false), (3, true)] {
+            let mut fixture = start_fixture();
+            fixture.receive_message(SafetyMessage::Head(
+                fixture.certify_header(9, 0, signer_count).into(),
+            ));
+            fixture.advance_clock(60_000);
+            assert_eq!(
+                [fixture.recovery.may_vote(), fixture.has_banned_peer()],
+                [!is_certified; 2]
+            );
+        }
+    }
+}
+
+#[test]
+fn halts_only_on_two_valid_commits_that_conflict() {
+    // Every test header has the same parent_hash, so one of height 6 conflicts too.
+    for (height, timestamp_ms, signer_count, expected) in
+        [(5, 1, 3, true), (6, 0, 3, true), (5, 0, 3, false), (7, 1, 3, false), (5, 1, 2, false)]
+    {
+        let mut fixture = Fixture::start_voting();
+        let heads = [
+            fixture.certify_header(5, 0, 3),
+            fixture.certify_header(height, timestamp_ms, signer_count),
+        ];
+        fixture.receive_message(SafetyMessage::Conflict(heads.into()));
+        assert_eq!(
+            [fixture.recovery.is_halted, !fixture.recovery.may_vote(), !fixture.has_banned_peer()],
+            [expected; 3]
+        );
+    }
+}

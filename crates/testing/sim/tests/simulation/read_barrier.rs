@@ -1,0 +1,34 @@
+//! Reads at the instant at which a barrier one block too low would be stale.
+
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::Scenario;
+use basalt_types::{PeerId, VoteKind};
+
+use crate::support::*;
+
+/// Only collectors have the newest block. The other validators have acknowledged its parent, and
+/// form a quorum that reports the parent to the observer.
+#[test]
+fn barrier_covers_a_block_that_only_its_collectors_have_finalized() -> TestResult {
+    let mut scenario =
+        Scenario { region_count: 1, observers: vec![Vec::new()], ..Scenario::new(1, 16, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.set_interceptor(build_filter(|_, _, message| match message {
+        Message::AtHeight(_, HeightMessage::Certificate(certificate))
+            if matches!(certificate.vote.kind, VoteKind::Precommit(_)) =>
+        {
+            Some(SECOND / 4)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    for _ in 0..5 {
+        finalize_blocks(&mut simulation, 1)?;
+        (0..17).for_each(|index| simulation.request_read_barrier(PeerId(index)));
+        finalize_blocks(&mut simulation, 5)?;
+    }
+    assert_eq!(simulation.counters().get("client.read_answered"), 5 * 17);
+    Ok(())
+}

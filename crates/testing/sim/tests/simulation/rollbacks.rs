@@ -1,0 +1,123 @@
+//! Outdated disks and memory, duplicate processes, and forks beyond the fault assumptions.
+
+use std::time::Duration;
+
+use basalt_protocol::{HaltCause, VotingState};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, Round};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::{recovery::drop_votes_except_from, support::*};
+
+const NODE: PeerId = PeerId(0);
+const OBSERVER: PeerId = PeerId(13);
+const KILL: FaultKind = FaultKind::Outage(Outage::Kill);
+
+#[test]
+fn old_disk_does_not_sign_twice_although_its_collectors_restarted() -> TestResult {
+    (1..5).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_simulation(Scenario::new(seed, 13, 2))?;
+        let collectors = simulation.head().duties().get_collectors(Round(0));
+        let proposer = PeerId::from(collectors[0]);
+        simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
+        simulation.set_interceptor(drop_votes_except_from(proposer));
+        simulation.run_for(3 * SECOND)?;
+        simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [proposer], SECOND);
+        simulation.inject_fault(KILL, collectors[1..].to_vec(), SECOND);
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(simulation.counters().get("node.rollback_detected"), 0, "no evidence remains");
+        simulation.set_interceptor(None);
+        simulation.run_until_recovered()
+    })
+}
+
+#[test]
+fn validator_with_outdated_memory_stops_voting_and_rejoins() -> TestResult {
+    let mut simulation =
+        start_simulation(Scenario { permits_undetected_rollback: true, ..Scenario::new(1, 7, 2) })?;
+    simulation.inject_fault(FaultKind::Pause, [NODE], 15 * SECOND);
+    simulation.inject_fault(FaultKind::Duplicate, [NODE], 15 * SECOND);
+    simulation.run_for(15 * SECOND)?;
+    simulation.run_until(2 * SECOND, |state| {
+        state.get_status(NODE).is_some_and(|status| status.voting_state == VotingState::Rejoining)
+    })?;
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.counters().get("node.rollback_detected"), 1);
+    Ok(())
+}
+
+#[test]
+fn second_process_with_a_validator_key_halts_and_the_first_continues() -> TestResult {
+    (1..9).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_simulation(Scenario::new(seed, 7, 2))?;
+        simulation.inject_fault(FaultKind::Duplicate, [NODE], 10 * SECOND);
+        simulation.run_for(9 * SECOND)?;
+        let duplicate = simulation.find_duplicate(NODE).unwrap();
+        assert_eq!(
+            [NODE, duplicate].map(|node| simulation.get_halt_cause(node)),
+            [None, Some(HaltCause::DuplicateProcess)],
+            "seed {seed}"
+        );
+        simulation.run_until_recovered()
+    })
+}
+
+/// Stops all 13 validators. After 5 s, five restart on old disks and four that were behind. The
+/// four with the newest blocks restart after 40 s, and the observer after `observer_outage`.
+fn restart_outdated_quorum(observer_outage: Duration) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario {
+        observers: vec![Vec::new()],
+        permits_undetected_rollback: true,
+        ..Scenario::new(1, 13, 2)
+    };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.inject_fault(FaultKind::Backup, (0..5).map(PeerId), Duration::ZERO);
+    simulation.inject_fault(KILL, (5..9).map(PeerId), 20 * SECOND);
+    simulation.run_for(15 * SECOND)?;
+    simulation.inject_fault(KILL, (0..5).map(PeerId), 5 * SECOND);
+    simulation.inject_fault(KILL, (9..13).map(PeerId), 40 * SECOND);
+    simulation.inject_fault(KILL, [OBSERVER], observer_outage);
+    simulation.run_for(SECOND)?;
+    (0..5).for_each(|index| simulation.restore_backup(PeerId(index)));
+    Ok(simulation)
+}
+
+#[test]
+fn observer_with_newer_blocks_keeps_an_outdated_quorum_from_resuming() -> TestResult {
+    let mut simulation = restart_outdated_quorum(Duration::ZERO)?;
+    simulation.run_for(35 * SECOND)?;
+    for node in (0..9).map(PeerId) {
+        assert!(
+            simulation.get_status(node).unwrap().voting_state < VotingState::Voting,
+            "node {node}"
+        );
+    }
+    assert!(simulation.counters().get("node.blocks_missing") >= 9);
+
+    // The newest blocks reveal that over a third of stake has lost its votes, so the halt lasts.
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(simulation.counters().get("node.rollback_detected"), 5);
+    for node in (0..=OBSERVER.0).map(PeerId) {
+        assert_eq!(simulation.get_status(node).unwrap().height, simulation.head().height());
+    }
+    Ok(())
+}
+
+#[test]
+fn every_node_halts_once_two_branches_meet() -> TestResult {
+    let mut simulation = restart_outdated_quorum(40 * SECOND)?;
+    let (end, mut has_forked) = (simulation.now() + 42 * SECOND, false);
+    while let Err(violation) = simulation.run_for(end - simulation.now()) {
+        has_forked |= matches!(violation, Violation::ConflictingBlock { .. });
+        assert!(has_forked, "{violation}");
+    }
+    for node in (0..=OBSERVER.0).map(PeerId) {
+        let cause = simulation.get_halt_cause(node);
+        assert!(
+            matches!(cause, Some(HaltCause::ConflictingCommits { .. })),
+            "node {node}: {cause:?}"
+        );
+    }
+    Ok(())
+}
