@@ -15,4 +15,5 @@ mod proxy;
 mod shutdown;
 mod testnet;
 mod transfers;
+mod upgrade;
 mod wallet;
