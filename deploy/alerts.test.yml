@@ -83,3 +83,26 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No backup reports its height. Run basalt snapshot export --follow --metrics-listen, and scrape it.
+  - name: reports halted nodes by cause, and blocks that stay missing
+    interval: 30s
+    input_series:
+      - {series: 'basalt_halted{instance="copy",cause="duplicate_process"}', values: 1x6}
+      - {series: 'basalt_halted{instance="forked",cause="conflicting_commits"}', values: 1x6}
+      - {series: 'basalt_missing_block_reports_total{instance="outdated"}', values: 0+1x6}
+      - {series: 'basalt_missing_block_reports_total{instance="recovered"}', values: 0 0 0 1 1 1 1}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: BasaltDuplicateProcess
+        exp_alerts:
+          - exp_labels: {instance: copy, cause: duplicate_process, severity: critical}
+            exp_annotations: {summary: copy halted because another process uses its keys.}
+      - eval_time: 0m
+        alertname: BasaltConflictingCommits
+        exp_alerts:
+          - exp_labels: {instance: forked, cause: conflicting_commits, severity: critical}
+            exp_annotations: {summary: forked halted because the chain has forked. Stop payouts.}
+      - eval_time: 3m
+        alertname: BasaltFinalizedBlocksMissing
+        exp_alerts:
+          - exp_labels: {instance: outdated, severity: critical}
+            exp_annotations: {summary: outdated cannot fetch blocks that a peer has proved final.}

@@ -26,6 +26,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found an invalid finalized chunk. Stop payouts and run basalt audit."
+      - alert: BasaltConflictingCommits
+        expr: basalt_halted{cause="conflicting_commits"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} halted because the chain has forked. Stop payouts."
+      - alert: BasaltDuplicateProcess
+        expr: basalt_halted{cause="duplicate_process"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} halted because another process uses its keys."
+      - alert: BasaltFinalizedBlocksMissing
+        expr: increase(basalt_missing_block_reports_total[2m]) >= 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch blocks that a peer has proved final."
       - alert: BasaltShardStalled
         expr: max by (job) (basalt_stalled_shards and basalt_ready == 1) > 0
         for: 1m

@@ -81,7 +81,7 @@ define_protocol_metrics! {
     peer_bans: Counter, "Bans of peers that violated the protocol";
     installed_snapshots: Counter, "Snapshots downloaded from peers";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
-    missing_block_reports: Counter, "Periods of 10 block intervals spent below a certified head";
+    missing_block_reports: Counter, "Reports that the head stays below a certified block";
     halted: Labeled<Gauge>, "1 once the node has halted, by cause";
     invalid_chunks: Counter, "Finalized chunks that failed to execute or had false credits";
 }
