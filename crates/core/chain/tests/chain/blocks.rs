@@ -146,3 +146,35 @@ fn continues_from_a_checkpoint_only_with_its_own_header() {
         Err(BlockError::HashMismatch { field: "chain_state_hash", .. })
     ));
 }
+
+#[test]
+fn switches_to_version_2_once_and_only_in_a_block_without_chunks() {
+    use ProtocolVersion::{V1, V2};
+    let (mut genesis, states) = build_genesis(4, 4);
+    genesis.version = V1;
+    assert_eq!(genesis.validate(), Err(GenesisError::ParameterVersion { version: V1 }));
+    genesis.parameters.payment_id_window_ms = None;
+    let mut chain = TestChain::new((genesis, states));
+    let build_body = |version| BlockBody { version, ..BlockBody::default() };
+    let get_error = |head: &ChainHead, body| {
+        let proposer = head.duties().get_proposer(Round(1));
+        head.build_block(proposer, head.get_next_timestamp_ms(), body).unwrap_err()
+    };
+    chain.append_block(ValidatorId(0), build_body(V1));
+    let body = BlockBody { chunks: build_chain_and_block().1.body.chunks, ..build_body(V2) };
+    assert_eq!(
+        get_error(&chain.head, body),
+        BlockError::ChunksInSwitchBlock { version: V2, chunk_count: 2 }
+    );
+
+    chain.append_block(ValidatorId(0), build_body(V2));
+    assert_eq!(
+        [1, 2].map(|height| chain.head.get_protocol_rules(Height(height)).version),
+        [V1, V2]
+    );
+    assert_eq!(chain.head.duties().rules().version, V2);
+    assert_eq!(
+        get_error(&chain.head, build_body(V1)),
+        BlockError::Downgrade { version: V1, parent_version: V2 }
+    );
+}

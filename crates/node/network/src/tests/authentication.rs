@@ -119,3 +119,20 @@ async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
     assert!(node.network.is_connected(PeerId(1)));
     assert!(!socket::is_open_and_idle(&idle_sockets[0]));
 }
+
+#[tokio::test]
+async fn connects_only_if_the_version_ranges_overlap() {
+    let (mesh, _node) = start_first_validator();
+    let config = mesh.build_config(1);
+    for (versions, expected) in [(2..=2, false), (4..=5, false), (2..=4, true)] {
+        let mut authenticator =
+            Authenticator::new(&config, derive_public_key(1), index_peer_keys(&config).unwrap())
+                .unwrap();
+        let mut client = authenticator.connector.config().as_ref().clone();
+        client.alpn_protocols = crate::tls::list_protocol_names(versions.clone(), &config.chain_id);
+        authenticator.connector = std::sync::Arc::new(client).into();
+        let stream = TcpStream::connect(&config.validators[0].address).await.unwrap();
+        let result = authenticator.authenticate_outbound(stream, PeerId(0)).await;
+        assert_eq!(result.is_ok(), expected, "versions {versions:?}");
+    }
+}

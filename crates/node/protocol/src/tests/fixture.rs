@@ -7,7 +7,7 @@ use std::time::Duration;
 use basalt_chain::ChainHead;
 use basalt_runtime::testing::{TestConfig, TestLedger, derive_consensus_key, derive_network_key};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{Height, PeerId, ValidatorId};
+use basalt_types::{ChainSpec, Height, PeerId, ValidatorId};
 
 use crate::{
     Action, HeightMessage, Input, Job, Lane, Message, Node, NodeSetup, Now, ProtocolConfig, Role,
@@ -56,7 +56,11 @@ fn read_clocks(monotonic: Duration) -> Now {
 impl TestNode {
     /// Starts validator `id` on a new disk. It does not vote yet.
     pub fn open(id: ValidatorId) -> Self {
-        let spec = LEDGER.spec().clone();
+        Self::open_with_spec(id, LEDGER.spec().clone())
+    }
+
+    /// Like [`Self::open`], for another chain with the validators and shards of [`LEDGER`].
+    pub fn open_with_spec(id: ValidatorId, spec: Arc<ChainSpec>) -> Self {
         let consensus_key = Arc::new(derive_consensus_key(id));
         let role = Role::Validator { id, consensus_key, network_key: derive_network_key(id) };
         let (disk, shards) = (Arc::new(MemoryFileSystem::new()), role.get_shards(&spec));

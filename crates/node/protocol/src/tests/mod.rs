@@ -4,3 +4,4 @@ mod consensus;
 mod endorser;
 mod fixture;
 mod producer;
+mod upgrade;
