@@ -50,12 +50,23 @@ pub(crate) struct ProposerMonitor {
 
 impl ProposerMonitor {
     /// Sends the pings that are due, and returns the first round from `round` on whose proposer
-    /// appears to be available.
-    pub fn poll(&mut self, context: &mut Context, round: Round, timeout_count: u32) -> Round {
+    /// appears to be available. A validator that `is_slow` itself skips only silent proposers, so
+    /// no running one is skipped while over a third of stake is slow.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        round: Round,
+        timeout_count: u32,
+        is_slow: bool,
+    ) -> Round {
+        self.monitored.ignores_declines = is_slow;
         self.update_position(context, round, timeout_count);
         let min_latency = self.monitored.find_min_latency(context);
-        let margin_ms =
-            if can_spare_reveal(&context.chain) { SLOW_MARGIN_MS } else { SILENT_MARGIN_MS };
+        let margin_ms = if !is_slow && can_spare_reveal(&context.chain) {
+            SLOW_MARGIN_MS
+        } else {
+            SILENT_MARGIN_MS
+        };
         let max_latency = min_latency.unwrap_or_default() + context.timers.scale_ms(margin_ms);
         self.monitored.ping_proposers(context, &self.proposers, max_latency, false);
         self.monitored.ping_proposers(context, &self.following_proposers, max_latency, true);
@@ -91,6 +102,7 @@ struct MonitoredPeers {
     start_times: BTreeMap<ValidatorId, Duration>,
     /// The peers pinged since the last block or timeout vote.
     pinged: BTreeSet<ValidatorId>,
+    ignores_declines: bool,
 }
 
 impl MonitoredPeers {
@@ -132,7 +144,8 @@ impl MonitoredPeers {
         let Some(&start_time) = self.start_times.get(&peer) else { return (Duration::ZERO, None) };
         let (pings, now) = (&context.peers.pings, context.timers.now());
         let reply = pings.get_latest_reply(peer).filter(|reply| reply.received_at >= start_time);
-        (pings.get_latency(peer, now).min(now - start_time), reply.map(|reply| reply.can_propose))
+        let can_propose = reply.map(|reply| reply.can_propose || self.ignores_declines);
+        (pings.get_latency(peer, now).min(now - start_time), can_propose)
     }
 
     /// Returns the latency of the fastest peer that has replied that it can propose.

@@ -204,10 +204,13 @@ impl Node {
 
     /// Returns whether voters should wait for a proposal of this validator.
     pub(crate) fn can_propose(&self) -> bool {
-        let Context { chain, timers, .. } = &self.context;
-        let is_slow = self.stall_detector.is_stalling(timers)
-            || self.write_ahead.get_write_time() > timers.scale_ms(MAX_PROPOSER_WRITE_MS);
-        self.recovery.may_vote() && !(is_slow && can_spare_reveal(chain))
+        self.recovery.may_vote() && !(self.is_slow() && can_spare_reveal(&self.context.chain))
+    }
+
+    fn is_slow(&self) -> bool {
+        let timers = &self.context.timers;
+        self.stall_detector.is_stalling(timers)
+            || self.write_ahead.get_write_time() > timers.scale_ms(MAX_PROPOSER_WRITE_MS)
     }
 
     /// Makes `finalized` the head, unless the head is already there, and starts the next height.
@@ -261,13 +264,19 @@ impl Node {
     }
 
     fn poll_duties(&mut self) {
+        let is_slow = self.is_slow();
         let (context, current) = (&mut self.context, &mut self.current);
         let round = current.consensus.round();
         let is_voting =
             self.recovery.may_vote() && context.chain.height() >= self.write_ahead.record().height;
         context.poll_pings();
         let expected_round = if is_voting {
-            self.proposer_monitor.poll(context, round, current.consensus.count_timeout_votes())
+            self.proposer_monitor.poll(
+                context,
+                round,
+                current.consensus.count_timeout_votes(),
+                is_slow,
+            )
         } else {
             round
         };

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{Behavior, OPENING_BALANCE, Scenario, Simulation};
-use basalt_types::{AccountId, PeerId, Round, ShardId, ValidatorId, Vote, VoteKind};
+use basalt_types::{AccountId, PeerId, Round, ShardId, Transaction, ValidatorId, Vote, VoteKind};
 
 use crate::support::*;
 
 const BLOCKS_PER_TRANSFER: u32 = 4;
+const MAX_RETRY_BLOCKS: u32 = 50;
 
 /// Makes the first `faulty_count` validators Byzantine, and gives them `stake_percent` of the stake.
 fn build_scenario(
@@ -28,6 +29,17 @@ fn build_scenario(
     scenario
 }
 
+/// Submits the transfers that an honest replica has not accepted yet. A run of empty blocks stalls a
+/// shard, and transfers to it are then refused retryably.
+fn submit_transfers(simulation: &mut Simulation, transfers: &mut Vec<Transaction>) {
+    let chain_id = *simulation.head().spec().chain_id();
+    let honest_replica = list_replicas(simulation, ShardId(0)).into_iter().max().unwrap();
+    transfers.retain(|transfer| !simulation.is_accepted(&transfer.compute_hash(&chain_id)));
+    for transfer in transfers {
+        simulation.submit_transaction(honest_replica, transfer.clone());
+    }
+}
+
 /// `block_count` must put 1.25 times the share over three standard deviations above the share.
 fn check_block_share(
     validator_count: u16,
@@ -44,14 +56,13 @@ fn check_block_share(
     let mut simulation =
         start_simulation(build_scenario(validator_count, faulty_count, stake_percent, &behaviors))?;
     let (mut coalition_count, mut replaced_count) = (0, 0);
-    let mut transfers = Vec::new();
-    let honest_replica = list_replicas(&simulation, ShardId(0)).into_iter().max().unwrap();
+    let mut unaccepted = Vec::new();
     for block_index in 0..block_count {
         if block_index % BLOCKS_PER_TRANSFER == 0 {
             let nonce = (block_index / BLOCKS_PER_TRANSFER).into();
-            let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], nonce, 1);
-            transfers.push(simulation.submit_transaction(honest_replica, transfer));
+            unaccepted.push(build_transfer(&simulation, [AccountId(0), AccountId(1)], nonce, 1));
         }
+        submit_transfers(&mut simulation, &mut unaccepted);
         let base_proposer = simulation.head().duties().get_base_proposer();
         let proposer = finalize_blocks(&mut simulation, 1)?[0].finalized.block.header.proposer;
         coalition_count += u64::from(proposer.0 < faulty_count);
@@ -67,16 +78,12 @@ fn check_block_share(
     );
     assert_eq!(replaced_count, 0, "honest base proposers lost their heights");
     assert_eq!(simulation.counters().get("node.peer_banned"), 0);
-    simulation.run_until_recovered()?;
-    // A run of empty blocks stalls a shard, which then refuses transfers retryably.
-    transfers.retain(|hash| !simulation.is_accepted(hash));
-    println!("{} transfers were refused", transfers.len());
-    let accepted_count = block_count / BLOCKS_PER_TRANSFER - transfers.len() as u32;
-    assert!(accepted_count as usize > 3 * transfers.len());
-    assert_eq!(
-        simulation.get_balance(AccountId(1), USD).0,
-        OPENING_BALANCE.0 + u64::from(accepted_count)
-    );
+    for _ in 0..MAX_RETRY_BLOCKS {
+        submit_transfers(&mut simulation, &mut unaccepted);
+        finalize_blocks(&mut simulation, 1)?;
+    }
+    let expected_balance = OPENING_BALANCE.0 + u64::from(block_count / BLOCKS_PER_TRANSFER);
+    assert_eq!(simulation.get_balance(AccountId(1), USD).0, expected_balance);
     Ok(())
 }
 
@@ -93,7 +100,7 @@ fn fifth_of_stake_proposes_only_its_share() -> TestResult {
 /// Proposals use relays at this size.
 #[test]
 fn third_of_stake_proposes_only_its_share() -> TestResult {
-    check_block_share(36, 12, 33, 400)
+    check_block_share(36, 12, 33, 600)
 }
 
 #[test]
