@@ -35,3 +35,37 @@ another. Their share is now excluded.
 Under overload, new senders would fill the first round at every height and starve an accepted burst,
 so transactions that have waited for 3 blocks may use an eighth of the budget first. The pool's speed
 was not measured.
+
+## Fairness by bytes and by age
+
+Round-robin by transactions gave a sender with 1,020 nonce ranges many times the bytes of another. Declines took
+grants. Refused transfers competed anew at each retry, so some waited until an overload ended.
+
+| Option for refused transfers | Result |
+|---|---|
+| Order by the creation time of the payment id | Not built: a client can backdate it |
+| Accept everything into a deep queue | Not built: each waiting transfer costs a signature check and memory on every replica |
+| Reserve capacity for each refusal | Not built: forged transactions would reserve it too |
+| Forward each transaction's age | Not built: a faulty replica would always be oldest |
+| **Remember the height of the first refusal, and advance a cutoff as the backlog drains** | Reserves nothing and needs no message |
+
+`no_wait_exceeds_twice_that_of_a_fifo_queue_at_twice_the_capacity` retries the newest refusal first. The worst ratio
+of a transfer's wait to its wait in a FIFO queue:
+
+| Limit | 1 replica | 4 replicas |
+|---|---|---|
+| Bytes, open up to 2 heights | 2.00 | 2.50 |
+| **Bytes, open up to 3 heights** | 1.67 | 2.00 |
+| **Grants** | 1.20 | 2.00 |
+
+With 2 heights, the first refused transfers were overtaken while the FIFO wait was still 2 blocks.
+
+On 8 real validators with `protocol.max_chunk_bytes = 300000`, 2,400 uniform transfers/s for 20 s are 2.9 times the
+capacity, and a FIFO queue's longest wait is about 39 s. The credit p99 fell from 56.3 to 38.1 s and the maximum from
+58.1 to 39.2 s. The median rose from 19.4 to 20.8 s (one run each).
+
+The first version let expected declines bypass the destination limit. A simulated ring of saturated shards then did not
+drain in 30 s. They now have a limit of their own.
+
+To ban a forwarder safely, the receiver must know which key it used. A short key prefix can be matched by a rotation,
+and a faulty replica can lie about a digest of all keys, so each forwarded transaction carries its 32-byte key.

@@ -1,0 +1,59 @@
+# Sharing the API between clients
+
+Every limit of the API was one first-come semaphore. 16 sockets that declared a 4 MiB body, or 4,100 long polls,
+refused everyone else, and an unread response held its memory without any limit.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed cap for each address | Not built. By default every client has the loopback address, and one load machine needs the whole node |
+| Refuse at the limit, with shorter timeouts | Not built. A client that reconnects at once wins nearly every freed slot |
+| Evict the least recently active connection | Not built. A flood of new sockets evicts honest long polls, and preferring idle sockets makes new connections evict each other |
+| **Evict from the largest class of the largest client** | Needs no ranking of activities: whatever floods is the largest class |
+
+The limit on concurrent requests went away, because an HTTP/1.1 connection has at most one. Two programs with
+one address, one route and one request size remain indistinguishable, and evict each other alike.
+
+A batch of 4,096 invalid signatures costs the API threads many polls of several milliseconds. A connection whose polls
+exceed 1 ms of CPU time therefore waits in a queue of its own. Its gain was not measured separately.
+
+## Allocator
+
+With every pool bounded, 200 unread downloads still took a validator to 1,107 MB. The guess was the
+128 MiB of responses, but 820 MB were resident before any download, from the 50,000 transfers/s that build the
+chunks. glibc keeps freed buffers in each thread's arena. One run each, several at a time:
+
+| mmap and trim thresholds | Peak MB | System seconds of the abused validator |
+|---|---|---|
+| 16 and 32 MiB | 1,101 | 9.9 |
+| The same with `malloc_trim` each second | 825 | 12.5 |
+| The same with 4 arenas (and 4 workers: 1,086 MB alone) | 611 | not measured |
+| **4 and 8 MiB** | 687 | 11.8 |
+| 2 and 4 MiB | 617 | 12.4 |
+| 1 and 2 MiB | 548 | 13.8 |
+
+Fewer arenas would let a preempted API thread hold a lock that the event loop needs. At 4 MiB, witnesses below
+the default maximum still reuse their buffers.
+
+## Queues
+
+Queues first alternated only between clients and their connections. A snapshot download then waited behind 200
+chunk downloads from the same address, and timed out once in 4 of those 5 runs. Alternating between routes ended that.
+
+## Before and after
+
+`basalt-faults abuse` on a 32-core machine with a load average of 10 to 48. The honest client's credit p99 is 2.0 to
+2.4 s without abuse. `docs/performance.md` has the figures after the change; these are of version 1, one run each.
+
+| Case | Peak MB | Credit p99 | Failed of 4,100 |
+|---|---|---|---|
+| Declared bodies | 162 | 2.02 s | 1,999 |
+| Long polls | 231 | 2.01 s | 1,209 |
+| Idle sockets | 195 | 4.06 s | 0 |
+| Idle sockets with 4,096 descriptors | 199 | 2.74 s | 0 |
+| Large JSON | 630 | 18.99 s | 1,858 |
+| Declines | 220 | 3.00 s | 2,949 |
+| Invalid signatures | 431 | 3.45 s | 320 |
+
+The two socket cases did not make version 1 fail within 20 s. Its listen backlog of 128 probably slowed the flood.
