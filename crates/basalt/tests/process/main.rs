@@ -5,6 +5,7 @@
 mod audit;
 mod duplicate;
 mod faults;
+mod forgery;
 mod harness;
 mod load;
 mod localnet;

@@ -92,6 +92,7 @@ impl Ingress {
     }
 
     pub(super) fn remove_executed(&mut self, chunk: &Chunk, transaction_hashes: Arc<[Hash]>) {
+        self.mempool.remove(&transaction_hashes);
         for signed in &chunk.body.transactions {
             self.mempool.remove_conflicting(&signed.transaction);
         }
