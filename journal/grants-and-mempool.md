@@ -69,3 +69,6 @@ drain in 30 s. They now have a limit of their own.
 
 To ban a forwarder safely, the receiver must know which key it used. A short key prefix can be matched by a rotation,
 and a faulty replica can lie about a digest of all keys, so each forwarded transaction carries its 32-byte key.
+
+20,000 skewed transfers/s on 2 shards exceed their grants. Version 1 had a credit p99 of 5.54, 5.80 and 5.66 s and a
+maximum of 18.1 to 18.2 s. Alternating with it, this policy had 5.06 and 5.37 s, and at most 7.0 s. Its third run did not start.
