@@ -4,7 +4,7 @@ use std::mem::discriminant;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Message};
+use basalt_protocol::{HeightMessage, Message, SafetyMessage};
 use basalt_sim::{FaultKind, Outage, Scenario, mutate_message};
 use basalt_types::{PeerId, Signature, ValidatorId};
 use rand::{RngExt, SeedableRng};
@@ -46,7 +46,7 @@ fn run_with_mutations(seed: u64) -> Result<u64, basalt_sim::Violation> {
     let (spec, mut rng) = (simulation.head().spec().clone(), ChaCha8Rng::seed_from_u64(seed));
     let mutation_count = Rc::new(Cell::new(0));
     let shared_count = mutation_count.clone();
-    let mut forged_signatures = Vec::new();
+    let (mut forged_signatures, mut forged_votes) = (Vec::new(), Vec::new());
     simulation.set_interceptor(Some(Box::new(move |from, to, message| {
         // Only this test can sign in an honest producer's name. Every other part that the target
         // relays is delivered.
@@ -56,10 +56,19 @@ fn run_with_mutations(seed: u64) -> Result<u64, basalt_sim::Violation> {
         {
             return Vec::new();
         }
+        // Likewise, a vote that this test has signed would prove a rollback to its honest voter.
+        if let (TARGET, Message::Safety(SafetyMessage::LatestVote(signed))) = (from, message)
+            && forged_votes.contains(signed)
+        {
+            return Vec::new();
+        }
         let mut messages = vec![(Duration::from_millis(3), message.clone())];
         while to == TARGET && is_kind_selected(seed, message) && rng.random_bool(0.8) {
             let mut mutated = message.clone();
             mutate_message(&mut rng, &spec, ValidatorId(from.0), &mut mutated);
+            if let Message::AtHeight(_, HeightMessage::Vote(signed)) = mutated {
+                forged_votes.push(signed);
+            }
             let signature = find_part_signature(&mutated);
             forged_signatures.extend(signature.filter(|_| signature != part_signature));
             messages.push((Duration::from_millis(rng.random_range(0..4)), mutated));
