@@ -215,8 +215,9 @@ impl Producer {
             };
             self.results.push(([1, 2].map(predict).to_vec(), Message::Receipts(vec![delivery])));
         }
-        let mut replicas =
-            context.sort_distant_first(context.chain.spec.get_replicas(shard).iter().copied());
+        let mut replicas = context.sort_distant_first(
+            context.chain.head.validators().get_replicas(shard).iter().copied(),
+        );
         self.results.push((replicas.clone(), Message::AtHeight(height, announcement)));
         let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
         if !applied.is_empty() {

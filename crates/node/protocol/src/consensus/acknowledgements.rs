@@ -48,7 +48,7 @@ impl AcknowledgementPool {
 
     /// Returns whether a quorum has arrived but is not aggregated yet.
     pub fn is_quorum_pending(&self, chain: &HeightContext) -> bool {
-        let quorum_stake = chain.spec.quorum_stake();
+        let quorum_stake = chain.head.validators().quorum_stake();
         let lacks_quorum =
             |latest: &Acknowledgements| latest.sum_timely_stake(&chain.spec) < quorum_stake;
         self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
@@ -70,12 +70,16 @@ impl AcknowledgementPool {
         share: SignatureShare,
         is_stalling: bool,
     ) {
-        if !self.tally.add_share(from, share, context.chain.spec.get_validator(from).stake) {
+        if !self.tally.add_share(
+            from,
+            share,
+            context.chain.head.validators().get_validator(from).stake,
+        ) {
             return;
         }
         self.stalling_signers.extend(is_stalling.then_some(from));
         self.first_arrival.get_or_insert(context.timers.now());
-        if self.tally.weight() >= context.chain.spec.quorum_stake()
+        if self.tally.weight() >= context.chain.head.validators().quorum_stake()
             && context.timers.now()
                 > *self.late_after.get_or_insert(context.timers.compute_deadline(LATE_AFTER_MS))
         {
@@ -88,7 +92,7 @@ impl AcknowledgementPool {
         // An earlier aggregate would count a miss against validators that are still on time.
         let earliest =
             self.late_after.unwrap_or(first_arrival + context.timers.scale_ms(PARTIAL_AFTER_MS));
-        if self.tally.weight() == context.chain.spec.total_stake()
+        if self.tally.weight() == context.chain.head.validators().total_stake()
             || context.timers.poll_deadline(earliest.max(self.next_aggregation)).is_ready()
         {
             self.tally.start_aggregation(context, HeightJobResult::AcknowledgementsAggregated);
@@ -98,7 +102,7 @@ impl AcknowledgementPool {
     pub fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
         self.next_aggregation = context.timers.compute_deadline(AGGREGATION_INTERVAL_MS);
         if let Some(verified) = self.tally.finish_aggregation(context, output) {
-            let validator_count = context.chain.spec.validator_count();
+            let validator_count = context.chain.head.validators().validator_count();
             let build_record = |late: &[ValidatorId]| Acknowledgements {
                 aggregate: verified.to_aggregate_signature(validator_count),
                 late: Bitmap::from_indexes(validator_count, late.iter().map(|id| id.as_index())),
@@ -106,8 +110,8 @@ impl AcknowledgementPool {
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
             let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
-            let has_quorum =
-                record.sum_timely_stake(&context.chain.spec) >= context.chain.spec.quorum_stake();
+            let has_quorum = record.sum_timely_stake(&context.chain.spec)
+                >= context.chain.head.validators().quorum_stake();
             self.latest = Some(if has_quorum { record } else { build_record(&self.late_signers) });
         }
     }

@@ -25,10 +25,11 @@ impl Collector {
         if !self.counted.insert((vote.round, discriminant(&vote.kind), voter)) {
             return;
         }
-        let build_tally =
-            || Tally::new(SigningPayload::Vote(vote), context.chain.spec.quorum_stake());
+        let build_tally = || {
+            Tally::new(SigningPayload::Vote(vote), context.chain.head.validators().quorum_stake())
+        };
         let tally = self.tallies.entry(vote).or_insert_with(build_tally);
-        tally.add_share(voter, share, context.chain.spec.get_validator(voter).stake);
+        tally.add_share(voter, share, context.chain.head.validators().get_validator(voter).stake);
         start_aggregation(context, tally, vote);
     }
 
@@ -44,7 +45,8 @@ impl Collector {
             start_aggregation(context, tally, vote);
             return None;
         };
-        let aggregate = verified.to_aggregate_signature(context.chain.spec.validator_count());
+        let aggregate =
+            verified.to_aggregate_signature(context.chain.head.validators().validator_count());
         Some(VoteCertificate { vote, aggregate })
     }
 }

@@ -270,7 +270,8 @@ impl Consensus {
         // A collector also passes on another collector's certificate, which a faulty one may have
         // sent to only a few validators.
         if get_collectors(&context.chain, vote).contains(&context.chain.identity().id) {
-            let recipients = context.sort_distant_first(context.chain.spec.iter_validators());
+            let recipients =
+                context.sort_distant_first(context.chain.head.validators().iter_validators());
             context.send_at_height(recipients, HeightMessage::Certificate(certificate.clone()));
         }
         match vote.kind {

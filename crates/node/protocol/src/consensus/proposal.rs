@@ -41,7 +41,13 @@ impl Consensus {
         let proposer = context.chain.head.duties().get_proposer(round);
         let digest = proposal.compute_digest(context.chain.spec.chain_id());
         if proposal.block.header.height != context.chain.height()
-            || !context.chain.spec.get_validator(proposer).network_key.verify(&digest, &signature)
+            || !context
+                .chain
+                .head
+                .validators()
+                .get_validator(proposer)
+                .network_key
+                .verify(&digest, &signature)
         {
             return context.ban_peer(from, "proposal with an invalid signature or height");
         }
@@ -225,7 +231,7 @@ fn build_block(
     if context.chain.head.duties().get_base_proposer() == identity.id {
         let share =
             identity.sign_payload(SigningPayload::SeedReveal { height: context.chain.height() });
-        body.seed_reveal = context.chain.spec.scheme().aggregate_shares(&[share]);
+        body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);
     }
     let max_lag_ms = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
     let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);

@@ -85,7 +85,7 @@ impl Consensus {
             let signed = sign_vote(&context.chain, self.round(), VoteKind::Timeout);
             let recipients = match attempt_index {
                 0 => get_collectors(&context.chain, signed.vote),
-                _ => context.chain.spec.iter_validators().collect(),
+                _ => context.chain.head.validators().iter_validators().collect(),
             };
             context.send_at_height(recipients, HeightMessage::Vote(signed));
         }

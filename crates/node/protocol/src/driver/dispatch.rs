@@ -46,7 +46,7 @@ impl Node {
         if self.recovery.is_halted || context.peers.is_ignored(&context.timers, peer, &message) {
             return;
         }
-        match (message, context.chain.spec.find_validator(peer)) {
+        match (message, context.chain.head.validators().find_validator(peer)) {
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
@@ -118,7 +118,7 @@ impl Node {
             }
             (Message::SnapshotOffer { shard, summary }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
-                    if context.chain.spec.get_replicas(shard).contains(&from) {
+                    if context.chain.head.validators().get_replicas(shard).contains(&from) {
                         replica.snapshots.handle_offer(from, summary);
                     }
                 })

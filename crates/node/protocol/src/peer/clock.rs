@@ -20,17 +20,17 @@ fn find_weighted_median(mut weighted_values: Vec<(u64, u64)>) -> u64 {
 impl Context {
     /// Returns the network time, in milliseconds since the Unix epoch.
     pub fn estimate_network_time_ms(&self) -> u64 {
-        let get_stake = |id| self.chain.spec.get_validator(id).stake;
+        let get_stake = |id| self.chain.head.validators().get_validator(id).stake;
         let own_clock = self.chain.validator_id().map(|id| (id, self.timers.unix_ms()));
         let known_clocks = self.iter_peer_clocks().chain(own_clock);
         let mut clocks: Vec<_> =
             known_clocks.map(|(id, time_ms)| (time_ms, get_stake(id))).collect();
         // Faulty validators hold less than half of a quorum, so the median of one is within the
         // range of the honest clocks. The local clock stands in for the stake that is missing.
-        let known_stake: u64 = clocks.iter().map(|&(_, stake)| stake).sum();
+        let known_stake: u64 = clocks.iter().map(|&(_, stake)| stake).fold(0, u64::strict_add);
         clocks.push((
             self.timers.unix_ms(),
-            self.chain.spec.quorum_stake().saturating_sub(known_stake),
+            self.chain.head.validators().quorum_stake().saturating_sub(known_stake),
         ));
         find_weighted_median(clocks)
     }

@@ -110,16 +110,20 @@ impl Context {
         self.timers.arm_timer(self.peers.pings.next_send_time);
 
         let (own_id, peer_count) =
-            (self.chain.identity().id, self.chain.spec.validator_count() - 1);
+            (self.chain.identity().id, self.chain.head.validators().validator_count() - 1);
         let known = self.iter_peer_clocks().map(|(peer, _)| peer).chain([own_id]);
-        if self.chain.spec.sum_stake(known) < self.chain.spec.quorum_stake() {
+        if self.chain.head.validators().sum_stake(known)
+            < self.chain.head.validators().quorum_stake()
+        {
             self.peers.pings.initial_rate_end = self.peers.pings.sent_count + peer_count;
         }
         let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end;
         let ping_count = if is_initial { INITIAL_PINGS_PER_INTERVAL } else { PINGS_PER_INTERVAL };
         for _ in 0..ping_count.min(peer_count) {
             let index = own_id.as_index() + 1 + self.peers.pings.sent_count % peer_count;
-            self.send_ping(ValidatorId((index % self.chain.spec.validator_count()) as u16));
+            self.send_ping(ValidatorId(
+                (index % self.chain.head.validators().validator_count()) as u16,
+            ));
             self.peers.pings.sent_count += 1;
         }
     }
@@ -169,7 +173,7 @@ impl Context {
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.
     pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
-        self.chain.spec.iter_validators().zip(&self.peers.pings.peers).filter_map(
+        self.chain.head.validators().iter_validators().zip(&self.peers.pings.peers).filter_map(
             move |(peer, timing)| {
                 let sample =
                     timing.sample.filter(|_| !self.has_unanswered_ping(peer, REPLY_TIMEOUT_MS))?;

@@ -152,7 +152,8 @@ impl Recovery {
     ) {
         let latest_vote = context
             .chain
-            .spec
+            .head
+            .validators()
             .find_validator(from)
             .and_then(|id| self.latest_votes.get(&id))
             .copied();
@@ -275,8 +276,9 @@ impl Recovery {
             }
             return;
         }
-        let is_proven = context.chain.spec.total_stake() - probe.recovering_stake
-            < context.chain.spec.quorum_stake();
+        let is_proven =
+            context.chain.head.validators().total_stake().strict_sub(probe.recovering_stake)
+                < context.chain.head.validators().quorum_stake();
         if context
             .timers
             .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
@@ -305,7 +307,7 @@ impl Recovery {
 }
 
 fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
-    let scheme = context.chain.spec.scheme();
+    let scheme = context.chain.head.validators().scheme();
     let digest = SigningPayload::Vote(vote).compute_digest(context.chain.spec.chain_id());
     let signers = vec![context.chain.identity().id];
     scheme.aggregate_shares(&[share]).is_some_and(|signature| {

@@ -111,7 +111,7 @@ impl Ingress {
         {
             let mut pending = entry.remove();
             pending.retain(|verified| self.mempool.contains(&verified.hash));
-            let replicas = context.chain.spec.get_replicas(self.shard).to_vec();
+            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
             self.send_transactions(
                 context,
                 &replicas,

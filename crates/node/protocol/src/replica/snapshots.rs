@@ -195,7 +195,7 @@ impl Snapshots {
             return self.start_download(context, summary, sources, false);
         }
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
-            let replicas = context.chain.spec.get_replicas(self.shard).to_vec();
+            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
             context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
         }
     }

@@ -68,7 +68,8 @@ impl BlockSync {
             self.stalled_retry.poll(&mut context.timers, first_delay_ms, timeout_ms)
         {
             for _ in 0..peer_count {
-                let peer = context.choose_peer(context.chain.spec.iter_validators(), attempt_index);
+                let peer = context
+                    .choose_peer(context.chain.head.validators().iter_validators(), attempt_index);
                 self.send_request(context, peer);
             }
         }

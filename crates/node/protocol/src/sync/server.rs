@@ -86,7 +86,7 @@ impl Server {
         from: PeerId,
         first_height: Height,
     ) -> bool {
-        let is_observer = context.chain.spec.find_validator(from).is_none();
+        let is_observer = context.chain.head.validators().find_validator(from).is_none();
         if first_height == context.chain.height()
             && is_observer
             && !self.subscribers.contains(&from)

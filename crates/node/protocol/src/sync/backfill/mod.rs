@@ -166,9 +166,10 @@ impl Task {
         let request = self.requests[self.request_index].clone();
         let peer = match shard {
             Some(shard) => context.choose_replica(shard, self.failure_count)?,
-            None => {
-                context.choose_peer(context.chain.spec.iter_validators(), self.failure_count)?
-            }
+            None => context.choose_peer(
+                context.chain.head.validators().iter_validators(),
+                self.failure_count,
+            )?,
         };
         context.send([peer], Message::Request(Request::History(request.clone())));
         let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);
