@@ -59,7 +59,7 @@ impl StakeTable {
     pub fn new(set: &ValidatorSet, validators: impl Iterator<Item = ValidatorId>) -> Self {
         let validators: Vec<_> = validators.collect();
         let add_stake = |sum: &mut u64, validator: &ValidatorId| {
-            *sum += set.get_validator(*validator).stake;
+            *sum = set.get_validator(*validator).stake.strict_add(*sum);
             Some(*sum)
         };
         Self { cumulative_stakes: validators.iter().scan(0, add_stake).collect(), validators }

@@ -89,7 +89,7 @@ impl FaultThreshold {
             }
         }
         replica_stakes.retain(|&stake| excludes_replicas(stake, total_stake));
-        let eligible_stake = total_stake - replica_stakes.into_iter().max().unwrap_or(0);
+        let eligible_stake = total_stake.strict_sub(replica_stakes.into_iter().max().unwrap_or(0));
         let faulty_seat_share =
             (u128::from(self.0) * u128::from(total_stake)).div_ceil(eligible_stake.max(1).into());
         let weighted_year_ms = match version {

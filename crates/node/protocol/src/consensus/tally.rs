@@ -75,7 +75,7 @@ impl Tally {
         let is_new = weight > 0 && !self.has_share(signer);
         if is_new {
             self.shares.insert(signer, WeightedShare { signer, share, weight });
-            self.weight += weight;
+            self.weight = self.weight.strict_add(weight);
             self.has_new_shares = true;
         }
         is_new
@@ -109,7 +109,7 @@ impl Tally {
         self.is_aggregating = false;
         for invalid in output.invalid_shares {
             self.shares.remove(&invalid.signer);
-            self.weight -= invalid.weight;
+            self.weight = self.weight.strict_sub(invalid.weight);
             context.peers.invalid_signers.insert(invalid.signer.into());
             context.ban_peer(invalid.signer, "invalid signature share");
         }
@@ -135,7 +135,7 @@ fn aggregate_valid_shares(
     }
     let invalid_indexes = find_invalid_indexes(&shares, &|subset| verify_shares(subset).is_some());
     let invalid_shares = invalid_indexes.iter().rev().map(|&index| shares.remove(index)).collect();
-    let has_weight = shares.iter().map(|entry| entry.weight).sum::<u64>() >= min_weight;
+    let has_weight = shares.iter().map(|entry| entry.weight).fold(0, u64::strict_add) >= min_weight;
     Aggregation {
         aggregate: if has_weight { verify_shares(&shares) } else { None },
         invalid_shares,

@@ -8,10 +8,11 @@ use crate::driver::context::Context;
 /// Returns the lowest value that, with all lower ones, has more than half of the weight.
 fn find_weighted_median(mut weighted_values: Vec<(u64, u64)>) -> u64 {
     weighted_values.sort_unstable();
-    let total_weight: u64 = weighted_values.iter().map(|&(_, weight)| weight).sum();
+    let total_weight: u64 =
+        weighted_values.iter().map(|&(_, weight)| weight).fold(0, u64::strict_add);
     let mut cumulative_weight = 0;
     let median = weighted_values.into_iter().find(|&(_, weight)| {
-        cumulative_weight += weight;
+        cumulative_weight = weight.strict_add(cumulative_weight);
         cumulative_weight > total_weight / 2
     });
     median.expect("total_weight is positive").0
