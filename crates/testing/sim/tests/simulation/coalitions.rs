@@ -174,18 +174,25 @@ fn forged_prevotes_do_not_release_the_locks_of_a_finalized_block() -> TestResult
         (vote.height, vote.round) == (height, Round(0))
             && matches!(vote.kind, VoteKind::Precommit(_))
     };
-    simulation.set_interceptor(build_filter(move |from, to, message| {
+    simulation.set_interceptor(build_filter(move |_, to, message| {
         let is_dropped = match message {
             Message::AtHeight(_, HeightMessage::Vote(signed)) => {
                 to != proposer && is_hidden(signed.vote)
             }
             Message::AtHeight(_, HeightMessage::Certificate(commit)) => is_hidden(commit.vote),
-            Message::Blocks(_) => from == proposer,
+
             _ => false,
         };
         (!is_dropped).then_some(Duration::ZERO)
     }));
-    finalize_blocks(&mut simulation, 3)?;
-    assert!(simulation.counters().get(Behavior::ForgedPrevotes.into()) > 0);
+    assert_eq!(finalize_blocks(&mut simulation, 1)?[0].finalized.commit.round, Round(0));
+    simulation.inject_fault(ISOLATION, [proposer], 60 * SECOND);
+    let count_forgeries =
+        |state: &Simulation| state.counters().get(Behavior::ForgedPrevotes.into());
+    let earlier_count = count_forgeries(&simulation);
+    let locked_node = (2..7).map(PeerId).find(|&node| node != proposer).unwrap();
+    simulation
+        .run_until(30 * SECOND, |state| state.get_status(locked_node).unwrap().height == height)?;
+    assert!(count_forgeries(&simulation) > earlier_count);
     Ok(())
 }
