@@ -22,6 +22,7 @@ define_text_schema! {
     AccountId, "^[Bb][Pp][0-9]{2}-[0-9]+$", "An account number with MOD 97-10 check digits, such as `BP95-1`.";
     Amount, "^[0-9]+$", "An unsigned 64-bit number of minor units.";
     Nonce, "^[0-9]+$", "An unsigned 64-bit number that a sender uses once.";
+    PaymentId, "^([0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|[0-7][0-9A-Za-z]{25})$", "A UUIDv7, or on input a ULID. Its first 48 bits are its creation time in milliseconds.";
     Hash, "^[0-9a-fA-F]{64}$", "A BLAKE3 hash.";
     PublicKey, "^[0-9a-fA-F]{64}$", "An Ed25519 public key.";
     Signature, "^[0-9a-fA-F]{128}$", "An Ed25519 signature.";

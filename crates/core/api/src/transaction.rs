@@ -1,8 +1,8 @@
 //! Signed transactions in JSON, and the bodies that submit them.
 
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Nonce, Operation, PublicKey, Reference,
-    Signature, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Nonce, Operation, PaymentId, PublicKey,
+    Reference, ReplayKey, Signature, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -87,9 +87,14 @@ pub struct TransactionJson {
     /// The sender.
     #[schema(value_type = schema::AccountId)]
     pub from: AccountId,
-    /// Single-use per sender, in any order.
-    #[schema(value_type = schema::Nonce)]
-    pub nonce: Nonce,
+    /// Names the payment. A sender can use it once. Required unless there is a `nonce`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::PaymentId>)]
+    pub payment_id: Option<PaymentId>,
+    /// The alternative to `payment_id`. Single-use per sender, in any order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Nonce>)]
+    pub nonce: Option<Nonce>,
     /// The last height at which the transaction may execute.
     #[schema(value_type = u64)]
     pub expiry_height: Height,
@@ -103,16 +108,25 @@ pub struct TransactionJson {
 impl TransactionJson {
     /// Converts from the wire type.
     pub fn from_signed(spec: &ChainSpec, signed: &SignedTransaction) -> Self {
-        let Transaction { from, nonce, expiry_height, ref operation } = signed.transaction;
+        let Transaction { from, replay_key, expiry_height, ref operation } = signed.transaction;
         let operation = OperationJson::from_operation(spec, operation);
-        Self { from, nonce, expiry_height, operation, signature: signed.signature }
+        let (payment_id, nonce) = (replay_key.get_payment_id(), replay_key.get_nonce());
+        Self { from, payment_id, nonce, expiry_height, operation, signature: signed.signature }
     }
 
     /// Converts to the wire type. Fails if the genesis has no such currency.
     pub fn to_signed(&self, spec: &ChainSpec) -> Result<SignedTransaction, Problem> {
-        let Self { from, nonce, expiry_height, signature, .. } = *self;
+        let Self { from, expiry_height, signature, .. } = *self;
+        let replay_key = match (self.payment_id, self.nonce) {
+            (Some(payment_id), None) => ReplayKey::Payment(payment_id),
+            (None, Some(nonce)) => ReplayKey::Nonce(nonce),
+            (Some(_), Some(_)) | (None, None) => {
+                let detail = "a transaction must have exactly one of payment_id and nonce";
+                return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+            }
+        };
         let operation = self.operation.to_operation(spec)?;
-        let transaction = Transaction { from, nonce, expiry_height, operation };
+        let transaction = Transaction { from, replay_key, expiry_height, operation };
         Ok(SignedTransaction { transaction, signature })
     }
 }

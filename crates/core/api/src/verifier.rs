@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use basalt_trie::compute_root;
 use basalt_types::{
     AccountId, BatchId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash,
-    Height, Operation, ShardId, ShardSummary, TransactionId,
+    Height, ShardId, ShardSummary, TransactionId,
 };
 use parking_lot::Mutex;
 
@@ -149,10 +149,8 @@ impl ProofVerifier {
             &proof.path,
         )?;
 
-        let destination = match transaction.operation {
-            Operation::Transfer { to, .. } => Some(self.spec.get_shard(to)),
-            _ => None,
-        };
+        let destination =
+            transaction.operation.get_credit().map(|credit| self.spec.get_shard(credit.account));
         let credit_height = match (destination, &proof.credit) {
             (Some(destination), _) if destination == debit.shard => Some(debit.height),
             (Some(destination), Some(credit_proof)) => {

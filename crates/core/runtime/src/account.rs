@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 use basalt_trie::{LeafHasher, ProofError, compute_root};
 use basalt_types::encoding::{build_invalid_data, read_varint, write_varints};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, MAX_CURRENCY_COUNT, Nonce, Operation,
-    Parameters, PublicKey, ShardSummary, Transaction,
+    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, MAX_CURRENCY_COUNT, Nonce, Parameters,
+    PublicKey, ShardSummary, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -102,15 +102,17 @@ impl<Ranges: RangeList> Authority<Ranges> {
         Authority { public_key: self.public_key, nonces: self.nonces.convert_storage() }
     }
 
-    /// Uses the nonce of `transaction` at `height`, and replaces the key if it is a rotation.
+    /// Uses any nonce of `transaction` at `height`, and replaces the key if it is a rotation.
     pub(crate) fn apply_transaction(
         &mut self,
         transaction: &Transaction,
         height: Height,
         parameters: &Parameters,
     ) -> Result<(), NonceError> {
-        self.nonces.insert(transaction.nonce, height, parameters.max_expiry_blocks)?;
-        if let Operation::RotateKey { public_key } = transaction.operation {
+        if let Some(nonce) = transaction.replay_key.get_nonce() {
+            self.nonces.insert(nonce, height, parameters.max_expiry_blocks)?;
+        }
+        if let Some(public_key) = transaction.operation.get_replacement_key() {
             self.public_key = public_key;
         }
         Ok(())

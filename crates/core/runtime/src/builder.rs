@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use basalt_trie::compute_root_from_bytes;
 use basalt_types::{
-    AccountId, BatchId, Chunk, ChunkBody, CurrencyId, Hash, Operation, ReceiptBatch,
-    ReceiptDelivery, SignedTransaction, Transaction,
+    AccountId, BatchId, Chunk, ChunkBody, Credit, CurrencyId, Hash, ReceiptBatch, ReceiptDelivery,
+    SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashMapExt};
 
@@ -203,7 +203,7 @@ impl<'a> Selector<'a> {
 
     /// Returns the credit that `transaction` sends to another shard if its sender has the funds.
     fn find_outgoing_credit(&self, transaction: &Transaction) -> Option<CreditKey> {
-        let Operation::Transfer { to, currency, .. } = transaction.operation else { return None };
+        let Credit { account: to, currency, .. } = transaction.operation.get_credit()?;
         let is_remote = self.context.spec.get_shard(to) != self.state.shard;
         (is_remote && self.context.ledger.has_account(to)).then_some((to, currency))
     }
@@ -226,7 +226,10 @@ impl<'a> Selector<'a> {
         if authority.public_key != candidate.public_key {
             return None;
         }
-        authority.nonces.validate(transaction.nonce, height, parameters.max_expiry_blocks).ok()?;
+        authority
+            .nonces
+            .validate(transaction.replay_key.get_nonce()?, height, parameters.max_expiry_blocks)
+            .ok()?;
 
         let mut needed_grant = None;
         if let Some(credit) = credit {
@@ -260,7 +263,8 @@ impl<'a> Selector<'a> {
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
         let Authority { public_key, nonces } = &account.authority;
-        let nonce = nonces.validate(transaction.nonce, height, spec.parameters().max_expiry_blocks);
+        let Some(nonce) = transaction.replay_key.get_nonce() else { return true };
+        let nonce = nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
         let expiry = validate_expiry(spec, transaction.expiry_height, height);
         *public_key != candidate.public_key
             || matches!(nonce, Err(NonceError::Used { .. }))

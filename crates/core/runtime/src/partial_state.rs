@@ -1,6 +1,6 @@
 //! The leaves that a chunk touches. Execution reads no other account.
 
-use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId};
+use basalt_types::{AccountAccess, AccountId, ChainSpec, Hash, ShardId};
 
 use crate::account::{hash_authorities, hash_leaves};
 use crate::execution::ChunkInput;
@@ -36,13 +36,12 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
         keys.extend(batch.credits.iter().filter_map(|credit| build_key(credit.account, 1)));
     }
     for signed in input.transactions {
-        keys.extend(build_key(signed.transaction.from, 0));
-        match signed.transaction.operation {
-            Operation::Transfer { to, .. } => keys.extend(build_key(to, 1)),
+        signed.transaction.list_accessed_accounts().for_each(|access| match access {
+            AccountAccess::Sender(account) => keys.extend(build_key(account, 0)),
+            AccountAccess::Recipient(account) => keys.extend(build_key(account, 1)),
             // The path of the last leaf has every sibling that appended leaves need.
-            Operation::OpenAccount { .. } => keys.push((input.before.account_count - 1) << 1 | 1),
-            Operation::RotateKey { .. } => {}
-        }
+            AccountAccess::LastAccount => keys.push((input.before.account_count - 1) << 1 | 1),
+        });
     }
     keys.sort_unstable();
     keys.dedup_by_key(|key| *key >> 1);

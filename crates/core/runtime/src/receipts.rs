@@ -2,7 +2,7 @@
 
 use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Operation, Outcome, ReceiptBatch,
+    BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Outcome, ReceiptBatch,
     ReceiptDelivery, ShardId, SignedTransaction, Transaction,
 };
 use smallvec::SmallVec;
@@ -31,11 +31,7 @@ pub fn compute_details_hash(spec: &ChainSpec, transfers: &[Transaction]) -> Hash
 /// Sums `transfers` by recipient and currency.
 fn sum_credits<'a>(transfers: impl ExactSizeIterator<Item = &'a Transaction>) -> Vec<Credit> {
     let mut credits = Vec::with_capacity(transfers.len());
-    for transfer in transfers {
-        if let Operation::Transfer { to, currency, amount, .. } = transfer.operation {
-            credits.push(Credit { account: to, currency, amount });
-        }
-    }
+    credits.extend(transfers.filter_map(|transfer| transfer.operation.get_credit()));
     credits.sort_unstable_by_key(|credit| (credit.account, credit.currency));
     credits.dedup_by(|credit, sum| {
         let is_duplicate = (credit.account, credit.currency) == (sum.account, sum.currency);
@@ -124,7 +120,7 @@ impl OutgoingReceipts {
         let create_list = |_| SmallVec::with_capacity(2 * transactions.len() / shard_count);
         let mut transfer_indexes = Vec::from_iter((0..shard_count).map(create_list));
         for (index, (signed, outcome)) in transactions.iter().zip(outcomes).enumerate() {
-            if let Operation::Transfer { to, .. } = signed.transaction.operation
+            if let Some(Credit { account: to, .. }) = signed.transaction.operation.get_credit()
                 && *outcome == Outcome::Applied
                 && spec.get_shard(to) != source
             {

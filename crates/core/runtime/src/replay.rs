@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use basalt_trie::Trie;
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkPointer, Credit, Hash, Operation, Outcome, ShardSummary,
+    AccountId, ChainSpec, Chunk, ChunkPointer, Credit, Effect, Hash, Posting, ShardSummary,
 };
 
 use crate::account::hash_accounts;
@@ -69,32 +69,27 @@ impl SubtreeReplay {
         if header.previous != self.summary.last_chunk {
             return None;
         }
-        for &credit in body.incoming.iter().flat_map(|batch| &batch.credits) {
-            self.apply_credit(spec, credit)?;
+        for &Credit { account, currency, amount } in
+            body.incoming.iter().flat_map(|batch| &batch.credits)
+        {
+            self.apply_posting(
+                spec,
+                Posting { account, effect: Effect::Credit(currency, amount) },
+            )?;
         }
         for (signed, &outcome) in body.transactions.iter().zip(&body.outcomes) {
             let transaction = &signed.transaction;
-            let mut sender = self
-                .find_position(spec, transaction.from)
-                .and_then(|position| self.accounts.get_mut(position));
-            if let Some(Account { authority, .. }) = &mut sender {
-                authority.apply_transaction(transaction, header.height, spec.parameters()).ok()?;
+            let position = self.find_position(spec, transaction.from);
+            if let Some(sender) = position.and_then(|position| self.accounts.get_mut(position)) {
+                sender
+                    .authority
+                    .apply_transaction(transaction, header.height, spec.parameters())
+                    .ok()?;
             }
-            match (&transaction.operation, outcome) {
-                (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
-                    if let Some(Account { balances, .. }) = sender {
-                        balances.subtract_amount(currency, amount)?;
-                    }
-                    if spec.get_shard(to) == header.shard {
-                        self.apply_credit(spec, Credit { account: to, currency, amount })?;
-                    }
+            for posting in transaction.list_postings(outcome) {
+                if spec.get_shard(posting.account) == header.shard {
+                    self.apply_posting(spec, posting)?;
                 }
-                (&Operation::OpenAccount { public_key }, Outcome::Opened(id))
-                    if self.find_position(spec, id).is_some() =>
-                {
-                    self.accounts.push(Account::new(public_key, []));
-                }
-                _ => {}
             }
         }
         Some(Self { summary: header.compute_summary(), trie: None, ..self })
@@ -126,8 +121,17 @@ impl SubtreeReplay {
         self.leaves.contains(&index).then(|| (index - self.leaves.start) as usize)
     }
 
-    fn apply_credit(&mut self, spec: &ChainSpec, credit: Credit) -> Option<()> {
-        let Some(position) = self.find_position(spec, credit.account) else { return Some(()) };
-        self.accounts.get_mut(position)?.balances.add_amount(credit.currency, credit.amount)
+    fn apply_posting(&mut self, spec: &ChainSpec, posting: Posting) -> Option<()> {
+        let Some(position) = self.find_position(spec, posting.account) else { return Some(()) };
+        let account = self.accounts.get_mut(position);
+        match posting.effect {
+            Effect::Debit(currency, amount) => {
+                account?.balances.subtract_amount(currency, amount)?
+            }
+            Effect::Credit(currency, amount) => account?.balances.add_amount(currency, amount)?,
+            Effect::Opening(public_key) => self.accounts.push(Account::new(public_key, [])),
+            Effect::KeyRotation(public_key) => account?.authority.public_key = public_key,
+        }
+        Some(())
     }
 }

@@ -184,7 +184,7 @@ impl TestLedger {
     ) -> Transaction {
         let max_expiry_blocks = self.spec().parameters().max_expiry_blocks;
         let expiry_height = self.ledger().height().saturating_add(max_expiry_blocks.into());
-        Transaction { from, nonce: Nonce(nonce), expiry_height, operation }
+        Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation }
     }
 
     /// Signs `transaction` with `key`.

@@ -39,6 +39,8 @@ pub enum TransactionError {
     InvalidSignature,
     #[error(transparent)]
     Nonce(#[from] NonceError),
+    #[error("payment ids require protocol version 2")]
+    PaymentIdUnsupported,
 }
 
 /// Checks the rules that depend only on `transaction` and the genesis.
@@ -46,6 +48,9 @@ pub fn validate_transaction(
     spec: &ChainSpec,
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
+    if transaction.replay_key.get_payment_id().is_some() {
+        return Err(TransactionError::PaymentIdUnsupported);
+    }
     match transaction.operation {
         Operation::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
         Operation::Transfer { currency, .. } => {

@@ -4,7 +4,7 @@ use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, Operation, ReceiptBatch, SignedTransaction,
+    AccountAccess, ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, ReceiptBatch, SignedTransaction,
 };
 
 use crate::ShardState;
@@ -84,12 +84,13 @@ impl<'a> WitnessSizeCounter<'a> {
             item_bytes += count_encoded_bytes(&self.state.get_leaf(sender_index).authority);
             item_bytes -= HASH_BYTES;
         }
-        let other_index = match signed.transaction.operation {
-            Operation::Transfer { to, .. } => self.state.find_leaf_index(self.spec, to),
-            Operation::OpenAccount { .. } => Some(self.state.trie.leaf_count() - 1),
-            Operation::RotateKey { .. } => None,
-        };
-        let indexes = is_new_sender.then_some(sender_index).into_iter().chain(other_index);
+        let (spec, state) = (self.spec, self.state);
+        let indexes =
+            signed.transaction.list_accessed_accounts().filter_map(|access| match access {
+                AccountAccess::Sender(_) => is_new_sender.then_some(sender_index),
+                AccountAccess::Recipient(account) => state.find_leaf_index(spec, account),
+                AccountAccess::LastAccount => Some(state.trie.leaf_count() - 1),
+            });
         self.try_add_item(item_bytes, indexes, max_bytes)
     }
 

@@ -18,6 +18,8 @@ pub enum ParseError {
     AccountFormat,
     #[error("the check digits of the account id do not match its number")]
     AccountCheckDigits,
+    #[error("expected a payment id: a UUIDv7 or a ULID")]
+    PaymentId,
     #[error("check the id: the check digits of the transaction id do not match its other digits")]
     TransactionCheckDigits,
     #[error("reference has {byte_count} bytes, the limit is {max_bytes}")]

@@ -14,6 +14,8 @@ mod chunk;
 pub mod encoding;
 mod genesis;
 mod ids;
+mod payment_id;
+mod posting;
 mod receipt;
 mod rules;
 mod transaction;
@@ -41,6 +43,8 @@ pub use genesis::{
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
+pub use payment_id::{PaymentId, ReplayKey};
+pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use transaction::{

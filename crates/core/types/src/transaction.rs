@@ -7,8 +7,8 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, Nonce, ParseError, PublicKey,
-    SecretKey, Signature, encoding::build_invalid_data, ids::parse_hex,
+    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
+    PublicKey, ReplayKey, SecretKey, Signature, encoding::build_invalid_data, ids::parse_hex,
 };
 
 /// Maximum length of a [`Reference`] in UTF-8 bytes.
@@ -82,16 +82,46 @@ pub enum Operation {
 }
 
 /// The fields that an account signs, together with the chain id.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transaction {
     /// The sender, whose shard executes the transaction.
     pub from: AccountId,
     /// Single-use per sender, in any order.
-    pub nonce: Nonce,
+    pub replay_key: ReplayKey,
     /// The last height at which the transaction may execute.
     pub expiry_height: Height,
     /// The requested operation.
     pub operation: Operation,
+}
+
+/// Precedes a payment id, in the position of the operation's tag. The nonce field is then 0.
+const PAYMENT_ID_TAG: u8 = 0x80;
+
+impl BorshSerialize for Transaction {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let nonce = self.replay_key.get_nonce().unwrap_or_default();
+        BorshSerialize::serialize(&(self.from, nonce, self.expiry_height), writer)?;
+        if let ReplayKey::Payment(payment_id) = self.replay_key {
+            BorshSerialize::serialize(&(PAYMENT_ID_TAG, payment_id), writer)?;
+        }
+        self.operation.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (from, nonce, expiry_height, mut tag) =
+            <(_, Nonce, _, u8)>::deserialize_reader(reader)?;
+        let mut replay_key = ReplayKey::Nonce(nonce);
+        if (nonce, tag) == (Nonce(0), PAYMENT_ID_TAG) {
+            replay_key = PaymentId::deserialize_reader(reader)?.into();
+            tag = u8::deserialize_reader(reader)?;
+        }
+        let operation = <Operation as borsh::de::EnumExt>::deserialize_variant(reader, tag)?;
+        Ok(Self { from, replay_key, expiry_height, operation })
+    }
 }
 
 impl Transaction {
@@ -177,7 +207,7 @@ impl FromStr for TransactionId {
 
 impl_serde_as_text!(TransactionId);
 
-/// Why an executed transaction had no effect other than using its nonce.
+/// Why an executed transaction had no effect other than using its replay key.
 #[derive(
     Clone,
     Copy,
@@ -207,7 +237,7 @@ pub enum Outcome {
     Applied,
     /// The given account was opened.
     Opened(AccountId),
-    /// Only the nonce was used.
+    /// Only the replay key was used.
     Declined(DeclineReason),
 }
 
@@ -230,7 +260,12 @@ mod tests {
             amount: Amount(5),
             reference: "hi".parse().unwrap(),
         };
-        Transaction { from: AccountId(1), nonce: Nonce(7), expiry_height: Height(128), operation }
+        Transaction {
+            from: AccountId(1),
+            replay_key: Nonce(7).into(),
+            expiry_height: Height(128),
+            operation,
+        }
     }
 
     #[test]
@@ -238,6 +273,17 @@ mod tests {
         let bytes = encode(&build_transfer());
         assert_eq!(hex::encode(&bytes), "0107800100ac020205026869");
         assert_eq!(decode(&bytes), Ok(build_transfer()));
+    }
+
+    #[test]
+    fn encodes_a_payment_id_only_after_a_zero_nonce() {
+        let transaction =
+            Transaction { replay_key: PaymentId([0xab; 16]).into(), ..build_transfer() };
+        let mut bytes = encode(&transaction);
+        assert_eq!(hex::encode(&bytes), format!("0100800180{}00ac020205026869", "ab".repeat(16)));
+        assert_eq!(decode(&bytes), Ok(transaction));
+        bytes[1] = 1;
+        assert!(decode::<Transaction>(&bytes).is_err());
     }
 
     #[test]

@@ -7,9 +7,7 @@ use basalt_runtime::{
     validate_expiry, validate_transaction,
 };
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{
-    AccountId, Amount, ChainSpec, Height, Operation, ShardId, SignedTransaction, Transaction,
-};
+use basalt_types::{AccountId, Amount, ChainSpec, Height, ShardId, SignedTransaction, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::CheckedBatch;
@@ -76,25 +74,28 @@ pub fn check_transactions(
     let mut full_nonce_sets: BTreeMap<AccountId, NonceSet> = BTreeMap::new();
     let mut leaf_sizes = foldhash::HashMap::default();
     let check_transaction = |signed: SignedTransaction| {
-        let Transaction { from, nonce, expiry_height, .. } = signed.transaction;
+        let Transaction { from, replay_key, expiry_height, .. } = signed.transaction;
         validate_transaction(spec, &signed.transaction)?;
         validate_expiry(spec, expiry_height, height)?;
         let account =
             state.get_account(spec, from).ok_or(TransactionError::UnknownSender { from })?;
-        let nonces = &account.authority.nonces;
-        let result = nonces.validate(nonce, height, max_expiry_blocks);
-        // A full set admits only adjacent nonces, including those adjacent to an earlier item.
-        let extends_earlier_item = nonces.range_count() == MAX_NONCE_RANGES && {
-            let nonces = full_nonce_sets.entry(from).or_insert_with(|| nonces.clone());
-            nonces.insert(nonce, height, max_expiry_blocks).is_ok()
-        };
-        if !extends_earlier_item {
-            result?;
+        if let Some(nonce) = replay_key.get_nonce() {
+            let nonces = &account.authority.nonces;
+            let result = nonces.validate(nonce, height, max_expiry_blocks);
+            // A full set admits only adjacent nonces, including those adjacent to an earlier item.
+            let extends_earlier_item = nonces.range_count() == MAX_NONCE_RANGES && {
+                let nonces = full_nonce_sets.entry(from).or_insert_with(|| nonces.clone());
+                nonces.insert(nonce, height, max_expiry_blocks).is_ok()
+            };
+            if !extends_earlier_item {
+                result?;
+            }
         }
-        let balance = match signed.transaction.operation {
-            Operation::Transfer { currency, .. } => account.get_balance(currency),
-            _ => Amount(0),
-        };
+        let balance = signed
+            .transaction
+            .operation
+            .get_credit()
+            .map_or(Amount(0), |credit| account.get_balance(credit.currency));
         let hash = signed.transaction.compute_hash(spec.chain_id());
         Ok(CheckedTransaction {
             witness_bytes: count_encoded_bytes(&signed),

@@ -29,7 +29,7 @@ pub(crate) struct CreditKey {
 }
 
 /// The order of a sender's queue: by nonce, then by arrival.
-pub(crate) type EntryKey = (Nonce, u64);
+pub(crate) type EntryKey = (Option<Nonce>, u64);
 
 /// A pooled transaction, with copies of the fields that scans read.
 #[derive(Clone, Debug)]

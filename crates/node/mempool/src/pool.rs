@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use basalt_runtime::{LedgerState, VerifiedTransaction};
-use basalt_types::{AccountId, ChainSpec, Hash, Operation, ShardId, Transaction};
+use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, Transaction};
 use foldhash::HashMap;
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class};
@@ -115,7 +115,7 @@ impl Mempool {
         let sender_bytes = checked.leaf_bytes + limits.path_bytes;
         let (mut charged_bytes, mut credit, mut expects_decline) =
             (checked.witness_bytes, None, false);
-        if let Operation::Transfer { to, currency, amount, .. } = transaction.operation {
+        if let Some(Credit { account: to, currency, amount }) = transaction.operation.get_credit() {
             let pending_debit = backlog.get_pending_debit(transaction.from, currency);
             expects_decline = amount.0 > checked.balance.0.saturating_sub(pending_debit)
                 || !limits.has_account(&self.spec, to);
@@ -128,7 +128,7 @@ impl Mempool {
         }
         let class = get_cost_class(sender_bytes + sender.charged_bytes + charged_bytes);
         Entry {
-            key: (transaction.nonce, self.next_sequence_number),
+            key: (transaction.replay_key.get_nonce(), self.next_sequence_number),
             origin,
             arrival_height: limits.height,
             expiry_height: transaction.expiry_height,
@@ -165,11 +165,12 @@ impl Mempool {
         let Some(queue) = self.queues.get(&executed.from) else {
             return;
         };
-        let get_nonce = |entry: &Entry| entry.transaction.signed.transaction.nonce;
-        let later = queue.range(queue.partition_point(|entry| get_nonce(entry) < executed.nonce)..);
+        // Repeats of a payment id are found by the next chunk that this replica builds.
+        let nonce = executed.replay_key.get_nonce();
+        let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
         let mut entries =
-            Vec::from_iter(later.take_while(|entry| get_nonce(entry) == executed.nonce));
-        if let Operation::RotateKey { public_key } = executed.operation {
+            Vec::from_iter(later.take_while(|entry| nonce.is_some() && entry.key.0 == nonce));
+        if let Some(public_key) = executed.operation.get_replacement_key() {
             entries.extend(queue.iter().filter(|entry| entry.transaction.public_key != public_key));
         }
         self.remove(&Vec::from_iter(entries.iter().map(|entry| entry.transaction.hash)));

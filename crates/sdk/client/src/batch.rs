@@ -209,7 +209,12 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
             let expiry_height =
                 self.client.choose_expiry_height(self.client.get_head_height().await?);
             let build_attempt = |(operation, nonce)| Attempt {
-                transaction: Transaction { from, nonce, expiry_height, operation },
+                transaction: Transaction {
+                    from,
+                    replay_key: nonce.into(),
+                    expiry_height,
+                    operation,
+                },
                 // Another process may have executed the same transaction at any later height.
                 created_after: schedule.height,
             };
@@ -232,7 +237,7 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         };
         let sign_attempts = move || attempts.into_par_iter().map(sign_attempt).collect::<Vec<_>>();
         for (index, id, signed) in tokio::task::spawn_blocking(sign_attempts).await? {
-            self.tracker.add_transaction(id, Some(signed.transaction.nonce));
+            self.tracker.add_transaction(id, signed.transaction.replay_key.get_nonce());
             self.entry_indexes.insert(id, index);
             self.attempt_counts[index] += 1;
             let pending = PendingTransaction { signed, due_height: Height(0), accepted_by: None };
@@ -245,7 +250,7 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         let (client, height) = (self.client, self.tracker.height());
         let mut due: Vec<_> =
             self.pending.iter_mut().filter(|(_, pending)| pending.due_height <= height).collect();
-        due.sort_unstable_by_key(|(_, pending)| pending.signed.transaction.nonce);
+        due.sort_unstable_by_key(|(_, pending)| pending.signed.transaction.replay_key);
         // The node that accepted an overdue transaction may have dropped it.
         for node in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
             client.pool.demote_node(node);

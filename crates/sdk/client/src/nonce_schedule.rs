@@ -117,8 +117,9 @@ impl NonceSchedule {
         if height <= self.height {
             return None;
         }
-        self.nonces.insert(transaction.nonce, height, self.max_expiry_blocks).ok()?;
-        let residue = (transaction.nonce.0 % MODULUS) as u32;
+        let nonce = transaction.replay_key.get_nonce()?;
+        self.nonces.insert(nonce, height, self.max_expiry_blocks).ok()?;
+        let residue = (nonce.0 % MODULUS) as u32;
         let (_, operation) = self.unapplied_entries.get(&residue)?;
         if *operation != transaction.operation || matches!(outcome, Outcome::Declined(_)) {
             return None;

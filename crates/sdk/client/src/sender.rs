@@ -46,7 +46,8 @@ impl Attempt {
     /// Returns whether the sender's proved `account` shows the nonce unused after the expiry. This
     /// needs no history, but the evidence disappears when the nonce floor passes the nonce.
     pub(crate) fn has_expired_unused(&self, account: &AccountResponse) -> bool {
-        let Transaction { nonce, expiry_height, .. } = self.transaction;
+        let Transaction { replay_key, expiry_height, .. } = self.transaction;
+        let Some(nonce) = replay_key.get_nonce() else { return false };
         // At height 0 no gap counts as closed.
         let is_unused = |nonces: &NonceSet| {
             nonces.validate(nonce, Height(0), 0) != Err(NonceError::Used { nonce })
@@ -137,7 +138,7 @@ impl Client {
         let attempts =
             operations.into_iter().zip(first_nonce..=u64::MAX).map(|(operation, nonce)| {
                 let transaction =
-                    Transaction { from, nonce: Nonce(nonce), expiry_height, operation };
+                    Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation };
                 Attempt { transaction, created_after }
             });
         Ok(attempts.collect())
@@ -156,8 +157,13 @@ impl Client {
         from: AccountId,
         operation: &Operation,
     ) -> Result<(), Rejection> {
-        let (nonce, expiry_height) = Default::default();
-        let transaction = Transaction { from, nonce, expiry_height, operation: operation.clone() };
+        let (nonce, expiry_height) = (Nonce(0), Height(0));
+        let transaction = Transaction {
+            from,
+            replay_key: nonce.into(),
+            expiry_height,
+            operation: operation.clone(),
+        };
         basalt_runtime::validate_transaction(&self.spec, &transaction)
             .map_err(|error| Rejection::InvalidOperation(error.to_string()))
     }

@@ -67,7 +67,7 @@ impl Client {
             transaction: TransactionJson::from_signed(&self.spec, &signed),
         };
         let mut tracker = Tracker::new(id.from, attempt.created_after);
-        tracker.add_transaction(id, Some(attempt.transaction.nonce));
+        tracker.add_transaction(id, attempt.transaction.replay_key.get_nonce());
         let tracker = &tokio::sync::Mutex::new(tracker);
         let (timeout, request) = (self.options.transaction_timeout, &request);
         let hedge_delay = self.get_block_interval() * RESUBMISSION_BLOCKS;

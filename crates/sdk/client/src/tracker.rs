@@ -36,8 +36,7 @@ impl Receipt {
 }
 
 pub(crate) fn find_destination(spec: &ChainSpec, operation: &Operation) -> Option<ShardId> {
-    let Operation::Transfer { to, .. } = operation else { return None };
-    Some(spec.get_shard(*to))
+    operation.get_credit().map(|credit| spec.get_shard(credit.account))
 }
 
 pub(crate) struct Tracker {
@@ -139,7 +138,9 @@ impl Tracker {
             let entry_index = (self.schedule.as_mut())
                 .and_then(|schedule| schedule.record_transaction(transaction, outcome, height));
             if !self.remove_pending(&id) {
-                if let Some(&conflicting_id) = self.pending_by_nonce.get(&transaction.nonce) {
+                if let Some(nonce) = transaction.replay_key.get_nonce()
+                    && let Some(&conflicting_id) = self.pending_by_nonce.get(&nonce)
+                {
                     self.expire_transaction(conflicting_id);
                 }
                 let Some(entry_index) = entry_index else {

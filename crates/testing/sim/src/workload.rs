@@ -88,7 +88,7 @@ impl Wallets {
             false => max_expiry_blocks,
         };
         let expiry_height = model.height().saturating_add(expiry_blocks);
-        Transaction { from, nonce: self.draw_nonce(from), expiry_height, operation }
+        Transaction { from, replay_key: self.draw_nonce(from).into(), expiry_height, operation }
     }
 
     /// Some transfers exceed every balance, and some name the next account to be opened.

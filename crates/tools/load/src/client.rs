@@ -96,7 +96,7 @@ impl Client {
             to: scheduled.to,
             currency: &self.spec.genesis().currencies[scheduled.currency.as_index()].code,
             amount: scheduled.amount,
-            nonce: signed.transaction.nonce,
+            nonce: signed.transaction.replay_key.get_nonce().expect("the signer uses nonces"),
             expiry_height: id.expiry_height,
         };
         let request =

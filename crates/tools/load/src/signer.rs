@@ -93,7 +93,7 @@ pub fn sign_transfer(
 ) -> SignedTransfer {
     let ScheduledTransfer { from, to, currency, amount, .. } = scheduled;
     let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
-    let transaction = Transaction { from, nonce, expiry_height, operation };
+    let transaction = Transaction { from, replay_key: nonce.into(), expiry_height, operation };
     let id = transaction.compute_id(chain_id);
     let signature = keys.derive_account_key(from).sign(&id.hash);
     SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }

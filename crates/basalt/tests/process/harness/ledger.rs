@@ -95,7 +95,7 @@ impl Ledger {
         let account = self.get_account(from).await;
         let expiry_height =
             account.height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
-        Transaction { from, nonce: account.next_nonce, expiry_height, operation }
+        Transaction { from, replay_key: account.next_nonce.into(), expiry_height, operation }
             .sign(self.spec.chain_id(), key)
     }
 

@@ -137,7 +137,7 @@ fn the_builder_skips_and_execution_rejects_each_invalid_transaction() {
             TransactionError::UnknownSender { from: AccountId(64) },
         ),
         (
-            Transaction { nonce: Nonce(0), ..template.clone() },
+            Transaction { replay_key: Nonce(0).into(), ..template.clone() },
             NonceError::Used { nonce: Nonce(0) }.into(),
         ),
     ];

@@ -96,7 +96,7 @@ fn rejects_an_altered_delivery() {
     let alterations: [fn(&mut ReceiptDelivery); 6] = [
         |delivery| delivery.transfers.clear(),
         |delivery| delivery.transfers.extend_from_within(..),
-        |delivery| delivery.transfers[0].nonce = Nonce(9),
+        |delivery| delivery.transfers[0].replay_key = Nonce(9).into(),
         |delivery| delivery.id.height = Height(2),
         |delivery| delivery.id.destination = ShardId(2),
         |delivery| delivery.proof[1].0[0] ^= 1,

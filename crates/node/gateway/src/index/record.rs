@@ -1,7 +1,7 @@
 //! The fixed-size records of the history index, and their derivation from a chunk.
 
 use basalt_types::{
-    AccountId, Chunk, CurrencyId, DeclineReason, Height, Operation, Outcome, ShardId, Transaction,
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, Posting, ShardId, Transaction,
     TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,10 +47,8 @@ impl Execution {
         outcome: Outcome,
         shard_count: u16,
     ) -> Self {
-        let destination = match (&transaction.operation, outcome) {
-            (Operation::Transfer { to, .. }, Outcome::Applied) => Some(to.get_shard(shard_count)),
-            _ => None,
-        };
+        let credit = transaction.operation.get_credit().filter(|_| outcome == Outcome::Applied);
+        let destination = credit.map(|credit| credit.account.get_shard(shard_count));
         Self { height, index, outcome, destination }
     }
 }
@@ -183,14 +181,17 @@ pub(super) fn derive_activity(
         add_record(credit.account, credit.currency, credit.amount.0.cast_signed());
     }
     for (signed, outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
-        match (&signed.transaction.operation, outcome) {
-            (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
-                add_record(signed.transaction.from, currency, amount.0.cast_signed().strict_neg());
-                if to.get_shard(shard_count) == chunk.header.shard {
-                    add_record(to, currency, amount.0.cast_signed());
-                }
+        let mut has_sender_record = false;
+        for Posting { account, effect } in signed.transaction.list_postings(*outcome) {
+            if let Some((currency, change)) = effect.get_balance_change()
+                && account.get_shard(shard_count) == chunk.header.shard
+            {
+                add_record(account, currency, change);
+                has_sender_record |= account == signed.transaction.from;
             }
-            _ => add_record(signed.transaction.from, CurrencyId(0), 0),
+        }
+        if !has_sender_record {
+            add_record(signed.transaction.from, CurrencyId(0), 0);
         }
     }
     records.sort_unstable_by_key(|record| record.balance_key);

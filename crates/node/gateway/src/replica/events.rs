@@ -6,7 +6,9 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, ErrorCode, Problem};
-use basalt_types::{AccountId, ChainSpec, CreditDetails, Height, Operation, Outcome, Transaction};
+use basalt_types::{
+    AccountId, ChainSpec, CreditDetails, Effect, Height, Outcome, Posting, Transaction,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{CachedChunk, Query, QueryKind, Replica};
@@ -186,8 +188,8 @@ impl CachedChunk {
         };
         if let Some(details) = self.credit_details.get() {
             for (index, transfer) in (1..).zip(details.batches.iter().flatten()) {
-                if let Operation::Transfer { to, .. } = transfer.operation {
-                    emit_event(index, to, true, transfer, Outcome::Applied);
+                if let Some(credit) = transfer.operation.get_credit() {
+                    emit_event(index, credit.account, true, transfer, Outcome::Applied);
                 }
             }
         }
@@ -196,11 +198,12 @@ impl CachedChunk {
         {
             let transaction = &signed.transaction;
             emit_event(index, transaction.from, false, transaction, outcome);
-            if let (&Operation::Transfer { to, .. }, Outcome::Applied) =
-                (&transaction.operation, outcome)
-                && spec.get_shard(to) == self.chunk.header.shard
-            {
-                emit_event(index + 1, to, true, transaction, outcome);
+            for Posting { account, effect } in transaction.list_postings(outcome) {
+                if matches!(effect, Effect::Credit(..))
+                    && self.spec.get_shard(account) == self.shard
+                {
+                    emit_event(index + 1, account, true, transaction, outcome);
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::Balances;
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, Outcome};
+use basalt_types::{AccountId, Amount, CurrencyId, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::events::{MAX_PAGE_CHUNKS, get_resume_height};
@@ -190,15 +190,13 @@ impl Replica {
             Some(query.account),
             &mut |cursor, build_event| {
                 let event = build_event();
-                if let (&Operation::Transfer { currency, amount, .. }, Outcome::Applied) =
-                    (&event.transaction.operation, event.outcome)
+                let postings = event.transaction.list_postings(event.outcome);
+                let mut changes =
+                    postings.filter_map(|posting| posting.effect.get_balance_change());
+                if let Some((currency, change)) =
+                    changes.find(|&(_, change)| (change > 0) == event.is_credit)
                 {
-                    let sign = if event.is_credit { 1 } else { -1 };
-                    let balance = change_balance(
-                        &mut balances,
-                        currency,
-                        amount.0.cast_signed().strict_mul(sign),
-                    );
+                    let balance = change_balance(&mut balances, currency, change);
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
                 }
             },

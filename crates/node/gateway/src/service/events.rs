@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use basalt_api::{
     Cursor, EventKind, HeightRange, LedgerEvent, OperationJson, Problem, TransactionStatus,
 };
-use basalt_types::{AccountId, ChainSpec, Height, Operation, Outcome, ShardId};
+use basalt_types::{AccountId, ChainSpec, Effect, Height, Operation, Outcome, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
@@ -42,12 +42,13 @@ impl ChunkEvent {
         timestamp_ms: Option<u64>,
     ) -> LedgerEvent {
         let Self { cursor, account, is_credit, ref transaction, outcome } = *self;
-        let kind = match (outcome, &transaction.operation) {
-            _ if is_credit => EventKind::Credit,
-            (Outcome::Declined(_), _) => EventKind::Declined,
-            (Outcome::Opened(_), _) => EventKind::AccountOpened,
-            (Outcome::Applied, Operation::Transfer { .. }) => EventKind::Debit,
-            (Outcome::Applied, _) => EventKind::KeyRotated,
+        let posting = transaction.list_postings(outcome).nth(usize::from(is_credit));
+        let kind = match posting.map(|posting| posting.effect) {
+            None => EventKind::Declined,
+            Some(Effect::Debit(..)) => EventKind::Debit,
+            Some(Effect::Credit(..)) => EventKind::Credit,
+            Some(Effect::Opening(_)) => EventKind::AccountOpened,
+            Some(Effect::KeyRotation(_)) => EventKind::KeyRotated,
         };
         let status = TransactionStatus::from_outcome(outcome, false, cursor.height, None);
         LedgerEvent {

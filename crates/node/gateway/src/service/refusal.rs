@@ -175,11 +175,9 @@ impl Gateway {
         let (height, account) = sender.as_ref().map_err(Problem::clone)?;
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
         let hash = signed.transaction.compute_hash(self.spec.chain_id());
-        match account.authority.nonces.validate(
-            signed.transaction.nonce,
-            height.next(),
-            max_expiry_blocks,
-        ) {
+        let validate_nonce =
+            |nonce| account.authority.nonces.validate(nonce, height.next(), max_expiry_blocks);
+        match signed.transaction.replay_key.get_nonce().map_or(Ok(()), validate_nonce) {
             Err(error @ NonceError::Used { .. }) => Err(Problem::new(ErrorCode::NonceUsed, error)),
             Err(error @ NonceError::TooHigh { .. }) => {
                 Err(Problem::new(ErrorCode::NonceTooHigh, error))

@@ -88,8 +88,9 @@ async fn verifier_rejects_each_altered_field() {
         verify_altered(|response| response.proof.as_mut().unwrap().credit = None),
         status_mismatch
     );
-    let error =
-        verify_altered(|response| response.proof.as_mut().unwrap().transaction.0.nonce.0 += 1);
+    let error = verify_altered(|response| {
+        response.proof.as_mut().unwrap().transaction.0.replay_key = basalt_types::Nonce(99).into()
+    });
     assert_eq!(error, ProofError::Mismatch { field: "id" });
     let error = verify_altered(|response| {
         response.proof.as_mut().unwrap().outcome.0 = Outcome::Declined(DeclineReason::ShardFull)

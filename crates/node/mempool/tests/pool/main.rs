@@ -106,7 +106,10 @@ impl Producer {
             pool.remove(&built.invalid);
             for SignedTransaction { transaction, .. } in built.chunk.body.transactions {
                 pool.remove(&[transaction.compute_hash(fixture.spec().chain_id())]);
-                executed.push((transaction.from.get_leaf_index(SHARD_COUNT), transaction.nonce.0));
+                executed.push((
+                    transaction.from.get_leaf_index(SHARD_COUNT),
+                    transaction.replay_key.get_nonce().unwrap().0,
+                ));
             }
         }
         pool.advance(fixture.ledger(), *byte_budget);

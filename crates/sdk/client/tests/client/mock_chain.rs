@@ -81,7 +81,8 @@ impl MockChain {
 
     pub fn add_transaction(&mut self, signed: SignedTransaction) -> Result<(), ErrorCode> {
         let spec = self.ledger.spec();
-        let Transaction { from, nonce, .. } = signed.transaction;
+        let Transaction { from, replay_key, .. } = signed.transaction;
+        let nonce = replay_key.get_nonce().unwrap();
         let hash = signed.transaction.compute_hash(spec.chain_id());
         let authority = &self.ledger.get_account(from).authority;
         let (public_key, max_expiry_blocks) =

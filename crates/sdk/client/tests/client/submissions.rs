@@ -78,7 +78,8 @@ async fn signs_again_after_another_process_used_the_nonce() {
         let client = network.create_client(&[Honest]).await;
         client.execute_operation(&sender, build_transfer(RECIPIENT, 1)).await.unwrap();
         {
-            let next_nonce = network.submissions.lock()[0].1.transaction.nonce.0 + 1;
+            let next_nonce =
+                network.submissions.lock()[0].1.transaction.replay_key.get_nonce().unwrap().0 + 1;
             let mut chain = network.chain.lock();
             let conflict = chain.ledger.sign_transfer(SENDER, RECIPIENT, 10, next_nonce);
             chain.mempool.push(conflict);
@@ -99,7 +100,10 @@ async fn concurrent_tasks_get_distinct_consecutive_nonces() {
         tasks.spawn(async move { client.prepare_attempts(&sender, operations).await.unwrap() });
     }
     let attempts = tasks.join_all().await.concat();
-    let nonces: HashSet<u64> = attempts.iter().map(|attempt| attempt.transaction.nonce.0).collect();
+    let nonces: HashSet<u64> = attempts
+        .iter()
+        .map(|attempt| attempt.transaction.replay_key.get_nonce().unwrap().0)
+        .collect();
     let first = *nonces.iter().min().unwrap();
     assert_eq!(nonces, (first..first + 100).collect());
 }

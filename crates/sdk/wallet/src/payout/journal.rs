@@ -58,7 +58,8 @@ pub struct AttemptFields {
 
 impl From<&Attempt> for AttemptFields {
     fn from(attempt: &Attempt) -> Self {
-        let Transaction { nonce, expiry_height, .. } = attempt.transaction;
+        let Transaction { replay_key, expiry_height, .. } = attempt.transaction;
+        let nonce = replay_key.get_nonce().expect("a payout signs with nonces");
         Self { nonce, expiry_height, created_after: attempt.created_after }
     }
 }
@@ -112,7 +113,7 @@ impl JournalEntry {
     pub fn get_attempt(&self, from: AccountId) -> Option<Attempt> {
         let AttemptFields { nonce, expiry_height, created_after } = self.attempt?;
         let operation = self.payment.to_operation();
-        let transaction = Transaction { from, nonce, expiry_height, operation };
+        let transaction = Transaction { from, replay_key: nonce.into(), expiry_height, operation };
         Some(Attempt { transaction, created_after })
     }
 }

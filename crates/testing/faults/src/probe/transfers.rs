@@ -57,7 +57,7 @@ impl Probe {
         let mut transfer =
             json!(basalt_api::OperationJson::from_operation(&self.spec, &transaction.operation));
         transfer["id"] = json!(transaction.compute_id(self.spec.chain_id()));
-        transfer["nonce"] = json!(transaction.nonce);
+        transfer["nonce"] = json!(transaction.replay_key.get_nonce());
         json!({ "min_height": min_height, "transfers": [transfer] })
     }
 
@@ -152,8 +152,9 @@ impl ProbeClient<'_> {
                 let expiry_height =
                     self.seen_height.saturating_add(rand::random_range(1..=MAX_LIFETIME_BLOCKS));
                 let operation = build_transfer(self.probe.choose_account(), amount);
-                let signed = Transaction { from, nonce, expiry_height, operation }
-                    .sign(spec.chain_id(), secret_key);
+                let signed =
+                    Transaction { from, replay_key: nonce.into(), expiry_height, operation }
+                        .sign(spec.chain_id(), secret_key);
                 self.submit_transfer(&signed).await?;
                 tracked.push_front(signed);
             }

@@ -92,7 +92,7 @@ impl Forger<'_> {
         let (currency, reference) = (CurrencyId(0), Reference::default());
         let transaction = Transaction {
             from,
-            nonce: sender.authority.nonces.get_next_nonce(),
+            replay_key: sender.authority.nonces.get_next_nonce().into(),
             expiry_height: self.context.ledger.height().next(),
             operation: Operation::Transfer { to, currency, amount, reference },
         };

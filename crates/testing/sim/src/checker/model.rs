@@ -107,7 +107,8 @@ impl Model {
     /// Returns whether the nonce of `transaction` is used or lies in a closed gap, or its sender's
     /// key changed above `key_height`.
     pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
-        let Transaction { from, nonce, .. } = *transaction;
+        let Transaction { from, replay_key, .. } = *transaction;
+        let nonce = replay_key.get_nonce().expect("the workload uses nonces");
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
         let closed_height = self.height().saturating_sub(max_expiry_blocks);
         let mut higher_nonces = self.used_nonces.range((from, nonce)..=(from, Nonce(u64::MAX)));
@@ -183,7 +184,8 @@ impl Model {
 
     /// Checks the signature and the expiry, uses the nonce, and returns the transaction's hash.
     fn authorize_transaction(&mut self, signed: &SignedTransaction) -> Result<Hash, Violation> {
-        let Transaction { from, nonce, expiry_height, .. } = signed.transaction;
+        let Transaction { from, replay_key, expiry_height, .. } = signed.transaction;
+        let nonce = replay_key.get_nonce().expect("the workload uses nonces");
         let (hash, height) = (signed.transaction.compute_hash(self.spec.chain_id()), self.height());
         let max_expiry_height =
             height.saturating_add(self.spec.parameters().max_expiry_blocks.into());

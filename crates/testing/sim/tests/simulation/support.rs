@@ -64,7 +64,7 @@ pub fn build_transfer(
     let (amount, reference) = (Amount(amount), Reference::default());
     let operation = Operation::Transfer { to, currency: USD, amount, reference };
     let expiry_height = simulation.head().height().saturating_add(100);
-    Transaction { from, nonce: Nonce(nonce), expiry_height, operation }
+    Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation }
 }
 
 pub fn find_manifest(message: &Message) -> Option<Manifest> {

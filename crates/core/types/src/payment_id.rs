@@ -1,0 +1,108 @@
+//! Payment ids and nonces: the two ways to make a transaction single-use.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ulid::Ulid;
+use uuid::Uuid;
+
+use crate::{Nonce, ParseError};
+
+/// Names one intended payment of a sender. The first 48 bits are the creation time, as in a UUIDv7
+/// or a ULID. The text form is a UUID, and parsing also accepts a ULID.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PaymentId(pub [u8; 16]);
+
+impl PaymentId {
+    /// Creates a UUIDv7. Its version and variant replace 6 bits of `random_bytes`.
+    pub fn new(created_ms: u64, random_bytes: [u8; 10]) -> Self {
+        let builder = uuid::Builder::from_unix_timestamp_millis(created_ms, &random_bytes);
+        Self(builder.into_uuid().into_bytes())
+    }
+
+    /// Returns the creation time in milliseconds since the Unix epoch.
+    pub fn get_created_ms(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
+impl fmt::Display for PaymentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&Uuid::from_bytes(self.0), formatter)
+    }
+}
+
+impl fmt::Debug for PaymentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "PaymentId({self})")
+    }
+}
+
+impl FromStr for PaymentId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        // A first digit above 7 exceeds 128 bits, which the ULID decoder would silently drop.
+        let ulid = Ulid::from_string(text).ok().filter(|_| text < "8").map(|ulid| ulid.to_bytes());
+        let bytes = ulid.or_else(|| Uuid::try_parse(text).ok().map(Uuid::into_bytes));
+        bytes.map(Self).ok_or(ParseError::PaymentId)
+    }
+}
+
+impl_serde_as_text!(PaymentId);
+
+/// What a sender can use only once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ReplayKey {
+    /// Recorded in the sender's account.
+    Nonce(Nonce),
+    /// Recorded in the payment set of the sender's shard.
+    Payment(PaymentId),
+}
+
+impl ReplayKey {
+    /// Returns the nonce, unless this is a payment id.
+    pub fn get_nonce(self) -> Option<Nonce> {
+        match self {
+            Self::Nonce(nonce) => Some(nonce),
+            Self::Payment(_) => None,
+        }
+    }
+
+    /// Returns the payment id, unless this is a nonce.
+    pub fn get_payment_id(self) -> Option<PaymentId> {
+        match self {
+            Self::Nonce(_) => None,
+            Self::Payment(payment_id) => Some(payment_id),
+        }
+    }
+}
+
+impl From<Nonce> for ReplayKey {
+    fn from(nonce: Nonce) -> Self {
+        Self::Nonce(nonce)
+    }
+}
+
+impl From<PaymentId> for ReplayKey {
+    fn from(payment_id: PaymentId) -> Self {
+        Self::Payment(payment_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_a_uuid_and_the_equal_ulid() {
+        let id = PaymentId::new(0x0123_4567_89ab, [0xff; 10]);
+        assert_eq!(id.to_string(), "01234567-89ab-7fff-bfff-ffffffffffff");
+        assert_eq!(id.get_created_ms(), 0x0123_4567_89ab);
+        assert_eq!(id.to_string().to_uppercase().parse(), Ok(id));
+        assert_eq!(Ulid::from_bytes(id.0).to_string().parse(), Ok(id));
+        for text in ["", "order-17", "81ARZ3NDEKTSV4RRFFQ69G5FAV", &id.to_string()[1..]] {
+            assert_eq!(text.parse::<PaymentId>(), Err(ParseError::PaymentId), "{text}");
+        }
+    }
+}
