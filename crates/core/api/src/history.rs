@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use basalt_types::{AccountId, Amount, DeclineReason, Height, TransactionId};
+use basalt_types::{AccountId, Amount, DeclineReason, Height, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -90,6 +90,10 @@ pub struct StatementEntry {
     /// The transfer.
     #[schema(value_type = schema::TransactionId)]
     pub id: TransactionId,
+    /// The transaction's payment id, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::PaymentId>)]
+    pub payment_id: Option<PaymentId>,
     /// Whether money left or entered the account.
     pub direction: Direction,
     /// The recipient of a debit, or the sender of a credit.
@@ -163,6 +167,10 @@ pub struct LedgerEvent {
     /// The transaction.
     #[schema(value_type = schema::TransactionId)]
     pub id: TransactionId,
+    /// The transaction's payment id, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::PaymentId>)]
+    pub payment_id: Option<PaymentId>,
     /// The sender.
     #[schema(value_type = schema::AccountId)]
     pub from: AccountId,

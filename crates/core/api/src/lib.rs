@@ -12,6 +12,7 @@ mod history;
 mod id_text;
 pub mod limits;
 mod node;
+mod payment;
 mod problem;
 mod proof;
 mod query;
@@ -35,11 +36,17 @@ pub use history::{
 };
 pub use id_text::TransactionIdText;
 pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};
+pub use payment::{
+    PaymentKey, PaymentResponse, PaymentStatus, PaymentStatusRequest, PaymentStatusResponse,
+};
 pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
-pub use proof::{AccountProof, ChunkProof, ShardProof, TransactionProof};
+pub use proof::{
+    AccountProof, ChunkProof, OutcomeLeaf, OutcomesProof, PaymentsProof, ShardProof,
+    TransactionProof,
+};
 pub use query::{
-    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, ReadQuery, StatementOrder,
-    StatementQuery, TransactionQuery, WaitStage,
+    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, PaymentStatusQuery, ReadQuery,
+    StatementOrder, StatementQuery, TransactionQuery, WaitStage,
 };
 pub use status::{
     BatchItem, BatchResponse, StatusRequest, StatusResponse, TransactionResponse, TransactionState,

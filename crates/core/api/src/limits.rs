@@ -6,6 +6,8 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 pub const MAX_BATCH_TRANSACTIONS: usize = 4096;
 /// Maximum number of ids in one status request.
 pub const MAX_STATUS_IDS: usize = 16_384;
+/// Maximum number of payments in one look-up.
+pub const MAX_STATUS_PAYMENTS: usize = 4096;
 /// Maximum number of blocks in one range response.
 pub const MAX_RANGE_BLOCKS: u32 = 256;
 /// Maximum number of entries in one statement page.

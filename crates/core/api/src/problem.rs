@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ShardProof;
+use crate::{ShardProof, TransactionResponse};
 
 /// Suggested delay before a retry: one default block interval.
 const RETRY_AFTER_MS: u32 = 1000;
@@ -119,6 +119,12 @@ define_error_codes! {
     NonceTooHigh = "nonce_too_high", 422, NotAccepted, false;
     /// No executed transaction has this id, which lacks check digits. Check the id.
     TransactionNotFound = "transaction_not_found", 404, Unknown, false;
+    /// The sender has used the payment id with other terms.
+    PaymentConflict = "payment_conflict", 409, Rejected, false;
+    /// The payment id was never used, and its window has ended.
+    PaymentExpired = "payment_expired", 422, Rejected, false;
+    /// The creation time of the payment id is too far ahead of the chain's time.
+    PaymentTooEarly = "payment_too_early", 422, NotAccepted, true;
 }
 
 impl fmt::Display for ErrorCode {
@@ -185,6 +191,10 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub proof: Option<Box<ShardProof>>,
+    /// For `payment_conflict` outside a batch: the transaction that used the payment id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub first_transaction: Option<Box<TransactionResponse>>,
 }
 
 impl Problem {
@@ -202,6 +212,7 @@ impl Problem {
             height: None,
             missing_heights: None,
             proof: None,
+            first_transaction: None,
         };
         problem.derive_type();
         problem

@@ -2,13 +2,16 @@
 
 use basalt_runtime::Account;
 use basalt_types::{BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardSummary, Transaction};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Encoded, schema};
 
 /// Proves the summary of one shard as of a finalized block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
 pub struct ShardProof {
     /// The block header.
     #[schema(value_type = schema::Encoded)]
@@ -38,7 +41,9 @@ pub struct AccountProof {
 }
 
 /// Proves that a finalized block includes a chunk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
 pub struct ChunkProof {
     /// Proves the hash of the shard's latest chunk.
     pub shard: ShardProof,
@@ -66,4 +71,53 @@ pub struct TransactionProof {
     /// For a credited cross-shard transfer, the destination's chunk that covers its batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credit: Option<ChunkProof>,
+}
+
+/// An executed transaction at its position in a chunk.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct OutcomeLeaf {
+    /// Position of the transaction in the chunk.
+    pub index: u32,
+    /// The signed fields.
+    #[schema(value_type = schema::Encoded)]
+    pub transaction: Encoded<Transaction>,
+    /// The recorded outcome.
+    #[schema(value_type = schema::Encoded)]
+    pub outcome: Encoded<Outcome>,
+}
+
+/// Proves the outcomes of several transactions of one chunk.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct OutcomesProof {
+    /// The chunk that executed the transactions.
+    pub chunk: ChunkProof,
+    /// In ascending order of `index`.
+    pub leaves: Vec<OutcomeLeaf>,
+    /// Merkle multiproof from `leaves` to the chunk's `outcomes_root`.
+    #[schema(value_type = Vec<schema::Hash>)]
+    pub path: Vec<Hash>,
+}
+
+/// Proves the statuses of any number of payments. Payments of one chunk share its proof.
+#[derive(
+    Default,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct PaymentsProof {
+    /// The chunks that executed the payments.
+    pub chunks: Vec<OutcomesProof>,
+    /// The destinations' chunks that cover the batches of credited cross-shard transfers.
+    pub credits: Vec<ChunkProof>,
 }

@@ -28,7 +28,7 @@ pub enum WaitStage {
     Credit,
 }
 
-/// Parameters for submitting or reading one transaction.
+/// Parameters for submitting or reading one transaction or payment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -43,7 +43,21 @@ pub struct TransactionQuery {
     /// Limit of the wait, capped at 30,000. Then the response has the stage reached so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u32>,
-    /// Whether to prove the outcome of an executed transaction.
+    /// Whether to prove the outcome of an executed transaction, or any status of a payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<bool>,
+}
+
+/// Parameters for looking up many payments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PaymentStatusQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// Whether to prove the statuses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<bool>,
 }

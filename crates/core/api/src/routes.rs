@@ -2,6 +2,8 @@
 
 use basalt_types::{AccountId, Height, ShardId, TransactionId};
 
+use crate::PaymentKey;
+
 /// Prefix under which a node serves its blocks, chunks and snapshots without asking a peer.
 pub const LOCAL_PREFIX: &str = "/local";
 /// Selects the canonical binary encoding: of the request in `Content-Type`, and of the response in
@@ -20,6 +22,11 @@ pub const TRANSACTION_BATCH: &str = "/v1/transactions/batch";
 pub const TRANSACTION_STATUS: &str = "/v1/transactions/status";
 /// `GET` [`crate::TransactionQuery`] -> [`crate::TransactionResponse`].
 pub const TRANSACTION: &str = "/v1/transactions/{id}";
+/// `GET` [`crate::TransactionQuery`] -> [`crate::PaymentResponse`] (JSON or binary).
+pub const PAYMENT: &str = "/v1/accounts/{id}/payments/{payment_id}";
+/// `POST` [`crate::PaymentStatusRequest`], [`crate::PaymentStatusQuery`] ->
+/// [`crate::PaymentStatusResponse`] (each JSON or binary).
+pub const PAYMENT_STATUS: &str = "/v1/payments/status";
 /// `GET` [`crate::AccountQuery`] -> [`crate::AccountResponse`].
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
 /// `GET` [`crate::StatementQuery`] -> [`crate::StatementResponse`].
@@ -63,6 +70,11 @@ pub const STATUS_PAGE: &str = "/";
 /// Fills in [`TRANSACTION`].
 pub fn format_transaction_path(id: &TransactionId) -> String {
     format!("{TRANSACTIONS}/{id}")
+}
+
+/// Fills in [`PAYMENT`].
+pub fn format_payment_path(PaymentKey { from, payment_id }: PaymentKey) -> String {
+    format!("/v1/accounts/{from}/payments/{payment_id}")
 }
 
 /// Fills in [`ACCOUNT`].

@@ -1,6 +1,6 @@
 //! The status of transactions.
 
-use basalt_types::{AccountId, DeclineReason, Height, Outcome, TransactionId};
+use basalt_types::{AccountId, DeclineReason, Height, Outcome, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,7 +34,7 @@ pub enum TransactionState {
     Credited,
     /// Final: the account was opened or the key was replaced.
     Applied,
-    /// Final: executed without any effect other than using the nonce.
+    /// Final: executed without any effect other than using the payment id or nonce.
     Declined,
     /// Final: never executed, and the expiry height is finalized.
     Expired,
@@ -136,9 +136,13 @@ impl TransactionStatus {
 /// The result of submitting or reading one transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransactionResponse {
-    /// The transaction.
+    /// The transaction. For a repeat of an executed payment, the one that executed.
     #[schema(value_type = schema::TransactionId)]
     pub id: TransactionId,
+    /// The transaction's payment id, if it has one and has executed or was just submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::PaymentId>)]
+    pub payment_id: Option<PaymentId>,
     /// The finalized height of the answer. Absent only if `state` is `accepted`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -162,7 +166,7 @@ pub struct BatchItem {
     /// The transaction.
     #[schema(value_type = schema::TransactionId)]
     pub id: TransactionId,
-    /// `accepted`, `refused`, or the recorded outcome of an earlier submission.
+    /// `accepted`, `refused`, or the recorded outcome of the transaction or of its payment.
     #[serde(flatten)]
     pub status: TransactionStatus,
     /// Present if `state` is `refused`.

@@ -4,9 +4,10 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
-    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, ReadQuery,
-    ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse, StatusResponse,
-    SubmitRequest, TransactionQuery, TransactionResponse,
+    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, PaymentKey,
+    PaymentResponse, PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardListResponse,
+    SnapshotListResponse, StatementQuery, StatementResponse, StatusResponse, SubmitRequest,
+    TransactionQuery, TransactionResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -105,6 +106,28 @@ impl NodeClient {
         let response: StatusResponse =
             self.post_binary(routes::TRANSACTION_STATUS, query, &ids).await?;
         check_item_count(response.statuses.len(), ids.len())?;
+        Ok(response)
+    }
+
+    /// Looks up one payment by its sender and id.
+    pub async fn get_payment(
+        &self,
+        key: PaymentKey,
+        query: TransactionQuery,
+    ) -> Result<PaymentResponse, NodeError> {
+        let path = routes::format_payment_path(key);
+        fetch_json(self.build_request(Method::GET, &path, get_wait_ms(query)).query(&query)).await
+    }
+
+    /// Reads one status for each of `keys`.
+    pub async fn get_payment_statuses(
+        &self,
+        keys: &[PaymentKey],
+        query: PaymentStatusQuery,
+    ) -> Result<PaymentStatusResponse, NodeError> {
+        let response: PaymentStatusResponse =
+            self.post_binary(routes::PAYMENT_STATUS, query, &keys).await?;
+        check_item_count(response.payments.len(), keys.len())?;
         Ok(response)
     }
 
@@ -233,7 +256,7 @@ impl NodeClient {
     async fn post_binary<T: BorshDeserialize>(
         &self,
         path: &str,
-        query: ReadQuery,
+        query: impl serde::Serialize,
         body: &impl BorshSerialize,
     ) -> Result<T, NodeError> {
         let request = self.build_request(Method::POST, path, 0).query(&query);

@@ -144,7 +144,14 @@ impl Client {
             tracker.advance_to(self, height).await?;
             status = tracker.take_receipts().pop().map_or(status, |receipt| receipt.status);
         }
-        Ok(TransactionResponse { id, height: Some(height), status, operation: None, proof: None })
+        Ok(TransactionResponse {
+            id,
+            payment_id: None,
+            height: Some(height),
+            status,
+            operation: None,
+            proof: None,
+        })
     }
 
     /// Returns the proved final receipt of an executed transaction. Any other answer is an error.

@@ -55,13 +55,15 @@ pub(super) async fn submit_transaction(
         Body::Json(request) => (request.chain_id, request.transaction.to_signed(&gateway.spec)?),
         Body::Binary(request) => request,
     };
+    let payment_id = signed.transaction.replay_key.get_payment_id();
     let batch = BinaryBatch { chain_id, transactions: vec![signed] };
     let BatchResponse { height, mut results } =
         gateway.submit_batch(batch, query.min_height).await?;
     let BatchItem { id, status, error } = results.remove(0);
     error.map_or(Ok(()), Err)?;
 
-    let mut response = TransactionResponse { id, height, status, operation: None, proof: None };
+    let mut response =
+        TransactionResponse { id, payment_id, height, status, operation: None, proof: None };
     // The submission has taken effect, so a failed read falls back to its result.
     if (wait.is_some() || status.state.is_executed())
         && let Ok(head) = gateway.select_head(height.or(query.min_height)).await

@@ -58,6 +58,7 @@ impl ChunkEvent {
             kind,
             account,
             id: transaction.compute_id(spec.chain_id()),
+            payment_id: transaction.replay_key.get_payment_id(),
             from: transaction.from,
             operation: OperationJson::from_operation(spec, &transaction.operation),
             decline_reason: status.decline_reason,

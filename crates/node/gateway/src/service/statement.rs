@@ -165,6 +165,7 @@ fn build_statement_entry(
         height: event.cursor.height,
         timestamp_ms,
         id: event.transaction.compute_id(spec.chain_id()),
+        payment_id: event.transaction.replay_key.get_payment_id(),
         direction,
         counterparty,
         currency: get_currency_code(spec, currency),

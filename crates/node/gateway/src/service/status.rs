@@ -146,6 +146,7 @@ impl Gateway {
         };
         let mut response = TransactionResponse {
             id,
+            payment_id: None,
             height: Some(view.height()),
             status,
             operation: None,
@@ -155,6 +156,7 @@ impl Gateway {
 
         let ProvedChunk { height, mut transactions, proof: path } = found.proved_chunks.remove(0);
         let (index, transaction, outcome) = transactions.remove(0);
+        response.payment_id = transaction.replay_key.get_payment_id();
         response.operation =
             Some(OperationJson::from_operation(&self.spec, &transaction.operation));
         if includes_proof {

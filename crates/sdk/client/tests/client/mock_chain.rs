@@ -134,6 +134,7 @@ impl MockChain {
             let state =
                 if is_expired { TransactionState::Expired } else { TransactionState::Pending };
             return TransactionResponse {
+                payment_id: None,
                 id,
                 height,
                 status: state.into(),
@@ -153,7 +154,8 @@ impl MockChain {
             credit.map(get_height),
         );
         let operation = Some(OperationJson::from_operation(spec, operation));
-        TransactionResponse { id, height, status, operation, proof: Some(proof) }
+        let payment_id = proof.transaction.0.replay_key.get_payment_id();
+        TransactionResponse { id, payment_id, height, status, operation, proof: Some(proof) }
     }
 
     fn find_destination(&self, operation: &Operation) -> Option<ShardId> {

@@ -1,17 +1,19 @@
 //! Verification of responses from the genesis alone.
 
+mod payments;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use basalt_trie::compute_root;
 use basalt_types::{
     AccountId, BatchId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash,
-    Height, ShardId, ShardSummary, TransactionId,
+    Height, Outcome, ShardId, ShardSummary, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 
 use crate::{
-    AccountResponse, ChunkProof, HeadResponse, Problem, ShardProof, TransactionResponse,
-    TransactionStatus,
+    AccountResponse, ChunkProof, HeadResponse, OperationJson, Problem, ShardProof,
+    TransactionResponse, TransactionStatus,
 };
 
 /// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
@@ -33,6 +35,17 @@ pub enum ProofError {
 
 fn check_field(field: &'static str, is_equal: bool) -> Result<(), ProofError> {
     if is_equal { Ok(()) } else { Err(ProofError::Mismatch { field }) }
+}
+
+/// Checks `stated`, from a response at `height`, against the `proved` status.
+fn check_status(
+    stated: TransactionStatus,
+    proved: TransactionStatus,
+    height: Option<Height>,
+) -> Result<(), ProofError> {
+    let timestamp_ms = stated.timestamp_ms.and(proved.timestamp_ms);
+    check_field("status", stated == TransactionStatus { timestamp_ms, ..proved })?;
+    check_field("height", height >= proved.credit_height.max(proved.debit_height))
 }
 
 fn check_path(
@@ -149,32 +162,43 @@ impl ProofVerifier {
             &proof.path,
         )?;
 
-        let destination =
-            transaction.operation.get_credit().map(|credit| self.spec.get_shard(credit.account));
-        let credit_height = match (destination, &proof.credit) {
-            (Some(destination), _) if destination == debit.shard => Some(debit.height),
-            (Some(destination), Some(credit_proof)) => {
-                let credit = self.verify_chunk(destination, credit_proof)?;
-                let batch = BatchId { height: debit.height, source: debit.shard, destination };
-                credit.covers_batch(batch).then_some(credit.height)
-            }
-            _ => None,
-        };
-        let status = TransactionStatus::from_outcome(
-            outcome,
-            destination.is_some(),
-            debit.height,
-            credit_height,
-        );
-        let timestamp_ms =
-            response.status.timestamp_ms.and(Some(proof.debit.shard.header.0.timestamp_ms));
-        check_field("status", response.status == TransactionStatus { timestamp_ms, ..status })?;
-        check_field("height", response.height >= credit_height.or(Some(debit.height)))?;
-        let operation = crate::OperationJson::from_operation(&self.spec, &transaction.operation);
+        let payment_id = transaction.replay_key.get_payment_id();
+        check_field("payment_id", response.payment_id == payment_id)?;
+        let status = self.derive_status(transaction, outcome, &proof.debit, |destination| {
+            proof.credit.as_ref().map(|credit| self.verify_chunk(destination, credit)).transpose()
+        })?;
+        check_status(response.status, status, response.height)?;
+        let operation = OperationJson::from_operation(&self.spec, &transaction.operation);
         check_field(
             "operation",
             response.operation.as_ref().is_none_or(|stated| *stated == operation),
         )
+    }
+
+    /// Returns the status of a transaction of the verified chunk `debit`. `find_credit` returns a
+    /// verified chunk header of the given shard, if the proof has one.
+    fn derive_status<'a>(
+        &self,
+        transaction: &Transaction,
+        outcome: Outcome,
+        debit: &ChunkProof,
+        find_credit: impl FnOnce(ShardId) -> Result<Option<&'a ChunkHeader>, ProofError>,
+    ) -> Result<TransactionStatus, ProofError> {
+        let ChunkHeader { height, shard: source, .. } = debit.chunk_header.0;
+        let destination =
+            transaction.operation.get_credit().map(|credit| self.spec.get_shard(credit.account));
+        let credit_height = match destination {
+            Some(destination) if destination != source => find_credit(destination)?
+                .filter(|credit| credit.covers_batch(BatchId { height, source, destination }))
+                .map(|credit| credit.height),
+            _ => Some(height),
+        };
+        let status =
+            TransactionStatus::from_outcome(outcome, destination.is_some(), height, credit_height);
+        let block = &debit.shard.header.0;
+        // A later block, whose shard has no newer chunk, proves the chunk but not its time.
+        let timestamp_ms = (block.height == height).then_some(block.timestamp_ms);
+        Ok(TransactionStatus { timestamp_ms, ..status })
     }
 
     /// Returns the summary of `shard` as of the block of `proof`.

@@ -1,0 +1,88 @@
+//! Verification of look-ups by sender and payment id.
+
+use std::collections::HashMap;
+
+use basalt_trie::compute_root;
+use basalt_types::Height;
+
+use super::{ProofError, ProofVerifier, check_field, check_status};
+use crate::{
+    OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
+    PaymentStatusResponse, PaymentsProof, TransactionState,
+};
+
+impl ProofVerifier {
+    /// Checks that `response` is the status of the payment `key`, as [`Self::verify_payments`] does.
+    pub fn verify_payment(
+        &self,
+        key: PaymentKey,
+        response: &PaymentResponse,
+    ) -> Result<(), ProofError> {
+        let PaymentResponse { from, payment_id, height, ref payment, ref proof } = *response;
+        check_field("payment_id", PaymentKey { from, payment_id } == key)?;
+        self.verify_statuses(&[key], std::slice::from_ref(payment), height, proof.as_ref())
+    }
+
+    /// Checks every field of the status of each of `keys`. `pending` proves that the id is unused
+    /// through `response.height`, and `expired` that it is unused for ever. `unknown` claims nothing,
+    /// and `debited` does not exclude a credit.
+    pub fn verify_payments(
+        &self,
+        keys: &[PaymentKey],
+        response: &PaymentStatusResponse,
+    ) -> Result<(), ProofError> {
+        self.verify_statuses(keys, &response.payments, response.height, response.proof.as_ref())
+    }
+
+    fn verify_statuses(
+        &self,
+        keys: &[PaymentKey],
+        payments: &[PaymentStatus],
+        height: Height,
+        proof: Option<&PaymentsProof>,
+    ) -> Result<(), ProofError> {
+        let proof = proof.ok_or(ProofError::Missing)?;
+        check_field("payments", payments.len() == keys.len())?;
+        let mut credits = HashMap::new();
+        for credit in &proof.credits {
+            let header = self.verify_chunk(credit.chunk_header.0.shard, credit)?;
+            credits.insert((header.shard, Some(header.height)), header);
+        }
+        let mut executions = HashMap::new();
+        for OutcomesProof { chunk, leaves, path } in &proof.chunks {
+            let header = self.verify_chunk(chunk.chunk_header.0.shard, chunk)?;
+            let mut hashes = Vec::with_capacity(leaves.len());
+            for leaf in leaves {
+                let id = leaf.transaction.0.compute_id(self.spec.chain_id());
+                hashes.push((leaf.index, leaf.outcome.0.compute_leaf_hash(&id.hash)));
+                executions
+                    .insert(PaymentKey::from_transaction(&leaf.transaction.0), (id, leaf, chunk));
+            }
+            if compute_root(header.transaction_count, &hashes, path) != Ok(header.outcomes_root) {
+                return Err(ProofError::Path { root_name: "outcomes_root" });
+            }
+        }
+
+        for (key, payment) in keys.iter().zip(payments) {
+            let state = payment.status.state;
+            if !state.is_executed() {
+                check_field(
+                    "status",
+                    *payment == state.into() && state == TransactionState::Unknown,
+                )?;
+                continue;
+            }
+            let &(id, leaf, chunk) = executions.get(&Some(*key)).ok_or(ProofError::Missing)?;
+            let find_credit =
+                |shard| Ok(credits.get(&(shard, payment.status.credit_height)).copied());
+            let status =
+                self.derive_status(&leaf.transaction.0, leaf.outcome.0, chunk, find_credit)?;
+            check_status(payment.status, status, Some(height))?;
+            check_field("id", payment.id == Some(id))?;
+            let operation =
+                OperationJson::from_operation(&self.spec, &leaf.transaction.0.operation);
+            check_field("operation", payment.operation == Some(operation))?;
+        }
+        Ok(())
+    }
+}
