@@ -211,7 +211,7 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
             let build_attempt = |(operation, nonce)| Attempt {
                 transaction: Transaction {
                     from,
-                    replay_key: nonce.into(),
+                    replay_key: basalt_types::ReplayKey::Nonce(nonce),
                     expiry_height,
                     operation,
                 },

@@ -200,7 +200,7 @@ impl CachedChunk {
             emit_event(index, transaction.from, false, transaction, outcome);
             for Posting { account, effect } in transaction.list_postings(outcome) {
                 if matches!(effect, Effect::Credit(..))
-                    && self.spec.get_shard(account) == self.shard
+                    && spec.get_shard(account) == self.chunk.header.shard
                 {
                     emit_event(index + 1, account, true, transaction, outcome);
                 }

@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use basalt_api::{
     Cursor, EventKind, HeightRange, LedgerEvent, OperationJson, Problem, TransactionStatus,
 };
-use basalt_types::{AccountId, ChainSpec, Effect, Height, Operation, Outcome, ShardId};
+use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};

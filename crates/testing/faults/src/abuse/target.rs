@@ -106,7 +106,7 @@ impl Target {
         let sign_transfer = |(nonce, recipient_index)| {
             let (to, reference) = (get_account(1, recipient_index), Default::default());
             let operation = Operation::Transfer { to, currency: CurrencyId(0), amount, reference };
-            Transaction { from, nonce: Nonce(nonce), expiry_height, operation }
+            Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation }
                 .sign(self.spec.chain_id(), &key)
         };
         transfers.into_iter().map(sign_transfer).collect()
