@@ -11,7 +11,7 @@ Writing 4 million records raised anonymous memory by 288 KiB: 0.07 bytes per rec
 Each shard keeps four snapshots open.
 
 Memory is still not constant. The index keeps about 260 bytes for each of its files, which at 25,000 transfers/s is 6 MB
-a day, or 11 MB if all have payment ids (computed).
+a day (computed).
 
 ## Sorted files against embedded stores
 

@@ -9,6 +9,7 @@
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod indexer;
+mod payments;
 mod record;
 mod segment;
 mod table;
@@ -23,6 +24,7 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 pub(crate) use indexer::Indexer;
+use payments::PaymentKey;
 pub(crate) use record::{Activity, Execution};
 use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment};
 
@@ -205,6 +207,36 @@ impl ShardIndex {
             }
         });
         lookups.collect()
+    }
+
+    /// Returns the height and the position in the chunk of each of `keys` that is indexed through
+    /// `chunk_height`. `None` does not imply that the payment was not executed. May read files.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn find_payments(
+        &self,
+        keys: &[PaymentKey],
+        chunk_height: Height,
+    ) -> Vec<Option<(Height, u32)>> {
+        let segments = self.segments.read();
+        let mut positions: Vec<_> =
+            keys.iter().map(|&key| segments.open.find_payment(key)).collect();
+        let sealed = segments.list_sealed(&(Height(1)..=chunk_height));
+        drop(segments);
+        // Sorted ids are in the order of their creation times.
+        let missing = keys.iter().zip(&positions).filter(|(_, position)| position.is_none());
+        let mut payment_ids: Vec<_> = missing.map(|(&(_, payment_id), _)| payment_id).collect();
+        payment_ids.sort_unstable();
+        for segment in sealed {
+            if segment.payments.is_some_and(|summary| summary.may_contain_any(&payment_ids))
+                && let Err(error) = segment.find_payments(keys, &mut positions)
+            {
+                self.handle_read_error(&segment, &error);
+            }
+        }
+        positions
+            .into_iter()
+            .map(|position| position.filter(|(height, _)| *height <= chunk_height))
+            .collect()
     }
 
     /// Returns the activity of the account at `leaf_index` in ascending order of height, or `None`

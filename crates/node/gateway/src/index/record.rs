@@ -1,8 +1,8 @@
 //! The fixed-size records of the history index, and their derivation from a chunk.
 
 use basalt_types::{
-    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, Posting, ShardId, Transaction,
-    TransactionId,
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, Posting, ShardId,
+    Transaction, TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher13;
@@ -24,7 +24,22 @@ pub(super) fn compute_fingerprint(key: &[u8; 16], id: &TransactionId) -> Fingerp
     input[..8].copy_from_slice(&id.expiry_height.0.to_le_bytes());
     input[8..16].copy_from_slice(&id.from.0.to_le_bytes());
     input[16..].copy_from_slice(&id.hash.0);
-    let (low, high) = SipHasher13::new_with_key(key).hash(&input).as_u64();
+    hash_bytes(key, &input)
+}
+
+pub(super) fn compute_payment_fingerprint(
+    key: &[u8; 16],
+    from: AccountId,
+    payment_id: PaymentId,
+) -> Fingerprint {
+    let mut input = [0; 24];
+    input[..8].copy_from_slice(&from.0.to_le_bytes());
+    input[8..].copy_from_slice(&payment_id.0);
+    hash_bytes(key, &input)
+}
+
+fn hash_bytes(key: &[u8; 16], input: &[u8]) -> Fingerprint {
+    let (low, high) = SipHasher13::new_with_key(key).hash(input).as_u64();
     [low as u32, (low >> 32) as u32, high as u32]
 }
 
@@ -121,6 +136,18 @@ pub(super) type TransactionRecord = (Fingerprint, PackedExecution);
 
 impl Record for TransactionRecord {
     const BYTE_COUNT: usize = 23;
+    type Key = Fingerprint;
+
+    fn key(&self) -> Fingerprint {
+        self.0
+    }
+}
+
+/// A payment, its height minus the first height of the segment, and its position in the chunk.
+pub(super) type PaymentRecord = (Fingerprint, (u32, u32));
+
+impl Record for PaymentRecord {
+    const BYTE_COUNT: usize = 20;
     type Key = Fingerprint;
 
     fn key(&self) -> Fingerprint {

@@ -2,6 +2,7 @@
 //!
 //! A sealed segment is a file with a header page, the transaction table and the activity table. It
 //! is not synced, because a damaged segment fails its checksums and is rebuilt from the store.
+//! A segment with payment ids has format version 2, which appends a payment summary and table.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -14,13 +15,15 @@ use basalt_types::{Chunk, Hash, Height, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 
+use super::payments::{OpenPayments, PaymentKey, PaymentSummary};
 use super::record::{
     Activity, ActivityRecord, Execution, Fingerprint, PackedExecution, Record, TransactionRecord,
-    compute_fingerprint, derive_activity,
+    compute_fingerprint, compute_payment_fingerprint, derive_activity,
 };
 use super::table::{CHECKSUM_BYTES, Table, append_page, append_table, read_page};
 
 const FORMAT_VERSION: u32 = 1;
+const PAYMENTS_FORMAT_VERSION: u32 = 2;
 const HEADER_BYTES: usize = 84;
 /// A segment is sealed at any of these sizes. They bound its memory and the work after a restart.
 const MAX_TRANSACTION_RECORDS: u32 = 100_000;
@@ -45,6 +48,19 @@ impl SegmentHeader {
         Height(self.first_height)..=Height(self.last_height)
     }
 
+    /// Converts a height offset and a position to a height and that position.
+    fn unpack_position(&self, (height_offset, index): (u32, u32)) -> (Height, u32) {
+        (Height(self.first_height).saturating_add(height_offset.into()), index)
+    }
+
+    fn get_transaction_table(&self) -> Table<TransactionRecord> {
+        Table::new(HEADER_BYTES + CHECKSUM_BYTES, self.transaction_count)
+    }
+
+    fn get_activity_table(&self) -> Table<ActivityRecord> {
+        Table::new(self.get_transaction_table().get_end_offset(), self.activity_count)
+    }
+
     pub fn overlaps(&self, heights: &RangeInclusive<Height>) -> bool {
         self.first_height <= heights.end().0 && heights.start().0 <= self.last_height
     }
@@ -54,6 +70,7 @@ impl SegmentHeader {
 pub(super) struct OpenSegment {
     pub header: SegmentHeader,
     transactions: HashMap<Fingerprint, PackedExecution>,
+    payments: OpenPayments,
     activity_by_chunk: Vec<(Height, Vec<ActivityRecord>)>,
 }
 
@@ -70,7 +87,12 @@ impl OpenSegment {
             transaction_count: 0,
             activity_count: 0,
         };
-        Self { header, transactions: HashMap::new(), activity_by_chunk: Vec::new() }
+        Self {
+            header,
+            transactions: HashMap::new(),
+            payments: OpenPayments::default(),
+            activity_by_chunk: Vec::new(),
+        }
     }
 
     /// Returns whether `chunk` directly follows this segment, and the segment is not full.
@@ -97,7 +119,9 @@ impl OpenSegment {
                 .insert(fingerprint, PackedExecution::pack(execution, &id, shard_count));
             header.max_expiry_height = header.max_expiry_height.max(id.expiry_height.0);
         }
-        let activity = derive_activity(chunk, (height.0 - header.first_height) as u32, shard_count);
+        let height_offset = (height.0 - header.first_height) as u32;
+        self.payments.append_chunk(&header.fingerprint_key, chunk, height_offset);
+        let activity = derive_activity(chunk, height_offset, shard_count);
         header.last_height = height.0;
         header.transaction_count = self.transactions.len() as u32;
         header.activity_count += activity.len() as u32;
@@ -106,6 +130,13 @@ impl OpenSegment {
 
     pub fn find_transaction(&self, id: &TransactionId) -> Option<PackedExecution> {
         self.transactions.get(&compute_fingerprint(&self.header.fingerprint_key, id)).copied()
+    }
+
+    pub fn find_payment(&self, key: PaymentKey) -> Option<(Height, u32)> {
+        Some(
+            self.header
+                .unpack_position(self.payments.find_payment(&self.header.fingerprint_key, key)?),
+        )
     }
 
     pub fn find_activity(
@@ -137,14 +168,19 @@ impl OpenSegment {
         activity.sort_unstable_by_key(ActivityRecord::key);
 
         let mut file_bytes = Vec::new();
-        append_page(&mut file_bytes, &[self.header]);
+        let payments = self.payments.summary;
+        let format_version = payments.map_or(FORMAT_VERSION, |_| PAYMENTS_FORMAT_VERSION);
+        let header = SegmentHeader { format_version, ..self.header };
+        append_page(&mut file_bytes, &[header]);
         append_table(&mut file_bytes, &transactions);
         append_table(&mut file_bytes, &activity);
+        self.payments.append_to_file(&mut file_bytes);
         let path = directory.join(format!("{:020}.index", self.header.first_height));
         fs::create_dir_all(directory)?;
         fs::write(&path, file_bytes)?;
         Ok(Some(SealedSegment {
-            header: self.header,
+            header,
+            payments,
             path,
             cached_transactions: RwLock::new(Some(transactions)),
         }))
@@ -155,15 +191,18 @@ impl OpenSegment {
 pub(super) struct SealedSegment {
     pub header: SegmentHeader,
     pub path: PathBuf,
+    pub payments: Option<PaymentSummary>,
     /// A copy of the transaction table, kept while status requests for it are frequent.
     cached_transactions: RwLock<Option<Vec<TransactionRecord>>>,
 }
 
 impl SealedSegment {
     pub fn open(path: PathBuf, chain_id: &Hash) -> io::Result<Self> {
-        let header =
-            SegmentHeader::try_from_slice(&read_page(&File::open(&path)?, 0, HEADER_BYTES)?)?;
-        if header.format_version != FORMAT_VERSION || header.chain_id != *chain_id {
+        let file = File::open(&path)?;
+        let header = SegmentHeader::try_from_slice(&read_page(&file, 0, HEADER_BYTES)?)?;
+        if ![FORMAT_VERSION, PAYMENTS_FORMAT_VERSION].contains(&header.format_version)
+            || header.chain_id != *chain_id
+        {
             let SegmentHeader { format_version, chain_id, .. } = header;
             return Err(build_invalid_data(format!(
                 "unexpected format_version {format_version} or chain_id {chain_id}"
@@ -175,7 +214,11 @@ impl SealedSegment {
                 "first_height {first_height} exceeds last_height {last_height}"
             )));
         }
-        Ok(Self { header, path, cached_transactions: RwLock::new(None) })
+        let read_summary =
+            || PaymentSummary::read(&file, header.get_activity_table().get_end_offset());
+        let payments =
+            (header.format_version == PAYMENTS_FORMAT_VERSION).then(read_summary).transpose()?;
+        Ok(Self { header, path, payments, cached_transactions: RwLock::new(None) })
     }
 
     pub fn evict_cache(&self) {
@@ -188,7 +231,7 @@ impl SealedSegment {
         searches: impl Iterator<Item = (&'a TransactionId, &'a mut Option<PackedExecution>)>,
     ) -> io::Result<()> {
         let cached_transactions = self.cached_transactions.read();
-        let (mut open_file, mut table) = (None, self.get_transaction_table());
+        let (mut open_file, mut table) = (None, self.header.get_transaction_table());
         for (id, slot) in
             searches.filter(|(id, _)| id.expiry_height.0 <= self.header.max_expiry_height)
         {
@@ -211,13 +254,28 @@ impl SealedSegment {
     }
 
     pub fn find_activity(&self, leaf_index: u64) -> io::Result<Vec<Activity>> {
-        let offset = self.get_transaction_table().get_end_offset();
-        let mut table = Table::<ActivityRecord>::new(offset, self.header.activity_count);
+        let mut table = self.header.get_activity_table();
         let records = table.find_records(&File::open(&self.path)?, leaf_index)?;
         Ok(records.iter().map(|record| record.unpack(Height(self.header.first_height))).collect())
     }
 
-    fn get_transaction_table(&self) -> Table<TransactionRecord> {
-        Table::new(HEADER_BYTES + CHECKSUM_BYTES, self.header.transaction_count)
+    /// Searches for each of `keys` whose slot in `positions` is empty, and fills that slot.
+    pub fn find_payments(
+        &self,
+        keys: &[PaymentKey],
+        positions: &mut [Option<(Height, u32)>],
+    ) -> io::Result<()> {
+        let Some(summary) = self.payments else { return Ok(()) };
+        let file = File::open(&self.path)?;
+        let mut table = summary.get_table(self.header.get_activity_table().get_end_offset());
+        for (&(from, payment_id), slot) in keys.iter().zip(positions) {
+            if slot.is_none() && summary.may_contain(payment_id) {
+                let fingerprint =
+                    compute_payment_fingerprint(&self.header.fingerprint_key, from, payment_id);
+                let record = table.find_records(&file, fingerprint)?.pop();
+                *slot = record.map(|(_, position)| self.header.unpack_position(position));
+            }
+        }
+        Ok(())
     }
 }

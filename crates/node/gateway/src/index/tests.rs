@@ -1,6 +1,6 @@
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{AccountId, CurrencyId, Outcome, Parameters};
+use basalt_types::{AccountId, CurrencyId, Outcome, Parameters, PaymentId};
 use tempfile::TempDir;
 
 use super::*;
@@ -152,4 +152,29 @@ fn deletes_segments_whose_chunks_were_pruned() {
     assert!(!index.synchronize(fixture.chunks()).unwrap());
     assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
     assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(1..=256));
+}
+
+#[test]
+fn finds_payments_in_open_sealed_and_reopened_segments() {
+    let fixture = Fixture::new();
+    let build_key = |height: u64| (AccountId(2), PaymentId::new(1000 * height, [7; 10]));
+    // The first segment has no payment ids, and so keeps format version 1.
+    for height in (300..=LAST_HEIGHT.0).map(Height) {
+        let mut chunk = fixture.chunks().get(&height).unwrap().unwrap();
+        let mut payment = chunk.body.transactions[0].clone();
+        payment.transaction.replay_key = build_key(height.0).1.into();
+        chunk.body.transactions.push(payment);
+        chunk.body.outcomes.push(Outcome::Applied);
+        fixture.chunks().put(height, &chunk).unwrap();
+    }
+    let mut keys = [599, 300, 512, 299, 600].map(build_key).to_vec();
+    keys.push((AccountId(4), build_key(300).1));
+    let mut expected = [599, 300, 512].map(|height| Some((Height(height), 1))).to_vec();
+    expected.extend([None; 3]);
+    assert_eq!(fixture.build_index(&[]).find_payments(&keys, Height(599)), expected);
+
+    let index = fixture.open_index(LAST_HEIGHT);
+    assert_eq!(index.find_payments(&keys[1..], Height(599)), expected[1..]);
+    fixture.assert_rebuilds(&index);
+    assert_eq!(index.find_payments(&keys, Height(599)), expected);
 }
