@@ -63,7 +63,8 @@ async fn pays_through_archive_and_replaces_machine_with_generated_keys() {
     let workspace = &ceremony.workspace;
     let output = workspace.run_command(&ceremony.format_create_command());
     assert!(
-        output.contains("tolerates 33.3%") && output.contains("1250.50 in user accounts"),
+        output.contains("safe while under a third of stake is faulty")
+            && output.contains("1250.50 in user accounts"),
         "{output}"
     );
 
