@@ -106,7 +106,7 @@ pub fn check_receipts(input: &[u8]) -> Option<()> {
 }
 
 pub fn build_snapshot_seeds() -> Seeds {
-    vec![LEDGER.states[0].freeze().encode_part(0)]
+    vec![LEDGER.states[0].freeze().encode_part(0).unwrap()]
 }
 
 /// Checks that only the canonical part matches the state root.
@@ -114,6 +114,6 @@ pub fn check_snapshot_part(input: &[u8]) -> Option<()> {
     let summary = LEDGER.states[0].summary();
     let part = verify_snapshot_part(&summary, 0, input).ok()?;
     let state = ShardState::from_parts(ShardId(0), summary, [part]).unwrap();
-    assert_eq!(state.freeze().encode_part(0), input);
+    assert_eq!(state.freeze().encode_part(0).unwrap(), input);
     Some(())
 }

@@ -43,7 +43,7 @@ fn fill_store(store: &Store) -> basalt_store::Result<()> {
     let download = LEDGER.states[0].freeze();
     shard_store.snapshots().begin(&download.summary())?;
     let download_height = download.summary().last_chunk.height;
-    shard_store.snapshots().put_part(download_height, 0, &download.encode_part(0))?;
+    shard_store.snapshots().put_part(download_height, 0, &download.encode_part(0).unwrap())?;
 
     let block = Arc::new(build_blocks().remove(0));
     let commit = Commit { round: Round(0), precommits: block.body.chunks[0].endorsements.clone() };

@@ -76,8 +76,9 @@ impl Bundle<'_> {
     }
 
     pub fn write_snapshot(&self, shard: ShardId, state: &FrozenState) -> Result<()> {
-        let part_count = count_snapshot_parts(state.summary().account_count);
-        let parts: Vec<Vec<u8>> = (0..part_count).map(|index| state.encode_part(index)).collect();
+        let part_count = count_snapshot_parts(&state.summary());
+        let parts: Vec<Vec<u8>> =
+            (0..part_count).map(|index| state.encode_part(index)).collect::<Result<_, _>>()?;
         let path = self.get_snapshot_path(shard);
         create_directory(path.parent().expect("a snapshot is in a subdirectory"))?;
         Ok(write_atomically(&path, &encode(&(BUNDLE_VERSION, parts)))?)

@@ -2,7 +2,7 @@
 
 use basalt_types::{
     AccountId, Amount, BlockHeader, BlsSignature, ChunkPointer, Commit, DeclineReason, Hash,
-    Height, Round, ShardId, ShardSummary, TransactionId, ValidatorId,
+    Height, PaymentSetSummary, Round, ShardId, ShardSummary, TransactionId, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -250,6 +250,9 @@ pub struct SnapshotJson {
     pub state_root: Hash,
     /// Number of accounts.
     pub account_count: u32,
+    /// The encoded summary of the payment set, in hexadecimal.
+    #[schema(value_type = String)]
+    pub payments: Encoded<PaymentSetSummary>,
     /// Number of parts.
     pub part_count: u32,
 }
@@ -258,7 +261,12 @@ impl SnapshotJson {
     /// Returns the summary that the parts verify against.
     pub fn to_summary(&self) -> ShardSummary {
         let last_chunk = ChunkPointer { height: self.height, hash: self.chunk_hash };
-        ShardSummary { state_root: self.state_root, account_count: self.account_count, last_chunk }
+        ShardSummary {
+            state_root: self.state_root,
+            account_count: self.account_count,
+            last_chunk,
+            payments: self.payments.0,
+        }
     }
 }
 

@@ -37,7 +37,7 @@ pub fn finalize_chunks<'a>(
         epoch: 0,
         height,
         parent_hash,
-        timestamp_ms: height.0 * 1000,
+        timestamp_ms: ledger.context.parent_timestamp_ms,
         proposer: ValidatorId(0),
         body_hash: body.compute_hash(),
         shards_root: build_shards_trie(ledger.ledger().shards()).root(),

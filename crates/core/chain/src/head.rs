@@ -125,6 +125,7 @@ impl ChainHead {
     /// Returns what building or validating a chunk of the next height needs.
     pub fn get_chunk_context(&self) -> ChunkContext {
         ChunkContext {
+            parent_timestamp_ms: self.timestamp_ms,
             spec: self.spec().clone(),
             parent_hash: self.hash,
             ledger: self.ledger().clone(),

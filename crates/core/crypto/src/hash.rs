@@ -35,6 +35,9 @@ pub enum HashDomain {
     AccountAuthority = 17,
     DerivedKey = 18,
     Proposal = 19,
+    PaymentKey = 40,
+    PaymentLeaf = 41,
+    PaymentBranch = 42,
 }
 
 impl Hash {

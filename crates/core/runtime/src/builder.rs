@@ -1,7 +1,7 @@
 //! Chunk production: select batches and transactions, then run `apply_chunk` on the selection.
 //!
-//! Selection reads keys, nonces, grants and sizes but no balances, because a transfer without funds
-//! is valid. Such a transfer therefore occupies a granted credit that the chunk does not send.
+//! Selection follows keys, replay keys, balances, grants and sizes, so execution needs no rollback.
+//! A transfer that will be declined is valid, and needs no grant.
 
 use std::collections::{BTreeMap, hash_map::Entry};
 use std::sync::Arc;
@@ -11,16 +11,17 @@ use basalt_types::{
     AccountId, BatchId, Chunk, ChunkBody, Credit, CurrencyId, Hash, ReceiptBatch, ReceiptDelivery,
     SignedTransaction, Transaction,
 };
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::header_rules::validate_previous;
+use crate::payments::{ChunkPayments, PathCounter, PaymentView, RecordKey, is_pruning_due};
 use crate::signatures::compute_signature_hints;
 use crate::witness::{prepend_hints, validate_witness_bytes, write_witness};
 use crate::witness_size::WitnessSizeCounter;
 use crate::{
     Authority, ChunkContext, ExecutionError, HeaderError, InboxEntry, NonceError, ShardState,
-    TransactionError, VerifiedBatch, VerifiedTransaction, validate_expiry, validate_transaction,
+    TransactionError, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -28,6 +29,9 @@ use crate::{
 const TRANSACTION_RESERVE_DIVISOR: usize = 4;
 /// The bytes reserved for each candidate: a transaction with a leaf and an unshared path.
 const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
+/// A chunk unpacks at most this many pages of the payment set, which bounds its disk reads. Ids in
+/// further pages wait for the next chunk.
+const MAX_UNPACKED_PAGES: usize = 256;
 
 /// A chunk with everything that its producer distributes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +43,7 @@ pub struct BuiltChunk {
     /// The outgoing batches, for their destinations.
     pub deliveries: Vec<ReceiptDelivery>,
     /// Hashes of the candidates that cannot execute whether or not the chunk is included: they are
-    /// expired, have a used nonce, or are signed by a replaced key.
+    /// expired, have a used replay key, or are signed by a replaced key.
     pub invalid: Vec<Hash>,
 }
 
@@ -61,7 +65,8 @@ pub enum BuildError {
 /// order of priority. A candidate that cannot be included is skipped and delays no other.
 ///
 /// The witness stays within `byte_budget`, with one exception: the mandatory batches, or else the
-/// oldest available batch, are always applied and do not reduce the transactions' reserve.
+/// oldest available batch, and a due pruning are always applied and do not reduce the
+/// transactions' reserve.
 /// With `has_hints`, it spends 64 bytes per transaction on a
 /// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
@@ -86,6 +91,7 @@ pub fn build_chunk(
     let inbox = context.ledger.get_inbox(shard);
     let mut selector = Selector::new(context, state, candidates.len(), has_hints);
     let batches = selector.select_batches(&inbox, batches, byte_budget - reserved_bytes)?;
+    let is_pruning = selector.select_pruning(max_witness_bytes)?;
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
@@ -93,14 +99,17 @@ pub fn build_chunk(
     let incoming: Vec<ReceiptBatch> = batches.iter().map(|batch| batch.batch().clone()).collect();
     let proofs: Vec<&[Hash]> = batches.iter().map(|batch| &batch.delivery().proof[..]).collect();
     let input = ChunkInput::new(context, shard, &selector.demands, &incoming, &transactions);
+    let input = ChunkInput { is_pruning, ..input };
+    let mut payments = ChunkPayments::new(&input, selector.payments);
+    let payment_proof = payments.build_proof().map_err(ExecutionError::from)?;
     let partial_state = state.extract_partial_state(&input);
     let mut witness = Vec::with_capacity(selector.size.byte_count());
-    write_witness(&mut witness, &input, &inbox, &proofs, &partial_state)?;
+    write_witness(&mut witness, &input, &inbox, &proofs, &payment_proof, &partial_state)?;
     let proof_start = witness.len();
     state
         .trie
         .visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
-    let execution = apply_chunk(&input, partial_state, |leaf_count, leaves| {
+    let execution = apply_chunk(&input, partial_state, &mut payments, |leaf_count, leaves| {
         compute_root_from_bytes(leaf_count, leaves, witness[proof_start..].as_chunks().0)
     })?;
     witness.extend(execution.header.compute_hash().0);
@@ -122,7 +131,15 @@ type CreditKey = (AccountId, CurrencyId);
 struct Selector<'a> {
     context: &'a ChunkContext,
     state: &'a ShardState,
+    /// The input of an empty chunk.
+    input: ChunkInput<'a>,
     size: WitnessSizeCounter<'a>,
+    /// The payment set before the chunk.
+    payments: PaymentView,
+    payment_paths: PathCounter,
+    payment_keys: HashSet<RecordKey>,
+    /// The net effect of the selected batches and transfers on this shard's balances.
+    balance_changes: HashMap<CreditKey, i128>,
     /// The authority of each sender after its selected transactions, by leaf index.
     senders: HashMap<u32, Authority>,
     /// Every credit that counts toward `demands`, and whether it occupies a grant.
@@ -142,7 +159,12 @@ impl<'a> Selector<'a> {
         Self {
             context,
             state,
+            input: ChunkInput::new(context, state.shard, &[], &[], &[]),
             size: WitnessSizeCounter::new(&context.spec, state, has_hints),
+            payments: state.payments.create_view(),
+            payment_paths: PathCounter::default(),
+            payment_keys: HashSet::default(),
+            balance_changes: HashMap::with_capacity(2 * candidate_count),
             senders: HashMap::with_capacity(candidate_count),
             credits: HashMap::with_capacity(candidate_count),
             remaining_grants: context.ledger.get_grants(&context.spec, state.shard),
@@ -174,6 +196,9 @@ impl<'a> Selector<'a> {
                 Some(&batch)
                     if !*is_skipped && self.size.try_add_batch(batch.batch(), max_bytes) =>
                 {
+                    for &Credit { account, currency, amount } in &batch.batch().credits {
+                        self.change_balance((account, currency), amount.0.into());
+                    }
                     selected.push(batch);
                 }
                 _ if is_mandatory => return Err(BuildError::MissingBatch(entry.id)),
@@ -181,6 +206,25 @@ impl<'a> Selector<'a> {
             }
         }
         Ok(selected)
+    }
+
+    /// Returns whether pruning is due and fits within `max_bytes`. Otherwise a later chunk prunes.
+    fn select_pruning(&mut self, max_bytes: usize) -> Result<bool, ExecutionError> {
+        let summary = self.state.payments.summary();
+        if !is_pruning_due(&self.context.spec, &summary) {
+            return Ok(false);
+        }
+        let bound = RecordKey::from_time(summary.next_pruned_before_ms);
+        let byte_count = self.payment_paths.measure_path(&mut self.payments, &bound, usize::MAX)?;
+        let is_pruning = byte_count.is_some_and(|count| self.size.try_add_bytes(count, max_bytes));
+        if is_pruning {
+            self.payment_paths.include_path();
+        }
+        Ok(is_pruning)
+    }
+
+    fn change_balance(&mut self, key: CreditKey, amount: i128) {
+        *self.balance_changes.entry(key).or_default() += amount;
     }
 
     /// Returns the selected transactions and the hashes of the invalid candidates.
@@ -191,9 +235,11 @@ impl<'a> Selector<'a> {
     ) -> (Vec<SignedTransaction>, Vec<Hash>) {
         let (mut selected, mut invalid) = (Vec::with_capacity(candidates.len()), Vec::new());
         for candidate in candidates {
-            if self.try_select(candidate, max_bytes).is_some() {
+            let Transaction { from, replay_key, .. } = candidate.signed.transaction;
+            let payment_key = replay_key.get_payment_id().map(|id| RecordKey::new(from, id));
+            if self.try_select(candidate, payment_key, max_bytes).is_some() {
                 selected.push(candidate.signed.clone());
-            } else if self.is_permanently_invalid(candidate) {
+            } else if self.is_permanently_invalid(candidate, payment_key) {
                 invalid.push(candidate.hash);
             }
         }
@@ -201,21 +247,36 @@ impl<'a> Selector<'a> {
         (selected, invalid)
     }
 
-    /// Returns the credit that `transaction` sends to another shard if its sender has the funds.
-    fn find_outgoing_credit(&self, transaction: &Transaction) -> Option<CreditKey> {
-        let Credit { account: to, currency, .. } = transaction.operation.get_credit()?;
-        let is_remote = self.context.spec.get_shard(to) != self.state.shard;
-        (is_remote && self.context.ledger.has_account(to)).then_some((to, currency))
+    /// Returns the credit of `transaction` if it is a transfer that would be applied next.
+    fn find_applied_credit(&self, transaction: &Transaction, sender_index: u32) -> Option<Credit> {
+        let credit = transaction.operation.get_credit()?;
+        let balance = i128::from(self.state.get_leaf(sender_index).get_balance(credit.currency).0)
+            + self.balance_changes.get(&(transaction.from, credit.currency)).unwrap_or(&0);
+        let has_funds = balance >= credit.amount.0.into();
+        (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)
+    }
+
+    /// Returns the proof bytes of the payment with `key`, or `None` if it is used or has to wait.
+    fn measure_payment(&mut self, key: &RecordKey) -> Option<usize> {
+        let byte_count =
+            self.payment_paths.measure_path(&mut self.payments, key, MAX_UNPACKED_PAGES).ok()??;
+        let is_unused = !self.payment_keys.contains(key) && !self.payments.has_unpacked_record(key);
+        is_unused.then_some(byte_count)
     }
 
     /// Selects `candidate`, or returns `None` after recording only its demand.
-    fn try_select(&mut self, candidate: &VerifiedTransaction, max_bytes: usize) -> Option<()> {
-        let (spec, height) = (self.context.spec.as_ref(), self.context.ledger.height().next());
+    fn try_select(
+        &mut self,
+        candidate: &VerifiedTransaction,
+        payment_key: Option<RecordKey>,
+        max_bytes: usize,
+    ) -> Option<()> {
+        let ChunkInput { spec, height, shard, .. } = self.input;
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
-        validate_transaction(spec, transaction).ok()?;
-        validate_expiry(spec, transaction.expiry_height, height).ok()?;
+        self.input.validate_transaction(transaction).ok()?;
         let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
-        let credit = self.find_outgoing_credit(transaction);
+        let credit = self.find_applied_credit(transaction, sender_index);
+        let proof_bytes = payment_key.map_or(Some(0), |key| self.measure_payment(&key))?;
 
         let stored = &self.state.get_leaf(sender_index).authority;
         let sender = self.senders.entry(sender_index);
@@ -226,15 +287,16 @@ impl<'a> Selector<'a> {
         if authority.public_key != candidate.public_key {
             return None;
         }
-        authority
-            .nonces
-            .validate(transaction.replay_key.get_nonce()?, height, parameters.max_expiry_blocks)
-            .ok()?;
+        if let Some(nonce) = transaction.replay_key.get_nonce() {
+            authority.nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
+        }
 
         let mut needed_grant = None;
-        if let Some(credit) = credit {
-            let destination = spec.get_shard(credit.0).as_index();
-            let is_granted = self.credits.entry(credit).or_insert_with(|| {
+        if let Some(Credit { account, currency, .. }) = credit
+            && spec.get_shard(account) != shard
+        {
+            let destination = spec.get_shard(account).as_index();
+            let is_granted = self.credits.entry((account, currency)).or_insert_with(|| {
                 let demand = &mut self.demands[destination];
                 *demand = (*demand + 1).min(parameters.max_batch_credits);
                 false
@@ -244,8 +306,13 @@ impl<'a> Selector<'a> {
                 needed_grant = Some((is_granted, destination, remaining_grant));
             }
         }
-        if !self.size.try_add_transaction(&candidate.signed, sender_index, is_new_sender, max_bytes)
-        {
+        if !self.size.try_add_transaction(
+            &candidate.signed,
+            sender_index,
+            is_new_sender,
+            proof_bytes,
+            max_bytes,
+        ) {
             return None;
         }
 
@@ -254,21 +321,40 @@ impl<'a> Selector<'a> {
         }
         let authority = sender.or_insert_with(|| stored.clone());
         authority.apply_transaction(transaction, height, parameters).expect("the nonce is valid");
+        if let Some(key) = payment_key {
+            self.payment_keys.insert(key);
+            self.payment_paths.include_path();
+        }
+        if let Some(Credit { account, currency, amount }) = credit {
+            self.change_balance((transaction.from, currency), -i128::from(amount.0));
+            if spec.get_shard(account) == shard {
+                self.change_balance((account, currency), amount.0.into());
+            }
+        }
         Some(())
     }
 
     /// Reads only the state before the chunk, because the chunk may be omitted.
-    fn is_permanently_invalid(&self, candidate: &VerifiedTransaction) -> bool {
-        let (spec, height) = (self.context.spec.as_ref(), self.context.ledger.height().next());
+    fn is_permanently_invalid(
+        &self,
+        candidate: &VerifiedTransaction,
+        payment_key: Option<RecordKey>,
+    ) -> bool {
+        let ChunkInput { spec, height, .. } = self.input;
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
         let Authority { public_key, nonces } = &account.authority;
-        let Some(nonce) = transaction.replay_key.get_nonce() else { return true };
-        let nonce = nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
-        let expiry = validate_expiry(spec, transaction.expiry_height, height);
+        let validate_nonce =
+            |nonce| nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
+        let nonce = transaction.replay_key.get_nonce().map(validate_nonce);
         *public_key != candidate.public_key
-            || matches!(nonce, Err(NonceError::Used { .. }))
-            || matches!(expiry, Err(TransactionError::Expired { .. }))
-            || validate_transaction(spec, transaction).is_err()
+            || matches!(nonce, Some(Err(NonceError::Used { .. })))
+            || payment_key.is_some_and(|key| self.payments.has_unpacked_record(&key))
+            || !matches!(
+                self.input.validate_transaction(transaction),
+                Ok(())
+                    | Err(TransactionError::ExpiryTooFar { .. }
+                        | TransactionError::PaymentTooEarly { .. })
+            )
     }
 }

@@ -10,16 +10,18 @@ use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash, HashDomain,
-    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PublicKey, ReceiptBatch, ShardId,
-    ShardSummary, SignedTransaction, Transaction,
+    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, ProtocolVersion, PublicKey, ReceiptBatch,
+    ShardId, ShardSummary, SignedTransaction, Transaction,
 };
 use foldhash::HashMap;
 
 use crate::hashing::{hash_large_value, hash_transactions, hash_values};
 use crate::partial_state::{PartialState, find_leaf_index};
+use crate::payments::ChunkPayments;
 use crate::receipts::OutgoingReceipts;
 use crate::{
-    Account, HeaderError, LedgerState, TransactionError, validate_expiry, validate_transaction,
+    Account, HeaderError, LedgerState, PaymentSetError, TransactionError, validate_expiry,
+    validate_payment_time, validate_transaction,
 };
 
 /// The parent block, as far as chunks depend on it.
@@ -29,6 +31,8 @@ pub struct ChunkContext {
     pub spec: Arc<ChainSpec>,
     /// Hash of the parent block.
     pub parent_hash: Hash,
+    /// Timestamp of the parent block, or 0 for the genesis.
+    pub parent_timestamp_ms: u64,
     /// The ledger after the parent block.
     pub ledger: Arc<LedgerState>,
 }
@@ -55,6 +59,8 @@ pub enum ExecutionError {
     ChunkHash { actual: Hash, expected: Hash },
     #[error(transparent)]
     Header(#[from] HeaderError),
+    #[error(transparent)]
+    PaymentSet(#[from] PaymentSetError),
 }
 
 /// A chunk's position in the chain and the choices of its producer. The rest of the chunk follows.
@@ -64,7 +70,11 @@ pub(crate) struct ChunkInput<'a> {
     pub height: Height,
     pub shard: ShardId,
     pub parent_hash: Hash,
+    pub parent_timestamp_ms: u64,
+    pub version: ProtocolVersion,
     pub before: ShardSummary,
+    /// Whether the chunk prunes the payment set, which must be due.
+    pub is_pruning: bool,
     pub recipients: RecipientSource<'a>,
     pub credit_demands: &'a [u16],
     pub incoming: &'a [ReceiptBatch],
@@ -94,6 +104,9 @@ impl<'a> ChunkInput<'a> {
             height: context.ledger.height().next(),
             shard,
             parent_hash: context.parent_hash,
+            parent_timestamp_ms: context.parent_timestamp_ms,
+            version: context.ledger.rules().version,
+            is_pruning: false,
             before: context.ledger.shards()[shard.as_index()],
             recipients: RecipientSource::Ledger(&context.ledger),
             credit_demands,
@@ -106,6 +119,21 @@ impl<'a> ChunkInput<'a> {
     #[inline]
     pub fn find_leaf_index(&self, account: AccountId) -> Option<u32> {
         find_leaf_index(self.spec, self.shard, self.before.account_count, account)
+    }
+
+    /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
+    pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        validate_transaction(self.spec, transaction)?;
+        validate_expiry(self.spec, transaction.expiry_height, self.height)?;
+        match transaction.replay_key.get_payment_id() {
+            None => Ok(()),
+            Some(_) if self.version == ProtocolVersion::V1 => {
+                Err(TransactionError::PaymentIdUnsupported)
+            }
+            Some(payment_id) => {
+                validate_payment_time(self.spec, payment_id, self.parent_timestamp_ms)
+            }
+        }
     }
 
     fn has_recipient(&self, transaction_index: usize, recipient: AccountId) -> bool {
@@ -160,11 +188,13 @@ impl Execution {
 /// Executes `input` and derives the chunk header.
 ///
 /// `state` must hold the leaves of `list_leaf_accesses(input)`, proved against `input.before`.
-/// `compute_state_root` evaluates that proof for a new leaf count and new leaf hashes.
+/// `compute_state_root` evaluates that proof for a new leaf count and new leaf hashes. `payments`
+/// must be derived from `input`, and receives the new payment set.
 /// Signatures and header-level rules are left to the caller, since not every role checks them.
 pub(crate) fn apply_chunk(
     input: &ChunkInput,
     mut state: PartialState,
+    payments: &mut ChunkPayments,
     compute_state_root: impl FnOnce(u32, &[(u32, Hash)]) -> Result<Hash, ProofError>,
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {
@@ -202,6 +232,7 @@ pub(crate) fn apply_chunk(
     // The tuple has the encoding of a `ChunkBody`, without a copy of the borrowed lists.
     let body = (input.incoming, input.transactions, &outcomes);
     let header = ChunkHeader {
+        version: input.version,
         height: input.height,
         shard: input.shard,
         parent_hash: input.parent_hash,
@@ -215,6 +246,7 @@ pub(crate) fn apply_chunk(
         credit_counts: outgoing.count_credits(),
         credit_demands: input.credit_demands.to_vec(),
         applied_ages,
+        payments: payments.apply_chunk(input, &transaction_hashes, &outcomes)?,
     };
     Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, state })
 }
@@ -285,8 +317,7 @@ impl Executor<'_> {
         transaction: &Transaction,
     ) -> Result<(usize, PublicKey), TransactionError> {
         let (spec, height, from) = (self.input.spec, self.input.height, transaction.from);
-        validate_transaction(spec, transaction)?;
-        validate_expiry(spec, transaction.expiry_height, height)?;
+        self.input.validate_transaction(transaction)?;
         let position = self.find_position(from).ok_or(TransactionError::UnknownSender { from })?;
         let authority_position = self.state.leaves[position].authority_position;
         let authority_position = authority_position.expect("every sender has its authority");
@@ -348,7 +379,8 @@ mod tests {
             state.push_account(access.index, account.authority.convert_storage());
         }
 
-        let execution = apply_chunk(&input, state, |_, _| Ok(Hash::default())).unwrap();
+        let payments = &mut ChunkPayments::new(&input, fixture.states[0].payments.create_view());
+        let execution = apply_chunk(&input, state, payments, |_, _| Ok(Hash::default())).unwrap();
         let opened = Outcome::Opened(AccountId::from_leaf_index(shard, last_index, 4));
         assert_eq!(execution.outcomes, [opened, Outcome::Declined(DeclineReason::ShardFull)]);
         assert_eq!(execution.header.account_count, MAX_ACCOUNTS_PER_SHARD);

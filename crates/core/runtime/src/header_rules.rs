@@ -1,8 +1,8 @@
 //! The rules that every voter checks on a chunk header, without the body.
 
 use basalt_types::{
-    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD, ShardId,
-    ShardSummary,
+    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
+    ShardId, ShardSummary,
 };
 
 use crate::LedgerState;
@@ -23,6 +23,8 @@ pub enum HeaderError {
     ListLength { shard: ShardId, shard_count: u16 },
     #[error("the chunk has height {actual}, expected {expected}")]
     Height { actual: Height, expected: Height },
+    #[error("the chunk has version {actual}, expected {expected}")]
+    Version { actual: ProtocolVersion, expected: ProtocolVersion },
     #[error("the chunk has previous {actual:?}, expected {expected:?}")]
     Previous { actual: ChunkPointer, expected: ChunkPointer },
     #[error("account_count is {actual}, expected {minimum} to {MAX_ACCOUNTS_PER_SHARD}")]
@@ -65,6 +67,10 @@ impl LedgerState {
         let (actual, expected) = (header.height, self.height().next());
         if actual != expected {
             return Err(HeaderError::Height { actual, expected });
+        }
+        let (actual, expected) = (header.version, self.rules().version);
+        if actual != expected {
+            return Err(HeaderError::Version { actual, expected });
         }
         validate_previous(header.previous, summary)?;
         let (actual, minimum) = (header.account_count, summary.account_count);

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use basalt_trie::Trie;
 use basalt_types::encoding::{read_varints, write_varints};
 use basalt_types::{
-    AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, ChunkPointer, Hash, Height,
-    ProtocolRules, ShardId, ShardSummary,
+    AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Hash, Height, ProtocolRules,
+    ShardId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -88,11 +88,7 @@ impl BorshDeserialize for LedgerState {
 impl LedgerState {
     /// Returns the ledger at height 0.
     pub fn from_genesis(spec: &ChainSpec) -> Self {
-        let shards = spec.genesis().shards.iter().map(|shard| ShardSummary {
-            state_root: shard.state_root,
-            account_count: shard.account_count,
-            last_chunk: ChunkPointer::default(),
-        });
+        let shards = spec.genesis().shards.iter().map(ShardSummary::from_genesis);
         Self {
             position: ChainPosition::from_genesis(spec.genesis().version),
             demands: vec![CreditCounts(vec![0; shards.len()]); shards.len()],

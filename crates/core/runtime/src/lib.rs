@@ -22,6 +22,7 @@ mod header_rules;
 mod ledger;
 mod nonces;
 mod partial_state;
+mod payments;
 mod receipts;
 mod replay;
 mod signatures;
@@ -42,12 +43,18 @@ pub use ledger::{
     build_shards_trie,
 };
 pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
+pub use payments::{
+    MAX_PAYMENT_ID_LEAD_MS, MAX_PAYMENT_PATH_BYTES, PageWriter, PaymentRecord, PaymentSet,
+    PaymentSetError, StoredPage, SubtreeDescriptor, count_retention_chunks, validate_payment_time,
+    verify_payment_records,
+};
 pub use receipts::{
     BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
 };
 pub use replay::{MAX_SUBTREE_COUNT, SubtreeReplay, find_subtree_leaves};
 pub use snapshot::{
-    FrozenState, SnapshotError, SnapshotPart, count_snapshot_parts, verify_snapshot_part,
+    FrozenState, SnapshotError, SnapshotPart, count_account_parts, count_snapshot_parts,
+    verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
 pub use transaction_rules::{

@@ -11,7 +11,7 @@ use basalt_types::{
 use crate::account::hash_accounts;
 use crate::snapshot::{PART_ACCOUNTS, PART_LEVEL};
 use crate::state::PAGE_ACCOUNTS;
-use crate::{Account, AccountProof, ShardState, SnapshotPart, count_snapshot_parts};
+use crate::{Account, AccountProof, ShardState, SnapshotPart, count_account_parts};
 
 /// More subtrees make a replay faster, and the roots that a replica stores per chunk larger.
 pub const MAX_SUBTREE_COUNT: usize = 32;
@@ -52,7 +52,7 @@ impl SubtreeReplay {
         mut read_part: impl FnMut(u32) -> Option<SnapshotPart>,
     ) -> Option<Self> {
         let mut accounts = Vec::with_capacity(leaves.len());
-        let end_index = count_snapshot_parts(leaves.end.min(summary.account_count));
+        let end_index = count_account_parts(leaves.end.min(summary.account_count));
         for index in leaves.start / PART_ACCOUNTS..end_index {
             read_part(index)?.pages.iter().for_each(|page| accounts.extend_from_slice(page));
         }

@@ -1,15 +1,16 @@
-//! Snapshots: a shard's accounts in parts, each verifiable alone against the state root.
+//! Snapshots: a shard's state in parts, each verifiable alone against the shard's summary.
 //!
-//! A part is one subtree of the trie: a version byte, its accounts, and the path from the subtree
-//! to the root.
+//! An account part is one subtree of the trie: a version byte, its accounts, and the path from the
+//! subtree to the root. The parts of the payment set follow those.
 
 use basalt_trie::Trie;
 use basalt_types::encoding::{DecodeError, decode, encode};
 use basalt_types::{Hash, ShardId, ShardSummary};
 
 use crate::account::verify_leaves;
+use crate::payments::{PART_RECORDS, PaymentPart};
 use crate::state::{PAGE_ACCOUNTS, Page, build_pages};
-use crate::{Account, AccountProofError, ShardState};
+use crate::{Account, AccountProofError, PaymentSet, PaymentSetError, ShardState};
 
 const PART_VERSION: u8 = 1;
 /// The trie level whose nodes are the roots of parts.
@@ -30,15 +31,24 @@ pub enum SnapshotError {
     AccountCount { actual: usize, expected: usize },
     #[error(transparent)]
     Proof(#[from] AccountProofError),
+    #[error(transparent)]
+    PaymentSet(#[from] PaymentSetError),
     #[error("expected each of the {part_count} parts of state_root {state_root} exactly once")]
     Incomplete { part_count: u32, state_root: Hash },
     #[error("account_count is 0, but every shard has at least its registrar account")]
     NoAccounts,
 }
 
-/// Returns the number of parts in a snapshot of `account_count` accounts.
-pub fn count_snapshot_parts(account_count: u32) -> u32 {
+/// Returns the number of parts that hold `account_count` accounts.
+pub fn count_account_parts(account_count: u32) -> u32 {
     account_count.div_ceil(PART_ACCOUNTS)
+}
+
+/// Returns the number of parts in the snapshot with `summary`.
+pub fn count_snapshot_parts(summary: &ShardSummary) -> u32 {
+    let payment_part_count = summary.payments.record_count.div_ceil(PART_RECORDS);
+    count_account_parts(summary.account_count)
+        .saturating_add(payment_part_count.try_into().unwrap_or(u32::MAX))
 }
 
 /// An immutable copy of a [`ShardState`] that shares its unchanged pages.
@@ -47,6 +57,7 @@ pub struct FrozenState {
     summary: ShardSummary,
     pages: Vec<Page>,
     part_trie: Trie,
+    payments: PaymentSet,
 }
 
 impl std::fmt::Debug for FrozenState {
@@ -61,24 +72,33 @@ impl FrozenState {
         self.summary
     }
 
+    /// The payment set when the state was frozen.
+    pub fn payments(&self) -> &PaymentSet {
+        &self.payments
+    }
+
     /// Returns the encoding of part `index`.
     ///
     /// # Panics
     /// If `index` is not below [`count_snapshot_parts`].
-    pub fn encode_part(&self, index: u32) -> Vec<u8> {
+    pub fn encode_part(&self, index: u32) -> Result<Vec<u8>, PaymentSetError> {
+        if let Some(index) = index.checked_sub(count_account_parts(self.summary.account_count)) {
+            return self.payments.encode_part(index);
+        }
         let mut parts = self.pages.chunks(PART_ACCOUNTS as usize / PAGE_ACCOUNTS);
         let pages = parts.nth(index as usize).expect("index must be below the part count");
         let accounts: Vec<&Account> = pages.iter().flat_map(|page| page.iter()).collect();
-        encode(&(PART_VERSION, accounts, self.part_trie.prove(&[index])))
+        Ok(encode(&(PART_VERSION, accounts, self.part_trie.prove(&[index]))))
     }
 }
 
 /// A part that [`verify_snapshot_part`] accepted.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub struct SnapshotPart {
     index: u32,
     pub(crate) pages: Vec<Page>,
     leaf_hashes: Vec<Hash>,
+    payments: PaymentPart,
 }
 
 /// Checks that `bytes` is part `index` of the state that `summary` describes.
@@ -87,9 +107,13 @@ pub fn verify_snapshot_part(
     index: u32,
     bytes: &[u8],
 ) -> Result<SnapshotPart, SnapshotError> {
-    let part_count = count_snapshot_parts(summary.account_count);
+    let part_count = count_snapshot_parts(summary);
     if index >= part_count {
         return Err(SnapshotError::PartIndex { index, part_count });
+    }
+    if let Some(payment_index) = index.checked_sub(count_account_parts(summary.account_count)) {
+        let payments = PaymentPart::verify_bytes(&summary.payments, payment_index, bytes)?;
+        return Ok(SnapshotPart { index, payments, ..SnapshotPart::default() });
     }
     if let Some(&version) = bytes.first().filter(|&&version| version != PART_VERSION) {
         return Err(SnapshotError::Version { version });
@@ -103,14 +127,19 @@ pub fn verify_snapshot_part(
     let (pages, leaf_hashes) = build_pages(accounts);
     let leaves = (first_index..summary.account_count).zip(leaf_hashes.iter().copied());
     verify_leaves(summary, &leaves.collect::<Vec<_>>(), &proof)?;
-    Ok(SnapshotPart { index, pages, leaf_hashes })
+    Ok(SnapshotPart { index, pages, leaf_hashes, payments: PaymentPart::default() })
 }
 
 impl ShardState {
     /// Returns a copy-on-write copy of the state, for encoding without holding a lock.
     pub fn freeze(&self) -> FrozenState {
         let part_trie = Trie::from_leaves(self.trie.get_level(PART_LEVEL).to_vec());
-        FrozenState { summary: self.summary(), pages: self.pages.clone(), part_trie }
+        FrozenState {
+            summary: self.summary(),
+            pages: self.pages.clone(),
+            part_trie,
+            payments: self.payments.clone(),
+        }
     }
 
     /// Rebuilds the state that `summary` describes from all of its `parts`, in any order.
@@ -119,11 +148,24 @@ impl ShardState {
         summary: ShardSummary,
         parts: impl IntoIterator<Item = SnapshotPart>,
     ) -> Result<Self, SnapshotError> {
+        let mut parts: Vec<SnapshotPart> = parts.into_iter().collect();
+        parts.sort_by_key(|part| part.index);
+        let payments =
+            PaymentSet::from_parts(summary.payments, parts.iter().map(|part| &part.payments));
+        Self::from_account_parts(shard, summary, parts, payments.unwrap_or_default())
+    }
+
+    /// Rebuilds the state that `summary` describes from its account `parts`, in order, and its
+    /// `payments`.
+    pub fn from_account_parts(
+        shard: ShardId,
+        summary: ShardSummary,
+        parts: Vec<SnapshotPart>,
+        payments: PaymentSet,
+    ) -> Result<Self, SnapshotError> {
         if summary.account_count == 0 {
             return Err(SnapshotError::NoAccounts);
         }
-        let mut parts: Vec<SnapshotPart> = parts.into_iter().collect();
-        parts.sort_by_key(|part| part.index);
         let leaf_count = parts.iter().map(|part| part.leaf_hashes.len()).sum();
         let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(leaf_count));
         for part in parts {
@@ -131,9 +173,9 @@ impl ShardState {
             leaf_hashes.extend(part.leaf_hashes);
         }
         let trie = Trie::from_leaves(leaf_hashes);
-        let state = Self { shard, last_chunk: summary.last_chunk, pages, trie };
+        let state = Self { shard, last_chunk: summary.last_chunk, pages, trie, payments };
         if state.summary() != summary {
-            let part_count = count_snapshot_parts(summary.account_count);
+            let part_count = count_snapshot_parts(&summary);
             return Err(SnapshotError::Incomplete { part_count, state_root: summary.state_root });
         }
         Ok(state)

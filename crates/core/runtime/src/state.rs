@@ -12,9 +12,12 @@ use crate::account::{hash_accounts, hash_authorities};
 use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
 use crate::header_rules::validate_previous;
 use crate::partial_state::{PartialState, find_leaf_index, list_leaf_accesses};
+use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
-use crate::{Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError};
+use crate::{
+    Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError, PaymentSet,
+};
 
 /// Number of accounts in a page, the unit of copy-on-write. Smaller pages make `freeze` slower, and
 /// larger ones make `commit` slower while a frozen state exists.
@@ -36,13 +39,14 @@ pub(crate) fn build_pages(accounts: impl IntoIterator<Item = Account>) -> (Vec<P
     (pages, leaf_hashes)
 }
 
-/// Every account of one shard and the trie over them.
+/// Every account of one shard, the trie over them, and the payment set.
 #[derive(Clone, PartialEq, Eq)]
 pub struct ShardState {
     pub(crate) shard: ShardId,
     pub(crate) last_chunk: ChunkPointer,
     pub(crate) pages: Vec<Page>,
     pub(crate) trie: Trie,
+    pub(crate) payments: PaymentSet,
 }
 
 impl std::fmt::Debug for ShardState {
@@ -59,6 +63,7 @@ pub struct StateUpdate {
     state: PartialState,
     /// `None` if the chunk touches no leaf.
     trie_update: Option<TrieUpdate>,
+    payments: PaymentSet,
     transaction_hashes: Vec<Hash>,
 }
 
@@ -74,7 +79,13 @@ impl ShardState {
     pub fn from_accounts(shard: ShardId, accounts: impl IntoIterator<Item = Account>) -> Self {
         let (pages, leaf_hashes) = build_pages(accounts);
         let trie = Trie::from_leaves(leaf_hashes);
-        Self { shard, last_chunk: ChunkPointer::default(), pages, trie }
+        Self {
+            shard,
+            last_chunk: ChunkPointer::default(),
+            pages,
+            trie,
+            payments: PaymentSet::default(),
+        }
     }
 
     /// The shard that this state belongs to.
@@ -82,12 +93,18 @@ impl ShardState {
         self.shard
     }
 
-    /// The state root, account count and latest committed chunk.
+    /// The payment ids that the shard's senders have used.
+    pub fn payments(&self) -> &PaymentSet {
+        &self.payments
+    }
+
+    /// The state root, account count, latest committed chunk and payment set.
     pub fn summary(&self) -> ShardSummary {
         ShardSummary {
             state_root: self.trie.root(),
             account_count: self.trie.leaf_count(),
             last_chunk: self.last_chunk,
+            payments: self.payments.summary(),
         }
     }
 
@@ -163,7 +180,8 @@ impl ShardState {
         let input = self.build_certified_input(spec, chunk)?;
         let partial_state = self.extract_partial_state(&input);
         let proof = self.trie.prove(&partial_state.list_indexes());
-        Ok(self.execute_chunk(&input, partial_state, &proof, chunk)?.0)
+        let payments = ChunkPayments::new(&input, self.payments.create_view());
+        Ok(self.execute_chunk(&input, partial_state, payments, &proof, chunk)?.0)
     }
 
     /// Re-executes `chunk` on top of `context` and checks every rule, signatures included.
@@ -190,32 +208,39 @@ impl ShardState {
         context.ledger.validate_header(&context.spec, &chunk.header)?;
         let input = ChunkInput {
             parent_hash: context.parent_hash,
+            parent_timestamp_ms: context.parent_timestamp_ms,
             recipients: RecipientSource::Ledger(&context.ledger),
             ..self.build_certified_input(&context.spec, chunk)?
         };
         let partial_state = self.extract_partial_state(&input);
         let inbox = context.ledger.get_inbox(self.shard);
         let proof = self.trie.prove(&partial_state.list_indexes());
-        let witness_bytes = count_witness_bytes(&input, &inbox, &partial_state, proof.len())?;
+        let mut payments = ChunkPayments::new(&input, self.payments.create_view());
+        let payment_proof = payments.build_proof()?;
+        let witness_bytes =
+            count_witness_bytes(&input, &inbox, &partial_state, proof.len(), &payment_proof)?;
         validate_witness_bytes(input.spec, witness_bytes)?;
-        self.execute_chunk(&input, partial_state, &proof, chunk)
+        self.execute_chunk(&input, partial_state, payments, &proof, chunk)
     }
 
     fn execute_chunk(
         &self,
         input: &ChunkInput,
         partial_state: PartialState,
+        mut payments: ChunkPayments,
         proof: &[Hash],
         chunk: &Chunk,
     ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
         let mut trie_update = None;
-        let execution = apply_chunk(input, partial_state, |leaf_count, leaves| {
+        let execution = apply_chunk(input, partial_state, &mut payments, |leaf_count, leaves| {
             Ok(trie_update.insert(compute_update(leaf_count, leaves, proof)?).root())
         })?;
         execution.validate_results(chunk)?;
         let Execution { header, state, transaction_hashes, signature_claims, .. } = execution;
         let (before, after) = (input.before, header.compute_summary());
-        let update = StateUpdate { before, after, state, trie_update, transaction_hashes };
+        let payments = PaymentSet::from_view(header.payments, &payments.view, header.height)?;
+        let update =
+            StateUpdate { before, after, state, trie_update, payments, transaction_hashes };
         Ok((update, signature_claims))
     }
 
@@ -233,7 +258,11 @@ impl ShardState {
             height: header.height,
             shard: self.shard,
             parent_hash: header.parent_hash,
+            parent_timestamp_ms: header.payments.timestamp_ms,
+            version: header.version,
             before: self.summary(),
+            is_pruning: is_pruning_due(spec, &self.payments.summary())
+                && header.payments.unpruned_chunk_count == 0,
             recipients: RecipientSource::CertifiedOutcomes(&body.outcomes),
             credit_demands: &header.credit_demands,
             incoming: &body.incoming,
@@ -266,6 +295,7 @@ impl ShardState {
         if let Some(trie_update) = &update.trie_update {
             self.trie.apply_update(trie_update);
         }
+        self.payments = update.payments;
         self.last_chunk = update.after.last_chunk;
         assert_eq!(self.summary(), update.after, "the committed state differs from the header");
     }

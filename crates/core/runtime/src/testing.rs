@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_types::{
     AccountId, Amount, BatchId, BlsSecretKey, ChainSpec, CommitteeSize, Currency, CurrencyId,
     GENESIS_VERSION, Genesis, GenesisShard, GenesisValidator, Hash, HashDomain, Nonce, Operation,
-    Parameters, Reference, SecretKey, ShardId, Transaction, ValidatorId,
+    Parameters, PaymentId, Reference, SecretKey, ShardId, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -150,7 +150,8 @@ impl TestLedger {
     pub fn from_genesis(genesis: Genesis, states: Vec<ShardState>) -> Self {
         let spec = Arc::new(ChainSpec::new(genesis).expect("the genesis must be valid"));
         let ledger = Arc::new(LedgerState::from_genesis(&spec));
-        let context = ChunkContext { parent_hash: *spec.chain_id(), spec, ledger };
+        let context =
+            ChunkContext { parent_hash: *spec.chain_id(), parent_timestamp_ms: 0, spec, ledger };
         Self { context, states, batches: BTreeMap::new() }
     }
 
@@ -211,6 +212,20 @@ impl TestLedger {
         )
     }
 
+    /// Signs `operation` under `payment_id` with the genesis key of `from`.
+    pub fn sign_payment(
+        &self,
+        from: AccountId,
+        payment_id: PaymentId,
+        operation: Operation,
+    ) -> Arc<VerifiedTransaction> {
+        let transaction = Transaction {
+            replay_key: payment_id.into(),
+            ..self.build_transaction(from, 0, operation)
+        };
+        self.sign_with_key(transaction, &derive_account_key(from))
+    }
+
     /// Signs a transfer in currency 0 with the genesis key of `from`.
     pub fn sign_transfer(
         &self,
@@ -258,6 +273,7 @@ impl TestLedger {
         let ledger = self.ledger().apply_headers(&spec, &headers).expect("headers must be valid");
         self.context.parent_hash = Hash::from_value(HashDomain::ChainState, &ledger);
         self.context.ledger = Arc::new(ledger);
+        self.context.parent_timestamp_ms += 1000;
     }
 
     /// Advances by one height with a chunk of every shard, and returns the chunks in shard order.

@@ -1,7 +1,7 @@
 //! Validity rules of a single transaction.
 
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Operation, PublicKey,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Operation, PaymentId, PublicKey,
     SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,6 +41,12 @@ pub enum TransactionError {
     Nonce(#[from] NonceError),
     #[error("payment ids require protocol version 2")]
     PaymentIdUnsupported,
+    #[error("the sender has already used payment_id {payment_id}")]
+    PaymentUsed { payment_id: PaymentId },
+    #[error("the payment id has created_ms {created_ms}, below min_created_ms {min_created_ms}")]
+    PaymentExpired { created_ms: u64, min_created_ms: u64 },
+    #[error("the payment id has created_ms {created_ms}, above max_created_ms {max_created_ms}")]
+    PaymentTooEarly { created_ms: u64, max_created_ms: u64 },
 }
 
 /// Checks the rules that depend only on `transaction` and the genesis.
@@ -48,9 +54,6 @@ pub fn validate_transaction(
     spec: &ChainSpec,
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
-    if transaction.replay_key.get_payment_id().is_some() {
-        return Err(TransactionError::PaymentIdUnsupported);
-    }
     match transaction.operation {
         Operation::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
         Operation::Transfer { currency, .. } => {

@@ -20,6 +20,7 @@ use crate::account::validate_state_root;
 use crate::execution::{ChunkInput, apply_chunk};
 use crate::hashing::hash_values;
 use crate::partial_state::{PartialState, list_leaf_accesses};
+use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::receipts::validate_receipts_root;
 use crate::signatures::verify_signatures;
 use crate::witness_size::HASH_BYTES;
@@ -102,6 +103,7 @@ pub(crate) fn write_witness(
     input: &ChunkInput,
     inbox: &[InboxEntry],
     receipt_proofs: &[&[Hash]],
+    payment_proof: &[u8],
     state: &PartialState,
 ) -> Result<(), ExecutionError> {
     append_encoded(buffer, &(WITNESS_VERSION, input.height, input.shard));
@@ -122,6 +124,10 @@ pub(crate) fn write_witness(
     }
     append_encoded(buffer, &Varint(input.transactions.len() as u32));
     input.transactions.iter().for_each(|transaction| append_encoded(buffer, transaction));
+    if is_pruning_due(input.spec, &input.before.payments) {
+        append_encoded(buffer, &input.is_pruning);
+    }
+    buffer.extend_from_slice(payment_proof);
     for leaf in &state.leaves {
         match state.get_authority(leaf) {
             Some(authority) => append_encoded(buffer, authority),
@@ -153,10 +159,12 @@ pub(crate) fn count_witness_bytes(
     inbox: &[InboxEntry],
     state: &PartialState,
     state_proof_hash_count: usize,
+    payment_proof: &[u8],
 ) -> Result<usize, ExecutionError> {
     let proof = vec![Hash::default(); count_receipt_proof_hashes(input.spec, input.shard)];
     let mut buffer = Vec::new();
-    write_witness(&mut buffer, input, inbox, &vec![proof.as_slice(); input.incoming.len()], state)?;
+    let receipt_proofs = vec![proof.as_slice(); input.incoming.len()];
+    write_witness(&mut buffer, input, inbox, &receipt_proofs, payment_proof, state)?;
     Ok(buffer.len() + (state_proof_hash_count + 1) * HASH_BYTES)
 }
 
@@ -198,11 +206,14 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let transactions: Vec<SignedTransaction> =
         reader.read_list(transaction_count as usize, identity)?;
 
-    let input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
+    let mut input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
+    input.is_pruning = is_pruning_due(spec, &input.before.payments) && reader.read()?;
+    let mut payments =
+        ChunkPayments::read_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;
     let mut state = reader.read_partial_state(&input)?;
     let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let execution = apply_chunk(&input, state, |leaf_count, leaves| {
+    let execution = apply_chunk(&input, state, &mut payments, |leaf_count, leaves| {
         compute_root_from_bytes(leaf_count, leaves, proof)
     })?;
     ledger.validate_header(spec, &execution.header)?;

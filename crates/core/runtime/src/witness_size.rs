@@ -15,8 +15,8 @@ pub(crate) const HASH_BYTES: usize = 32;
 const MAX_U16_VARINT_BYTES: usize = 3;
 /// Maximum size of a credit without its amount: the leaf index and the currency.
 const MAX_CREDIT_KEY_BYTES: usize = 5;
-/// Maximum size of the version, height, shard, batch count and transaction count.
-const MAX_PREAMBLE_BYTES: usize = 1 + 10 + 2 + 3 + 3;
+/// Maximum size of the version, height, shard, batch count, transaction count and pruning flag.
+const MAX_PREAMBLE_BYTES: usize = 1 + 9 + 2 + 3 + 3 + 1;
 /// Maximum size of the tag and the count of the signature hints.
 const MAX_HINTS_PREAMBLE_BYTES: usize = 1 + 5;
 
@@ -70,15 +70,21 @@ impl<'a> WitnessSizeCounter<'a> {
         self.try_add_item(overhead_bytes + credit_bytes, indexes, max_bytes)
     }
 
+    /// Adds `byte_count` if the witness stays within `max_bytes`, and returns whether it did.
+    pub fn try_add_bytes(&mut self, byte_count: usize, max_bytes: usize) -> bool {
+        self.try_add_item(byte_count, std::iter::empty(), max_bytes)
+    }
+
     /// Adds `signed` if the witness stays within `max_bytes`, and returns whether it did.
     pub fn try_add_transaction(
         &mut self,
         signed: &SignedTransaction,
         sender_index: u32,
         is_new_sender: bool,
+        payment_proof_bytes: usize,
         max_bytes: usize,
     ) -> bool {
-        let mut item_bytes = count_encoded_bytes(signed) + self.hint_bytes;
+        let mut item_bytes = count_encoded_bytes(signed) + self.hint_bytes + payment_proof_bytes;
         if is_new_sender {
             // The full authority replaces its hash.
             item_bytes += count_encoded_bytes(&self.state.get_leaf(sender_index).authority);

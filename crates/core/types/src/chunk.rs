@@ -1,9 +1,21 @@
 //! Chunks: the work of one shard at one height.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::{read_varint, read_varints, write_varint, write_varints};
-use crate::{BatchId, Hash, HashDomain, Height, Outcome, ReceiptBatch, ShardId, SignedTransaction};
+use crate::encoding::{
+    build_invalid_data, read_value, read_varint, read_varints, write_varint, write_varints,
+};
+use crate::{
+    BatchId, GenesisShard, Hash, HashDomain, Height, Outcome, PaymentSetSummary, ProtocolVersion,
+    ReceiptBatch, ShardId, SignedTransaction,
+};
+
+/// Precedes the version of a header. A version-1 header starts with its height, which is above 0.
+const VERSION_MARKER: u8 = 0;
+/// Set in the encoded `account_count` of a summary that ends with its `payments`.
+const PAYMENTS_FLAG: u32 = 1 << 31;
 
 /// Refers to a chunk of a known shard. Height 0 with the zero hash stands for the genesis state.
 #[derive(
@@ -18,8 +30,10 @@ pub struct ChunkPointer {
 /// The part of a chunk that endorsers sign and blocks include.
 ///
 /// The three lists are indexed by shard and have one element per shard.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkHeader {
+    /// The version of the state after the parent block.
+    pub version: ProtocolVersion,
     /// The only height at which a block may include the chunk.
     pub height: Height,
     /// The shard that the chunk advances.
@@ -32,26 +46,75 @@ pub struct ChunkHeader {
     /// Root of the shard's trie after the chunk.
     pub state_root: Hash,
     /// Number of accounts in the shard after the chunk.
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub account_count: u32,
     /// Hash of the [`ChunkBody`].
     pub body_hash: Hash,
     /// Number of transactions in the body.
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub transaction_count: u32,
     /// Merkle root of [`Outcome::compute_leaf_hash`] for each transaction.
     pub outcomes_root: Hash,
     /// Merkle root of the outgoing receipt batches, indexed by destination.
     pub receipts_root: Hash,
     /// Number of credits sent to each destination.
-    #[borsh(serialize_with = "write_varints", deserialize_with = "read_varints")]
     pub credit_counts: Vec<u16>,
     /// Number of credits that the shard asks to send to each destination in its next chunk.
-    #[borsh(serialize_with = "write_varints", deserialize_with = "read_varints")]
     pub credit_demands: Vec<u16>,
     /// For each source, the age in blocks of the newest batch that this chunk applied, or 0.
-    #[borsh(serialize_with = "write_varints", deserialize_with = "read_varints")]
     pub applied_ages: Vec<u64>,
+    /// The payment set after the chunk. Absent in version 1.
+    pub payments: PaymentSetSummary,
+}
+
+impl BorshSerialize for ChunkHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.version.write_field(ProtocolVersion::V2, &(VERSION_MARKER, self.version), writer)?;
+        (self.height, self.shard, self.parent_hash, self.previous, self.state_root)
+            .serialize(writer)?;
+        write_varint(&self.account_count, writer)?;
+        self.body_hash.serialize(writer)?;
+        write_varint(&self.transaction_count, writer)?;
+        (self.outcomes_root, self.receipts_root).serialize(writer)?;
+        write_varints(&self.credit_counts, writer)?;
+        write_varints(&self.credit_demands, writer)?;
+        write_varints(&self.applied_ages, writer)?;
+        self.version.write_field(ProtocolVersion::V2, &self.payments, writer)
+    }
+}
+
+fn read_version_and_height(reader: &mut impl Read) -> io::Result<(ProtocolVersion, Height)> {
+    let height: Height = read_value(reader)?;
+    if height.0 != u64::from(VERSION_MARKER) {
+        return Ok((ProtocolVersion::V1, height));
+    }
+    match read_value(reader)? {
+        (ProtocolVersion::V1, _) => {
+            Err(build_invalid_data("a version-1 header has no version field"))
+        }
+        fields => Ok(fields),
+    }
+}
+
+impl BorshDeserialize for ChunkHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, height) = read_version_and_height(reader)?;
+        Ok(Self {
+            version,
+            height,
+            shard: read_value(reader)?,
+            parent_hash: read_value(reader)?,
+            previous: read_value(reader)?,
+            state_root: read_value(reader)?,
+            account_count: read_varint(reader)?,
+            body_hash: read_value(reader)?,
+            transaction_count: read_varint(reader)?,
+            outcomes_root: read_value(reader)?,
+            receipts_root: read_value(reader)?,
+            credit_counts: read_varints(reader)?,
+            credit_demands: read_varints(reader)?,
+            applied_ages: read_varints(reader)?,
+            payments: version.read_field(ProtocolVersion::V2, reader)?,
+        })
+    }
 }
 
 impl ChunkHeader {
@@ -71,6 +134,7 @@ impl ChunkHeader {
             state_root: self.state_root,
             account_count: self.account_count,
             last_chunk: self.compute_pointer(),
+            payments: self.payments,
         }
     }
 
@@ -111,7 +175,7 @@ pub struct Chunk {
 }
 
 /// The state of one shard as of a block: a leaf of that block's `shards_root`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardSummary {
     /// Root of the shard's trie.
     pub state_root: Hash,
@@ -119,9 +183,45 @@ pub struct ShardSummary {
     pub account_count: u32,
     /// The shard's latest included chunk.
     pub last_chunk: ChunkPointer,
+    /// The payment set. The default value is not encoded, so version-1 summaries keep their bytes.
+    pub payments: PaymentSetSummary,
+}
+
+impl BorshSerialize for ShardSummary {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { state_root, account_count, last_chunk, payments } = *self;
+        if payments == PaymentSetSummary::default() {
+            return (state_root, account_count, last_chunk).serialize(writer);
+        }
+        (state_root, account_count | PAYMENTS_FLAG, last_chunk, payments).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ShardSummary {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (state_root, flagged_count, last_chunk): (_, u32, _) = read_value(reader)?;
+        let mut payments = PaymentSetSummary::default();
+        if flagged_count & PAYMENTS_FLAG != 0 {
+            payments = Some(read_value(reader)?)
+                .filter(|decoded| *decoded != payments)
+                .ok_or_else(|| build_invalid_data("the default payment set must be omitted"))?;
+        }
+        Ok(Self { state_root, account_count: flagged_count & !PAYMENTS_FLAG, last_chunk, payments })
+    }
 }
 
 impl ShardSummary {
+    /// Returns the summary of `shard` at height 0.
+    pub fn from_genesis(shard: &GenesisShard) -> Self {
+        let (last_chunk, payments) = Default::default();
+        Self {
+            state_root: shard.state_root,
+            account_count: shard.account_count,
+            last_chunk,
+            payments,
+        }
+    }
+
     /// Returns the summary's leaf in `shards_root`.
     pub fn compute_hash(&self) -> Hash {
         Hash::from_value(HashDomain::ShardSummary, self)

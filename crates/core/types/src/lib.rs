@@ -43,7 +43,7 @@ pub use genesis::{
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
-pub use payment_id::{PaymentId, ReplayKey};
+pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};

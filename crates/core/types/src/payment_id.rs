@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ulid::Ulid;
 use uuid::Uuid;
 
-use crate::{Nonce, ParseError};
+use crate::encoding::{read_varint, write_varint};
+use crate::{Hash, Nonce, ParseError};
 
 /// Names one intended payment of a sender. The first 48 bits are the creation time, as in a UUIDv7
 /// or a ULID. The text form is a UUID, and parsing also accepts a ULID.
@@ -50,6 +51,36 @@ impl FromStr for PaymentId {
 }
 
 impl_serde_as_text!(PaymentId);
+
+/// Commits to the payment ids that a shard's senders have used. The default is the set before the
+/// shard's first version-2 chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentSetSummary {
+    /// Root of the tree of records, or the zero hash without records.
+    pub root: Hash,
+    /// Number of records.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub record_count: u64,
+    /// Timestamp of the parent block of the shard's latest chunk.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub timestamp_ms: u64,
+    /// The set has the record of every used id that was created at or after this time.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub pruned_before_ms: u64,
+    /// The bound of the next pruning. The ids before it had expired at the previous pruning.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub next_pruned_before_ms: u64,
+    /// Number of chunks since the previous pruning.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub unpruned_chunk_count: u32,
+}
+
+impl PaymentSetSummary {
+    /// Returns whether the set can no longer show if `payment_id` was used.
+    pub fn is_pruned(&self, payment_id: PaymentId) -> bool {
+        payment_id.get_created_ms() < self.pruned_before_ms
+    }
+}
 
 /// What a sender can use only once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, ShardState, TransactionError, VerifiedTransaction,
-    validate_expiry, validate_transaction,
+    validate_expiry, validate_payment_time, validate_transaction,
 };
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{AccountId, Amount, ChainSpec, Height, ShardId, SignedTransaction, Transaction};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Height, PaymentId, ShardId, SignedTransaction, Transaction,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::CheckedBatch;
@@ -42,7 +44,11 @@ impl AdmissionError {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Transaction(error) => {
-                matches!(error, TransactionError::Nonce(NonceError::TooManyGaps { .. }))
+                matches!(
+                    error,
+                    TransactionError::Nonce(NonceError::TooManyGaps { .. })
+                        | TransactionError::PaymentTooEarly { .. }
+                )
             }
             _ => true,
         }
@@ -54,7 +60,7 @@ impl AdmissionError {
 pub struct CheckedTransaction {
     /// Its signature is valid once it has left its [`CheckedBatch`].
     pub transaction: Arc<VerifiedTransaction>,
-    /// The witness bytes of the transaction, without the leaves of its accounts.
+    /// The witness bytes of the transaction and its payment id's proof, without the leaves of its accounts.
     pub witness_bytes: usize,
     /// The witness bytes of the sender's leaf, which grows with its nonce ranges.
     pub leaf_bytes: usize,
@@ -88,9 +94,11 @@ pub fn check_transactions(
                 nonces.insert(nonce, height, max_expiry_blocks).is_ok()
             };
             if !extends_earlier_item {
-                result?;
+                result.map_err(TransactionError::from)?;
             }
         }
+        let payment_id = replay_key.get_payment_id();
+        let proof_bytes = payment_id.map_or(Ok(0), |id| check_payment_id(spec, state, from, id))?;
         let balance = signed
             .transaction
             .operation
@@ -98,7 +106,7 @@ pub fn check_transactions(
             .map_or(Amount(0), |credit| account.get_balance(credit.currency));
         let hash = signed.transaction.compute_hash(spec.chain_id());
         Ok(CheckedTransaction {
-            witness_bytes: count_encoded_bytes(&signed),
+            witness_bytes: count_encoded_bytes(&signed) + proof_bytes,
             leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
             balance,
             transaction: Arc::new(VerifiedTransaction {
@@ -108,6 +116,24 @@ pub fn check_transactions(
             }),
         })
     };
-    let results = transactions.into_iter().map(check_transaction);
-    CheckedBatch::new(results.map(|result| result.map_err(AdmissionError::Transaction)).collect())
+    CheckedBatch::new(transactions.into_iter().map(check_transaction).collect())
+}
+
+/// Checks that `payment_id` is in its window and unused, and returns its estimated proof bytes. The
+/// look-up also brings the id's page into the page cache before the producer needs it.
+fn check_payment_id(
+    spec: &ChainSpec,
+    state: &ShardState,
+    from: AccountId,
+    payment_id: PaymentId,
+) -> Result<usize, AdmissionError> {
+    let payments = state.payments();
+    if payments.find_record(from, payment_id).map_err(|_| AdmissionError::Unavailable)?.is_some() {
+        return Err(TransactionError::PaymentUsed { payment_id }.into());
+    }
+    // The shard learns the time from its first chunks. Until then, the producer decides.
+    if let timestamp_ms @ 1.. = payments.summary().timestamp_ms {
+        validate_payment_time(spec, payment_id, timestamp_ms)?;
+    }
+    Ok(payments.estimate_proof_bytes(payment_id))
 }

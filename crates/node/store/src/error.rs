@@ -11,6 +11,9 @@ pub type Result<T> = std::result::Result<T, StoreError>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum StoreError {
+    /// A page that a state in memory refers to cannot be read.
+    #[error(transparent)]
+    PaymentSet(#[from] basalt_runtime::PaymentSetError),
     #[error("cannot {operation} {path}: {message}")]
     Io { operation: &'static str, path: String, kind: ErrorKind, message: String },
     #[error("the store refuses writes after an earlier failure: {cause}")]

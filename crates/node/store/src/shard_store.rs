@@ -121,7 +121,7 @@ impl ShardStore {
         let mut summaries = self.snapshots.list_complete().into_iter();
         let next_part = summaries.find_map(|summary| {
             let height = summary.last_chunk.height;
-            let end = (height, count_snapshot_parts(summary.account_count));
+            let end = (height, count_snapshot_parts(&summary));
             Some((height, 0).max(*position)).filter(|part| *part < end)
         });
         *position = next_part.map(|(height, index)| (height, index + 1)).unwrap_or_default();
@@ -157,7 +157,7 @@ impl ShardStore {
     /// Loads the snapshot with `summary`, unless a part is missing or does not match `summary`.
     pub fn load_snapshot(&self, summary: ShardSummary) -> Result<Option<ShardState>> {
         let mut read_result = Ok(());
-        let parts = (0..count_snapshot_parts(summary.account_count)).map_while(|index| {
+        let parts = (0..count_snapshot_parts(&summary)).map_while(|index| {
             self.load_part(&summary, index).map_err(|error| read_result = Err(error)).ok()?
         });
         let state = ShardState::from_parts(self.shard, summary, parts).ok();

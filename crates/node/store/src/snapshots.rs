@@ -56,7 +56,7 @@ impl SnapshotIndex {
     }
 
     fn iter_missing_parts(&self) -> impl Iterator<Item = u32> {
-        let indexes = 0..count_snapshot_parts(self.summary.account_count);
+        let indexes = 0..count_snapshot_parts(&self.summary);
         indexes.filter(|index| !self.parts.contains_key(index))
     }
 }
@@ -162,8 +162,8 @@ impl SnapshotStore {
     pub fn write(&self, state: &FrozenState) -> Result<()> {
         let _guard = self.write_lock.lock();
         let mut snapshot = self.create_partial(state.summary(), TEMPORARY_EXTENSION)?;
-        for index in 0..count_snapshot_parts(snapshot.summary.account_count) {
-            snapshot.append_part(index, &state.encode_part(index))?;
+        for index in 0..count_snapshot_parts(&snapshot.summary) {
+            snapshot.append_part(index, &state.encode_part(index)?)?;
         }
         self.publish_snapshot(snapshot)
     }

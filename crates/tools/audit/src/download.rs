@@ -50,7 +50,7 @@ pub(crate) async fn download_snapshot(
 ) -> Result<ShardState> {
     let height = summary.last_chunk.height;
     let record = Record::Snapshot(shard, height);
-    let downloads = stream::iter(0..count_snapshot_parts(summary.account_count)).map(|index| {
+    let downloads = stream::iter(0..count_snapshot_parts(&summary)).map(|index| {
         let request = move |node: NodeClient| async move {
             let bytes = node.get_snapshot_part(shard, height, index).await?;
             verify_snapshot_part(&summary, index, &bytes).map_err(reject_response)

@@ -5,6 +5,7 @@ mod fixtures;
 mod grants;
 mod inbox;
 mod nonces;
+mod payments;
 mod random_chains;
 mod snapshots;
 mod witnesses;

@@ -19,9 +19,10 @@ fn restores_the_state_at_the_time_of_the_freeze() {
         fixture.advance(&[fixture.sign_transfer(AccountId(0), AccountId(1), 5, 4)]);
 
         let summary = frozen.summary();
-        let part_count = count_snapshot_parts(summary.account_count);
-        let verify_part =
-            |index| verify_snapshot_part(&summary, index, &frozen.encode_part(index)).unwrap();
+        let part_count = count_snapshot_parts(&summary);
+        let verify_part = |index| {
+            verify_snapshot_part(&summary, index, &frozen.encode_part(index).unwrap()).unwrap()
+        };
         let parts = (0..part_count).rev().map(verify_part);
         assert_eq!(ShardState::from_parts(ShardId(0), summary, parts.clone()), Ok(expected));
         let expected = SnapshotError::Incomplete { part_count, state_root: summary.state_root };
@@ -36,7 +37,7 @@ fn rejects_an_altered_or_misplaced_part() {
         .freeze();
     let find_error =
         |index, bytes: &[u8]| verify_snapshot_part(&frozen.summary(), index, bytes).err();
-    let last_part = frozen.encode_part(2);
+    let last_part = frozen.encode_part(2).unwrap();
     assert_eq!(find_error(2, &last_part), None);
     assert_eq!(
         find_error(3, &last_part),
@@ -46,7 +47,10 @@ fn rejects_an_altered_or_misplaced_part() {
         find_error(1, &last_part),
         Some(SnapshotError::AccountCount { actual: 3, expected: 4096 })
     );
-    assert!(matches!(find_error(1, &frozen.encode_part(0)), Some(SnapshotError::Proof(_))));
+    assert!(matches!(
+        find_error(1, &frozen.encode_part(0).unwrap()),
+        Some(SnapshotError::Proof(_))
+    ));
     for offset in 0..last_part.len() {
         let mut altered = last_part.clone();
         altered[offset] ^= 1;

@@ -125,7 +125,8 @@ pub(super) fn describe_snapshots(
         chunk_hash: summary.last_chunk.hash,
         state_root: summary.state_root,
         account_count: summary.account_count,
-        part_count: count_snapshot_parts(summary.account_count),
+        payments: basalt_api::Encoded(summary.payments),
+        part_count: count_snapshot_parts(summary),
     });
     SnapshotListResponse { shard, snapshots: snapshots.collect() }
 }

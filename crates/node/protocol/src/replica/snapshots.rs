@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::Store;
-use basalt_types::{ChunkPointer, Height, ShardId, ShardSummary, ValidatorId};
+use basalt_types::{Height, ShardId, ShardSummary, ValidatorId};
 
 use super::follower::{Follower, get_shard_store};
 use super::job::{ReplicaJobResult, spawn_replica_job};
@@ -227,11 +227,7 @@ impl Snapshots {
                 None
             } else if height == Height(0) {
                 let shard = context.chain.spec.genesis().shards[self.shard.as_index()];
-                Some(ShardSummary {
-                    state_root: shard.state_root,
-                    account_count: shard.account_count,
-                    last_chunk: ChunkPointer::default(),
-                })
+                Some(ShardSummary::from_genesis(&shard))
             } else {
                 follower.headers.links.get(&height).map(|link| link.summary)
             };

@@ -7,11 +7,14 @@ use basalt_types::{ChunkPointer, Hash, Height, ShardSummary};
 
 use crate::support::*;
 
-const SUMMARY: ShardSummary = ShardSummary {
-    state_root: Hash([1; 32]),
-    account_count: 1,
-    last_chunk: ChunkPointer { height: Height(300), hash: Hash([2; 32]) },
-};
+fn build_summary() -> ShardSummary {
+    ShardSummary {
+        state_root: Hash([1; 32]),
+        account_count: 1,
+        last_chunk: ChunkPointer { height: Height(300), hash: Hash([2; 32]) },
+        payments: Default::default(),
+    }
+}
 
 fn write_every_file_type() -> MemoryFileSystem {
     let file_system = MemoryFileSystem::new();
@@ -22,7 +25,7 @@ fn write_every_file_type() -> MemoryFileSystem {
         store.checkpoints().put(Height(key), &build_value(key, 8)).unwrap();
     }
     let snapshots = store.get_shard(SHARD).unwrap().snapshots();
-    snapshots.begin(&SUMMARY).unwrap();
+    snapshots.begin(&build_summary()).unwrap();
     snapshots.put_part(Height(300), 0, b"part").unwrap();
     snapshots.finish(Height(300)).unwrap();
     file_system

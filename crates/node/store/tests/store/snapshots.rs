@@ -111,7 +111,7 @@ fn resumes_a_download_after_power_loss() {
             let store = open_store(&file_system);
             let snapshots = store.get_shard(SHARD).unwrap().snapshots();
             assert_eq!(snapshots.begin(&summary), Ok(expected_missing));
-            snapshots.put_part(Height(0), index, &frozen.encode_part(index)).unwrap();
+            snapshots.put_part(Height(0), index, &frozen.encode_part(index).unwrap()).unwrap();
             assert_eq!(snapshots.read_part(Height(0), index), Ok(None));
         }
         file_system.lose_power(seed);
@@ -120,7 +120,7 @@ fn resumes_a_download_after_power_loss() {
         let snapshots = store.get_shard(SHARD).unwrap().snapshots();
         for index in snapshots.begin(&summary).unwrap() {
             assert_ne!(index, 1, "resuming synced the first part, seed={seed}");
-            snapshots.put_part(Height(0), index, &frozen.encode_part(index)).unwrap();
+            snapshots.put_part(Height(0), index, &frozen.encode_part(index).unwrap()).unwrap();
         }
         snapshots.finish(Height(0)).unwrap();
         file_system.lose_power(seed);

@@ -1,0 +1,196 @@
+//! The keys, records and immutable nodes of a payment set's crit-bit tree.
+
+use std::sync::Arc;
+
+use basalt_types::{AccountId, Hash, HashDomain, Height, Outcome, PaymentId, TransactionId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::packing::{PackedRecords, Page};
+use crate::hashing::hash_values;
+
+pub(super) const KEY_BYTES: usize = 24;
+pub(super) const KEY_BITS: u8 = 8 * KEY_BYTES as u8;
+const TIME_BYTES: usize = 6;
+
+/// The creation time of a payment id, followed by 144 bits of the hash of its sender and itself.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct RecordKey(pub(super) [u8; KEY_BYTES]);
+
+impl RecordKey {
+    pub fn new(from: AccountId, payment_id: PaymentId) -> Self {
+        Self::from_hash(payment_id, Hash::from_value(HashDomain::PaymentKey, &(from, payment_id)))
+    }
+
+    /// Returns [`Self::new`] of each of `payments`.
+    pub fn derive_keys(payments: &[(AccountId, PaymentId)]) -> Vec<Self> {
+        let hashes = hash_values(HashDomain::PaymentKey, payments.iter());
+        payments.iter().zip(hashes).map(|(&(_, id), hash)| Self::from_hash(id, hash)).collect()
+    }
+
+    /// Returns the lowest key with the creation time `created_ms`.
+    pub fn from_time(created_ms: u64) -> Self {
+        Self::from_hash(PaymentId::new(created_ms, [0; 10]), Hash::default())
+    }
+
+    fn from_hash(payment_id: PaymentId, hash: Hash) -> Self {
+        let mut bytes = [0; KEY_BYTES];
+        bytes[..TIME_BYTES].copy_from_slice(&payment_id.0[..TIME_BYTES]);
+        bytes[TIME_BYTES..].copy_from_slice(&hash.0[..KEY_BYTES - TIME_BYTES]);
+        Self(bytes)
+    }
+
+    /// Bit 0 is the most significant one.
+    pub(super) fn is_bit_set(&self, index: u8) -> bool {
+        self.0[usize::from(index / 8)] & (0x80 >> (index % 8)) != 0
+    }
+
+    fn count_common_bits(&self, other: &Self) -> u8 {
+        let index = (0..KEY_BYTES).find(|&index| self.0[index] != other.0[index]);
+        index.map_or(KEY_BITS, |index| {
+            8 * index as u8 + (self.0[index] ^ other.0[index]).leading_zeros() as u8
+        })
+    }
+}
+
+/// The leading bits that all keys of a subtree share.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Prefix {
+    pub bit_count: u8,
+    /// The bits, padded with zeros.
+    pub min_key: RecordKey,
+}
+
+impl Prefix {
+    fn from_keys(first: &RecordKey, last: &RecordKey) -> Self {
+        let (bit_count, mut min_key) = (first.count_common_bits(last), *first);
+        if let Some((partial, rest)) = min_key.0[usize::from(bit_count / 8)..].split_first_mut() {
+            *partial &= !(0xff >> (bit_count % 8));
+            rest.fill(0);
+        }
+        Self { bit_count, min_key }
+    }
+
+    pub fn contains(&self, key: &RecordKey) -> bool {
+        self.min_key.count_common_bits(key) >= self.bit_count
+    }
+
+    /// Splits the sorted `items` into those below the prefix, in its left half, in its right half
+    /// and above it. The key of a leaf counts as its left half.
+    pub fn split_items<'a, T>(
+        &self,
+        items: &'a [T],
+        get_key: impl Fn(&T) -> &RecordKey,
+    ) -> [&'a [T]; 4] {
+        let split = |items: &'a [T], predicate: &dyn Fn(&RecordKey) -> bool| {
+            items.split_at(items.partition_point(|item| predicate(get_key(item))))
+        };
+        let (below, items) = split(items, &|key| *key < self.min_key);
+        let (inside, above) = split(items, &|key| self.contains(key));
+        let (left, right) =
+            split(inside, &|key| self.bit_count == KEY_BITS || !key.is_bit_set(self.bit_count));
+        [below, left, right, above]
+    }
+}
+
+/// The use of a payment id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentRecord {
+    /// The height at which the transaction executed.
+    pub height: Height,
+    /// The transaction's expiry.
+    pub expiry_height: Height,
+    /// The transaction's hash, which commits to the terms of the payment.
+    pub transaction_hash: Hash,
+    /// The transaction's outcome.
+    pub outcome: Outcome,
+}
+
+impl PaymentRecord {
+    /// Returns the id of the transaction, whose sender is `from`.
+    pub fn get_transaction_id(&self, from: AccountId) -> TransactionId {
+        TransactionId { expiry_height: self.expiry_height, from, hash: self.transaction_hash }
+    }
+}
+
+pub(crate) type Entry = (RecordKey, PaymentRecord);
+pub(super) type Tree = Arc<Node>;
+
+/// A nonempty subtree. Its hash depends only on its records, not on their representation.
+pub(super) struct Node {
+    pub hash: Hash,
+    pub record_count: u64,
+    pub prefix: Prefix,
+    pub content: Content,
+    /// Number of [`Content::Leaf`] nodes in the subtree.
+    pub leaf_count: u64,
+    /// The highest `height` among the records of those leaves.
+    pub modified_height: Height,
+    /// For an unpacked subtree, the stored page that has its older records.
+    pub page: Option<Arc<Page>>,
+}
+
+pub(super) enum Content {
+    Leaf(PaymentRecord),
+    /// The subtrees in which the bit after the prefix is 0 and 1.
+    Branch([Tree; 2]),
+    /// Records without their nodes.
+    Packed(PackedRecords),
+    /// A sibling in a proof. Its prefix is unknown, and so empty.
+    Omitted,
+}
+
+impl Node {
+    /// Creates a node without leaves in memory.
+    pub fn new(hash: Hash, record_count: u64, prefix: Prefix, content: Content) -> Self {
+        let (leaf_count, modified_height, page) = Default::default();
+        Self { hash, record_count, prefix, content, leaf_count, modified_height, page }
+    }
+
+    pub fn from_entry((min_key, record): Entry, hash: Hash) -> Tree {
+        let prefix = Prefix { bit_count: KEY_BITS, min_key };
+        let node = Self::new(hash, 1, prefix, Content::Leaf(record));
+        Arc::new(Self { leaf_count: 1, modified_height: record.height, ..node })
+    }
+
+    pub fn from_children(prefix: Prefix, left: Tree, right: Tree) -> Tree {
+        let mut input = [0; 2 + KEY_BYTES + 2 * (8 + 32)];
+        let counts = (left.record_count, right.record_count);
+        (HashDomain::PaymentBranch as u8, prefix, counts, left.hash, right.hash)
+            .serialize(&mut input.as_mut_slice())
+            .expect("the input has the size of its fields");
+        Arc::new(Self {
+            hash: Hash(blake3::hash(&input).into()),
+            record_count: left.record_count + right.record_count,
+            prefix,
+            leaf_count: left.leaf_count + right.leaf_count,
+            modified_height: left.modified_height.max(right.modified_height),
+            page: None,
+            content: Content::Branch([left, right]),
+        })
+    }
+}
+
+pub(super) fn build_leaves(entries: &[Entry]) -> Vec<Tree> {
+    let hashes = hash_values(HashDomain::PaymentLeaf, entries.iter());
+    entries.iter().zip(hashes).map(|(&entry, hash)| Node::from_entry(entry, hash)).collect()
+}
+
+/// Builds the tree over `subtrees`. Returns `None` if there is none, or if they are not disjoint
+/// and ascending.
+pub(super) fn join_subtrees(subtrees: &[Tree]) -> Option<Tree> {
+    let is_ordered = subtrees.is_sorted_by(|first, second| {
+        let next_key = &second.prefix.min_key;
+        first.prefix.min_key < *next_key && !first.prefix.contains(next_key)
+    });
+    (is_ordered && !subtrees.is_empty()).then(|| join_ordered_subtrees(subtrees))
+}
+
+fn join_ordered_subtrees(subtrees: &[Tree]) -> Tree {
+    let [first, .., last] = subtrees else { return subtrees[0].clone() };
+    let prefix = Prefix::from_keys(&first.prefix.min_key, &last.prefix.min_key);
+    let index = subtrees.partition_point(|node| !node.prefix.min_key.is_bit_set(prefix.bit_count));
+    let (left, right) = subtrees.split_at(index);
+    Node::from_children(prefix, join_ordered_subtrees(left), join_ordered_subtrees(right))
+}

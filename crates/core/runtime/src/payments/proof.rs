@@ -1,0 +1,219 @@
+//! Proofs of the presence or absence of any number of keys.
+//!
+//! A proof lists, in preorder, each node that the search for a key visits, and the hash of each
+//! other child of those nodes. The keys determine that shape, so they have exactly one valid proof.
+
+use std::io::{self, Read};
+
+use basalt_types::encoding::{
+    build_invalid_data, count_encoded_bytes, read_value, read_varint, write_varint,
+};
+use basalt_types::{AccountId, Hash, HashDomain, PaymentId, PaymentSetSummary};
+use borsh::BorshSerialize;
+use foldhash::HashSet;
+
+use super::node::{Content, KEY_BITS, KEY_BYTES, Node, Prefix, RecordKey, Tree};
+use super::{PaymentRecord, PaymentSetError, PaymentView};
+use crate::append_encoded;
+use crate::witness_size::HASH_BYTES;
+
+/// Upper bound on the proof of one key: a branch and a sibling for each bit, and a leaf.
+pub const MAX_PAYMENT_PATH_BYTES: usize = KEY_BITS as usize * (12 + HASH_BYTES) + KEY_BYTES + 64;
+
+/// A leaf or a branch without its children, and without the prefix bytes of its parent.
+pub(super) struct NodeHeader<'a> {
+    pub node: &'a Node,
+    pub parent: Option<Prefix>,
+}
+
+impl BorshSerialize for NodeHeader<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Prefix { bit_count, min_key } = self.node.prefix;
+        let start = self.parent.unwrap_or_default().bit_count / 8;
+        let suffix = &min_key.0[start.into()..bit_count.div_ceil(8).into()];
+        match &self.node.content {
+            Content::Leaf(record) => {
+                writer.write_all(suffix)?;
+                record.serialize(writer)
+            }
+            Content::Branch([left, _]) => {
+                writer.write_all(&[bit_count])?;
+                writer.write_all(suffix)?;
+                write_varint(&left.record_count, writer)
+            }
+            Content::Packed(_) | Content::Omitted => unreachable!("the caller opens the node"),
+        }
+    }
+}
+
+/// Reads a child, given its parent's prefix, its index, and the record counts of both children.
+type ChildReader<'a> = dyn FnMut(&mut &[u8], Prefix, usize, [u64; 2]) -> io::Result<Tree> + 'a;
+
+/// Reads a [`NodeHeader`] and, for a branch, its children.
+pub(super) fn read_node(
+    reader: &mut &[u8],
+    record_count: u64,
+    parent: Option<Prefix>,
+    read_child: &mut ChildReader,
+) -> io::Result<Tree> {
+    let bit_count = if record_count == 1 { KEY_BITS } else { read_value(reader)? };
+    let bit_counts = parent.map_or(0, |parent| parent.bit_count + 1)..KEY_BITS;
+    if record_count > 1 && !bit_counts.contains(&bit_count) {
+        return Err(build_invalid_data(format!("bit_count {bit_count} is not in {bit_counts:?}")));
+    }
+    let Prefix { bit_count: parent_bit_count, mut min_key } = parent.unwrap_or_default();
+    reader
+        .read_exact(&mut min_key.0[(parent_bit_count / 8).into()..bit_count.div_ceil(8).into()])?;
+    if record_count == 1 {
+        let entry = (min_key, read_value(reader)?);
+        return Ok(Node::from_entry(entry, Hash::from_value(HashDomain::PaymentLeaf, &entry)));
+    }
+    let left_count = read_varint(reader)?;
+    if !(1..record_count).contains(&left_count) {
+        return Err(build_invalid_data(format!(
+            "left_count {left_count} is not in 1..{record_count}"
+        )));
+    }
+    let (prefix, counts) = (Prefix { bit_count, min_key }, [left_count, record_count - left_count]);
+    let left = read_child(reader, prefix, 0, counts)?;
+    Ok(Node::from_children(prefix, left, read_child(reader, prefix, 1, counts)?))
+}
+
+pub(super) fn read_omitted_node(reader: &mut &[u8], record_count: u64) -> io::Result<Tree> {
+    Ok(Node::new(read_value(reader)?, record_count, Prefix::default(), Content::Omitted).into())
+}
+
+fn read_paths(
+    reader: &mut &[u8],
+    record_count: u64,
+    parent: Option<Prefix>,
+    keys: &[RecordKey],
+) -> io::Result<Tree> {
+    if keys.is_empty() {
+        return read_omitted_node(reader, record_count);
+    }
+    read_node(reader, record_count, parent, &mut |reader, prefix, index, counts| {
+        let keys = prefix.split_items(keys, |key| key)[1 + index];
+        read_paths(reader, counts[index], Some(prefix), keys)
+    })
+}
+
+pub(super) fn validate_root(actual: Hash, expected: Hash) -> Result<(), PaymentSetError> {
+    if actual == expected { Ok(()) } else { Err(PaymentSetError::Root { actual, expected }) }
+}
+
+impl PaymentView {
+    /// Reads the proof of the sorted `keys`, and verifies it against `summary`.
+    pub fn read_proof(
+        reader: &mut &[u8],
+        summary: &PaymentSetSummary,
+        keys: &[RecordKey],
+    ) -> Result<Self, PaymentSetError> {
+        let PaymentSetSummary { root, record_count, .. } = *summary;
+        if record_count == 0 || keys.is_empty() {
+            let node = Node::new(root, record_count, Prefix::default(), Content::Omitted);
+            return Ok(Self::new((record_count > 0).then(|| node.into())));
+        }
+        let tree = read_paths(reader, record_count, None, keys)?;
+        validate_root(tree.hash, root).map(|()| Self::new(Some(tree)))
+    }
+
+    /// Returns the proof of the sorted `keys`.
+    pub fn prove_keys(&mut self, keys: &[RecordKey]) -> Result<Vec<u8>, PaymentSetError> {
+        let mut proof = Vec::new();
+        if let Some(root) = self.root.clone().filter(|_| !keys.is_empty()) {
+            self.write_paths(&mut proof, &root, None, keys)?;
+        }
+        Ok(proof)
+    }
+
+    fn write_paths(
+        &mut self,
+        proof: &mut Vec<u8>,
+        node: &Tree,
+        parent: Option<Prefix>,
+        keys: &[RecordKey],
+    ) -> Result<(), PaymentSetError> {
+        if keys.is_empty() {
+            proof.extend(node.hash.0);
+            return Ok(());
+        }
+        let node = &self.open_node(node)?;
+        append_encoded(proof, &NodeHeader { node, parent });
+        if let Content::Branch([left, right]) = &node.content {
+            let [_, left_keys, right_keys, _] = node.prefix.split_items(keys, |key| key);
+            self.write_paths(proof, left, Some(node.prefix), left_keys)?;
+            self.write_paths(proof, right, Some(node.prefix), right_keys)?;
+        }
+        Ok(())
+    }
+}
+
+/// Computes the exact growth of a proof as keys are added to it.
+#[derive(Default)]
+pub(crate) struct PathCounter {
+    included: HashSet<Hash>,
+    /// The nodes that the last measured key would add.
+    measured: Vec<Hash>,
+}
+
+impl PathCounter {
+    /// Returns the bytes that `key` would add, or `None` if `view` would then have more than
+    /// `max_unpacked_count` unpacked subtrees.
+    pub fn measure_path(
+        &mut self,
+        view: &mut PaymentView,
+        key: &RecordKey,
+        max_unpacked_count: usize,
+    ) -> Result<Option<usize>, PaymentSetError> {
+        self.measured.clear();
+        let (mut next, mut parent, mut byte_count) = (view.root.clone(), None, 0);
+        while let Some(node) = next.take() {
+            if matches!(node.content, Content::Packed(_))
+                && view.unpacked.len() >= max_unpacked_count
+                && !view.unpacked.contains_key(&node.hash)
+            {
+                return Ok(None);
+            }
+            let node = &view.open_node(&node)?;
+            let mut hash_count = 0;
+            if let Content::Branch(children) = &node.content {
+                hash_count = children.len();
+                let child = &children[usize::from(key.is_bit_set(node.prefix.bit_count))];
+                next = node.prefix.contains(key).then(|| child.clone());
+            }
+            if !self.included.contains(&node.hash) {
+                self.measured.push(node.hash);
+                byte_count += count_encoded_bytes(&NodeHeader { node, parent });
+                // The node replaces its own hash, and adds those of its children.
+                byte_count += hash_count * HASH_BYTES;
+                byte_count -= usize::from(parent.is_some()) * HASH_BYTES;
+            }
+            parent = Some(node.prefix);
+        }
+        Ok(Some(byte_count))
+    }
+
+    /// Adds the key of the last [`Self::measure_path`].
+    pub fn include_path(&mut self) {
+        self.included.extend(self.measured.drain(..));
+    }
+}
+
+pub(super) fn derive_sorted_keys(payments: &[(AccountId, PaymentId)]) -> Vec<RecordKey> {
+    let mut keys = RecordKey::derive_keys(payments);
+    keys.sort_unstable();
+    keys
+}
+
+/// Verifies a `proof` from [`super::PaymentSet::prove_records`] for the same `payments`, and
+/// returns the record of each. `None` means unused, unless [`PaymentSetSummary::is_pruned`] holds.
+pub fn verify_payment_records(
+    summary: &PaymentSetSummary,
+    payments: &[(AccountId, PaymentId)],
+    mut proof: &[u8],
+) -> Result<Vec<Option<PaymentRecord>>, PaymentSetError> {
+    let view = PaymentView::read_proof(&mut proof, summary, &derive_sorted_keys(payments))?;
+    basalt_types::encoding::decode::<()>(proof)?;
+    RecordKey::derive_keys(payments).iter().map(|key| view.find_record(key)).collect()
+}

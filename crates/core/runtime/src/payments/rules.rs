@@ -1,0 +1,128 @@
+//! When a payment id may execute, and how a chunk changes the payment set.
+
+use basalt_types::{ChainSpec, Hash, Outcome, PaymentId, PaymentSetSummary, ProtocolVersion};
+
+use super::{PaymentRecord, PaymentView, RecordKey};
+use crate::execution::ChunkInput;
+use crate::{ExecutionError, PaymentSetError, TransactionError};
+
+/// An id may execute this long before its creation time, which tolerates a fast client clock.
+pub const MAX_PAYMENT_ID_LEAD_MS: u64 = 300_000;
+
+/// Returns the minimum number of chunks between the end of an id's window and its pruning. A halt
+/// or a stall adds no chunk, and so does not shorten the time in which absence is provable.
+pub fn count_retention_chunks(spec: &ChainSpec) -> u32 {
+    4 * spec.parameters().max_expiry_blocks
+}
+
+/// Returns whether the chunk after `summary` may prune.
+pub(crate) fn is_pruning_due(spec: &ChainSpec, summary: &PaymentSetSummary) -> bool {
+    summary.unpruned_chunk_count >= count_retention_chunks(spec)
+}
+
+/// Checks that `payment_id` may execute in a chunk whose parent block has `timestamp_ms`.
+pub fn validate_payment_time(
+    spec: &ChainSpec,
+    payment_id: PaymentId,
+    timestamp_ms: u64,
+) -> Result<(), TransactionError> {
+    let (created_ms, min_created_ms) =
+        (payment_id.get_created_ms(), get_min_created_ms(spec, timestamp_ms));
+    let max_created_ms = timestamp_ms.saturating_add(MAX_PAYMENT_ID_LEAD_MS);
+    if created_ms < min_created_ms {
+        return Err(TransactionError::PaymentExpired { created_ms, min_created_ms });
+    }
+    if created_ms > max_created_ms {
+        return Err(TransactionError::PaymentTooEarly { created_ms, max_created_ms });
+    }
+    Ok(())
+}
+
+fn get_min_created_ms(spec: &ChainSpec, timestamp_ms: u64) -> u64 {
+    timestamp_ms.saturating_sub(spec.parameters().get_payment_id_window_ms())
+}
+
+/// The keys that a chunk inserts, and a tree that has their paths.
+pub(crate) struct ChunkPayments {
+    /// The key and the index of each transaction with a payment id, in ascending order.
+    insertions: Vec<(RecordKey, usize)>,
+    /// Those keys and the bound of the chunk's pruning, in ascending order.
+    proved_keys: Vec<RecordKey>,
+    pub view: PaymentView,
+}
+
+impl ChunkPayments {
+    /// Derives the keys of `input`. `view` is the whole set before the chunk.
+    pub fn new(input: &ChunkInput, view: PaymentView) -> Self {
+        let transactions = input.transactions.iter().map(|signed| &signed.transaction);
+        let payments = transactions.enumerate().filter_map(|(index, transaction)| {
+            Some(((transaction.from, transaction.replay_key.get_payment_id()?), index))
+        });
+        let (payments, indexes): (Vec<_>, Vec<_>) = payments.unzip();
+        let mut insertions =
+            Vec::from_iter(RecordKey::derive_keys(&payments).into_iter().zip(indexes));
+        insertions.sort_unstable();
+        let mut proved_keys = Vec::from_iter(insertions.iter().map(|&(key, _)| key));
+        if input.is_pruning {
+            let bound = RecordKey::from_time(input.before.payments.next_pruned_before_ms);
+            proved_keys.insert(proved_keys.partition_point(|key| *key < bound), bound);
+        }
+        Self { insertions, proved_keys, view }
+    }
+
+    /// Reads and verifies the result of [`Self::build_proof`].
+    pub fn read_proof(input: &ChunkInput, reader: &mut &[u8]) -> Result<Self, PaymentSetError> {
+        let payments = Self::new(input, PaymentView::new(None));
+        let view = PaymentView::read_proof(reader, &input.before.payments, &payments.proved_keys)?;
+        Ok(Self { view, ..payments })
+    }
+
+    /// Returns the payment proof of the chunk's witness.
+    pub fn build_proof(&mut self) -> Result<Vec<u8>, PaymentSetError> {
+        self.view.prove_keys(&self.proved_keys)
+    }
+
+    /// Records the chunk's payments, prunes, and returns the header's `payments`.
+    pub fn apply_chunk(
+        &mut self,
+        input: &ChunkInput,
+        transaction_hashes: &[Hash],
+        outcomes: &[Outcome],
+    ) -> Result<PaymentSetSummary, ExecutionError> {
+        let mut summary = input.before.payments;
+        if input.version == ProtocolVersion::V1 {
+            return Ok(summary);
+        }
+        let entries = self.insertions.iter().map(|&(key, index)| {
+            let record = PaymentRecord {
+                height: input.height,
+                expiry_height: input.transactions[index].transaction.expiry_height,
+                transaction_hash: transaction_hashes[index],
+                outcome: outcomes[index],
+            };
+            (key, record)
+        });
+        let repeats = self.view.insert_entries(entries.collect())?;
+        if let Some(repeat) = repeats.first() {
+            let (_, index) =
+                self.insertions[self.insertions.partition_point(|(key, _)| key <= repeat) - 1];
+            let payment_id = input.transactions[index].transaction.replay_key.get_payment_id();
+            let payment_id = payment_id.expect("only payment ids have keys");
+            return Err(ExecutionError::Transaction {
+                index,
+                error: TransactionError::PaymentUsed { payment_id },
+            });
+        }
+        summary.timestamp_ms = input.parent_timestamp_ms;
+        summary.unpruned_chunk_count = summary.unpruned_chunk_count.saturating_add(1);
+        if input.is_pruning {
+            self.view.prune_records(&RecordKey::from_time(summary.next_pruned_before_ms))?;
+            summary.pruned_before_ms = summary.next_pruned_before_ms;
+            summary.next_pruned_before_ms = get_min_created_ms(input.spec, summary.timestamp_ms);
+            summary.unpruned_chunk_count = 0;
+        }
+        (summary.root, summary.record_count) =
+            self.view.root.as_ref().map(|root| (root.hash, root.record_count)).unwrap_or_default();
+        Ok(summary)
+    }
+}
