@@ -58,3 +58,13 @@ them needs a per-account hash chain in the state.
 A changed digit gave a well-formed id that no transaction has, which is `expired` by definition. Searching the 1,440 ids at a
 distance of one digit would miss transpositions and cross shards. Ids now end with a CRC-32, which detects every changed
 digit. The old 96 digits are a prefix of the new form and still resolve, but are never called `expired`.
+
+## Payments
+
+A look-up first reads the payment set, which proves an unused id in one query, and asks the history index only for the rest.
+The other order would ask every replica about each pending payment.
+
+The set's record could also prove presence, but it is pruned, and it has only a hash of the terms. The chunk's outcome has the
+whole transaction and lasts as long as the history, so it is the only proof of presence, and clients verify one format.
+A batch shares each chunk's headers and commit between its payments.
+The binary proof of 2,100 payments with consecutive ids, 2,000 of them in four chunks and 100 unused, has 88 bytes per payment.

@@ -41,7 +41,7 @@ pub use payment::{
 };
 pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
 pub use proof::{
-    AccountProof, ChunkProof, OutcomeLeaf, OutcomesProof, PaymentsProof, ShardProof,
+    AbsenceProof, AccountProof, ChunkProof, OutcomeLeaf, OutcomesProof, PaymentsProof, ShardProof,
     TransactionProof,
 };
 pub use query::{

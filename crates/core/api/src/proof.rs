@@ -1,7 +1,9 @@
 //! Proofs that a client can verify from the genesis alone.
 
 use basalt_runtime::Account;
-use basalt_types::{BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardSummary, Transaction};
+use basalt_types::{
+    BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardId, ShardSummary, Transaction,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -102,6 +104,22 @@ pub struct OutcomesProof {
     pub path: Vec<Hash>,
 }
 
+/// Proves that payment ids of one shard are unused.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+pub struct AbsenceProof {
+    /// The shard.
+    #[schema(value_type = u16)]
+    pub shard_id: ShardId,
+    /// Proves the payment set at the height of the response, or at a later one.
+    pub shard: ShardProof,
+    /// The set's multiproof of all requested payments of the shard, used or not.
+    #[serde(with = "hex::serde")]
+    #[schema(value_type = schema::Encoded)]
+    pub records: Vec<u8>,
+}
+
 /// Proves the statuses of any number of payments. Payments of one chunk share its proof.
 #[derive(
     Default,
@@ -120,4 +138,6 @@ pub struct PaymentsProof {
     pub chunks: Vec<OutcomesProof>,
     /// The destinations' chunks that cover the batches of credited cross-shard transfers.
     pub credits: Vec<ChunkProof>,
+    /// For each shard with `pending` or `expired` payments, the proof that they are unused.
+    pub absences: Vec<AbsenceProof>,
 }

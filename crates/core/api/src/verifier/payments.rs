@@ -2,14 +2,48 @@
 
 use std::collections::HashMap;
 
+use basalt_runtime::{TransactionError, validate_payment_time, verify_payment_records};
 use basalt_trie::compute_root;
-use basalt_types::Height;
+use basalt_types::{ChainSpec, Height};
 
 use super::{ProofError, ProofVerifier, check_field, check_status};
 use crate::{
-    OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
+    AbsenceProof, OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
     PaymentStatusResponse, PaymentsProof, TransactionState,
 };
+
+impl AbsenceProof {
+    /// Returns those of `keys` that belong to the shard and are unused through `height`, each as
+    /// `Pending` or `Expired`. The caller must verify [`Self::shard`].
+    pub fn list_unused_payments(
+        &self,
+        spec: &ChainSpec,
+        keys: &[PaymentKey],
+        height: Height,
+    ) -> Result<Vec<(PaymentKey, TransactionState)>, ProofError> {
+        let (header, set) = (&self.shard.header.0, &self.shard.summary.0.payments);
+        check_field("height", height <= header.height)?;
+        let keys = keys.iter().filter(|key| spec.get_shard(key.from) == self.shard_id);
+        let pairs = Vec::from_iter(keys.clone().map(|key| (key.from, key.payment_id)));
+        let records = verify_payment_records(set, &pairs, &self.records)
+            .map_err(|_| ProofError::Path { root_name: "the root of the payment set" })?;
+        let unused = keys.zip(records).filter_map(|(key, record)| {
+            let state =
+                match (record, validate_payment_time(spec, key.payment_id, header.timestamp_ms)) {
+                    (Some(record), _) => {
+                        (record.height > height).then_some(TransactionState::Pending)?
+                    }
+                    (None, _) if set.is_pruned(key.payment_id) => return None,
+                    (None, Err(TransactionError::PaymentExpired { .. })) => {
+                        TransactionState::Expired
+                    }
+                    (None, _) => TransactionState::Pending,
+                };
+            Some((*key, state))
+        });
+        Ok(unused.collect())
+    }
+}
 
 impl ProofVerifier {
     /// Checks that `response` is the status of the payment `key`, as [`Self::verify_payments`] does.
@@ -62,14 +96,18 @@ impl ProofVerifier {
                 return Err(ProofError::Path { root_name: "outcomes_root" });
             }
         }
+        let mut unused = HashMap::new();
+        for absence in &proof.absences {
+            self.verify_shard(absence.shard_id, &absence.shard)?;
+            unused.extend(absence.list_unused_payments(&self.spec, keys, height)?);
+        }
 
         for (key, payment) in keys.iter().zip(payments) {
             let state = payment.status.state;
             if !state.is_executed() {
-                check_field(
-                    "status",
-                    *payment == state.into() && state == TransactionState::Unknown,
-                )?;
+                let is_proved =
+                    state == TransactionState::Unknown || unused.get(key) == Some(&state);
+                check_field("status", is_proved && *payment == state.into())?;
                 continue;
             }
             let &(id, leaf, chunk) = executions.get(&Some(*key)).ok_or(ProofError::Missing)?;

@@ -8,6 +8,7 @@ mod connection;
 mod events;
 mod local;
 mod node;
+mod payments;
 mod server;
 mod shards;
 mod transactions;
@@ -64,6 +65,8 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(transactions::submit_batch))
         .routes(describe!(transactions::get_statuses))
         .routes(describe!(transactions::get_transaction))
+        .routes(describe!(payments::get_payment))
+        .routes(describe!(payments::get_payment_statuses))
         .routes(describe!(accounts::get_account))
         .routes(describe!(accounts::get_statement))
         .routes(describe!(events::stream_events))

@@ -3,8 +3,8 @@
 use axum::{Json, extract::State, http::StatusCode, response::Response};
 use basalt_api::limits::MAX_STATUS_IDS;
 use basalt_api::{
-    BatchItem, BatchRequest, BatchResponse, BinaryBatch, ErrorCode, Problem, ReadQuery,
-    StatusRequest, StatusResponse, SubmitRequest, TransactionIdText, TransactionQuery,
+    BatchItem, BatchRequest, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem,
+    ReadQuery, StatusRequest, StatusResponse, SubmitRequest, TransactionIdText, TransactionQuery,
     TransactionResponse, TransactionState, WaitStage, routes, schema,
 };
 use basalt_types::{Hash, SignedTransaction};
@@ -31,13 +31,13 @@ fn may_be_mistyped(gateway: &Gateway, text: TransactionIdText, state: Transactio
     }
 }
 
-fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Instant)> {
+pub(super) fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Instant)> {
     query.wait.map(|stage| (stage, Instant::now() + resolve_wait_timeout(query.timeout_ms)))
 }
 
 /// Submit a transaction
 ///
-/// Submitting the same transaction again is always safe, and returns its recorded outcome.
+/// Submitting the same transaction or payment again is always safe, and returns the first outcome.
 #[utoipa::path(post, path = routes::TRANSACTIONS, tag = "transactions", params(TransactionQuery),
     request_body(content((SubmitRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
     responses(
@@ -55,24 +55,36 @@ pub(super) async fn submit_transaction(
         Body::Json(request) => (request.chain_id, request.transaction.to_signed(&gateway.spec)?),
         Body::Binary(request) => request,
     };
-    let payment_id = signed.transaction.replay_key.get_payment_id();
+    let transaction = signed.transaction.clone();
     let batch = BinaryBatch { chain_id, transactions: vec![signed] };
     let BatchResponse { height, mut results } =
         gateway.submit_batch(batch, query.min_height).await?;
     let BatchItem { id, status, error } = results.remove(0);
-    error.map_or(Ok(()), Err)?;
-
-    let mut response =
+    let needs_read =
+        error.as_ref().map_or(wait.is_some() || status.state.is_executed(), |problem| {
+            problem.code == ErrorCode::PaymentConflict
+        });
+    let payment_id = transaction.replay_key.get_payment_id();
+    let response =
         TransactionResponse { id, payment_id, height, status, operation: None, proof: None };
-    // The submission has taken effect, so a failed read falls back to its result.
-    if (wait.is_some() || status.state.is_executed())
-        && let Ok(head) = gateway.select_head(height.or(query.min_height)).await
-        && let Ok(latest) =
-            gateway.read_transaction(id, head.view, wait, query.proof == Some(true)).await
-        && (latest.status.state.is_executed() || !status.state.is_executed())
-    {
-        response = latest;
+    let mut result = error.map_or(Ok(response), Err);
+
+    if needs_read && let Ok(head) = gateway.select_head(height.or(query.min_height)).await {
+        let latest =
+            gateway.read_submission(&transaction, head.view, wait, query.proof == Some(true));
+        // The submission has taken effect, so a failed read falls back to its result.
+        match Box::pin(latest).await {
+            Ok(latest)
+                if latest.status.state.is_executed()
+                    || status.state == TransactionState::Accepted =>
+            {
+                result = Ok(latest);
+            }
+            Err(problem) if problem.disposition == Disposition::Rejected => result = Err(problem),
+            _ => {}
+        }
     }
+    let response = result?;
     let is_undecided =
         matches!(response.status.state, TransactionState::Accepted | TransactionState::Pending);
     Ok((if is_undecided { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(response)))

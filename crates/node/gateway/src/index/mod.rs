@@ -211,7 +211,6 @@ impl ShardIndex {
 
     /// Returns the height and the position in the chunk of each of `keys` that is indexed through
     /// `chunk_height`. `None` does not imply that the payment was not executed. May read files.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn find_payments(
         &self,
         keys: &[PaymentKey],

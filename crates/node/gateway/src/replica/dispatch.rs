@@ -9,8 +9,9 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::{
-    AccountQuery, BlockQuery, ChunkQuery, CreditDetailsQuery, EventsQuery, OutcomesQuery, Query,
-    QueryKind, SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery, read_block,
+    AccountQuery, BlockQuery, ChunkQuery, CreditDetailsQuery, EventsQuery, OutcomesQuery,
+    PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind, SnapshotListQuery, SnapshotPartQuery,
+    StatementQuery, SubmitQuery, read_block,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -61,6 +62,8 @@ impl Gateway {
             }
             QueryKind::Chunk => self.answer_query::<ChunkQuery>(request).await,
             QueryKind::CreditDetails => self.answer_query::<CreditDetailsQuery>(request).await,
+            QueryKind::PaymentOutcomes => self.answer_query::<PaymentOutcomesQuery>(request).await,
+            QueryKind::PaymentSet => self.answer_query::<PaymentSetQuery>(request).await,
             QueryKind::SnapshotList => self.answer_query::<SnapshotListQuery>(request).await,
             QueryKind::SnapshotPart => self.answer_query::<SnapshotPartQuery>(request).await,
         }

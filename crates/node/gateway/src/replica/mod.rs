@@ -7,6 +7,7 @@ mod coverage;
 mod dispatch;
 mod events;
 mod outcomes;
+mod payment_set;
 mod statement;
 mod submit;
 
@@ -30,7 +31,8 @@ pub(crate) use archive::{
 };
 pub(crate) use dispatch::encode_query;
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
-pub(crate) use outcomes::{OutcomesQuery, ProvedChunk};
+pub(crate) use outcomes::{OutcomesQuery, PaymentOutcomesQuery, ProvedChunk};
+pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
 pub(crate) use submit::{Admission, SubmitQuery};
 
@@ -59,6 +61,8 @@ pub(crate) enum QueryKind {
     SnapshotList,
     SnapshotPart,
     CreditDetails,
+    PaymentOutcomes,
+    PaymentSet,
 }
 
 /// The nodes that a query goes to.

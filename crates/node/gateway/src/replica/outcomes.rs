@@ -1,13 +1,14 @@
 //! Proved outcomes of transactions.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem, limits::MAX_STATUS_IDS};
+use basalt_api::limits::{MAX_STATUS_IDS, MAX_STATUS_PAYMENTS};
+use basalt_api::{ErrorCode, PaymentKey, Problem};
 use basalt_types::{Hash, Height, Outcome, Transaction, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CachedChunk, Query, QueryKind, Replica};
+use super::{BULK_QUERY_TIMEOUT, CachedChunk, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::concurrency::check_item_count;
 use crate::{Gateway, index::Lookup};
 
@@ -54,22 +55,68 @@ impl Query for OutcomesQuery {
         check_item_count("ids", self.ids.len(), MAX_STATUS_IDS)?;
         replica.wait_for_index(self.chunk_height).await?;
         let replica = replica.clone();
-        gateway.limits.disk_reads.run_blocking(move || Ok(replica.prove_outcomes(&self))).await
+        let build_reply = move || {
+            let lookups = replica.index.find_transactions(&self.ids, self.chunk_height);
+            let positions = lookups.iter().filter_map(|lookup| match lookup {
+                Lookup::Executed(execution) => Some(Some((execution.height, execution.index))),
+                Lookup::Unknown => Some(None),
+                Lookup::Absent => None,
+            });
+            let is_absent = lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect();
+            Ok(OutcomesReply { is_absent, ..replica.prove_outcomes(positions) })
+        };
+        gateway.limits.disk_reads.run_blocking(build_reply).await
+    }
+}
+
+/// Asks for the transactions that used payment ids. The reply claims no absence.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentOutcomesQuery {
+    /// The answer covers the chunks through this height.
+    pub chunk_height: Height,
+    pub keys: Vec<PaymentKey>,
+}
+
+impl Query for PaymentOutcomesQuery {
+    const KIND: QueryKind = QueryKind::PaymentOutcomes;
+    type Reply = OutcomesReply;
+
+    fn get_timeout(&self) -> Duration {
+        if self.keys.len() == 1 { DEFAULT_QUERY_TIMEOUT } else { BULK_QUERY_TIMEOUT }
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        check_item_count("keys", self.keys.len(), MAX_STATUS_PAYMENTS)?;
+        replica.wait_for_index(self.chunk_height).await?;
+        let replica = replica.clone();
+        let build_reply = move || {
+            let keys = Vec::from_iter(self.keys.iter().map(|key| (key.from, key.payment_id)));
+            Ok(replica.prove_outcomes(replica.index.find_payments(&keys, self.chunk_height)))
+        };
+        gateway.limits.disk_reads.run_blocking(build_reply).await
     }
 }
 
 impl Replica {
-    fn prove_outcomes(&self, query: &OutcomesQuery) -> OutcomesReply {
-        let lookups = self.index.find_transactions(&query.ids, query.chunk_height);
+    /// Proves the transaction at each height and index. `None` stands for one that is not indexed.
+    fn prove_outcomes(
+        &self,
+        positions: impl IntoIterator<Item = Option<(Height, u32)>>,
+    ) -> OutcomesReply {
         let mut indexes_by_height = BTreeMap::<Height, BTreeSet<u32>>::new();
-        for lookup in &lookups {
-            if let Lookup::Executed(execution) = lookup {
-                indexes_by_height.entry(execution.height).or_default().insert(execution.index);
+        let (mut chunks, mut total_cost, mut problem) = (Vec::new(), 0, None);
+        for position in positions {
+            match position {
+                Some((height, index)) => {
+                    _ = indexes_by_height.entry(height).or_default().insert(index)
+                }
+                None => _ = problem.get_or_insert_with(|| self.build_retention_problem()),
             }
         }
-        let (mut chunks, mut total_cost) = (Vec::new(), 0);
-        let mut problem =
-            lookups.contains(&Lookup::Unknown).then(|| self.build_retention_problem());
         for (height, indexes) in indexes_by_height {
             if total_cost >= MAX_HASHED_OUTCOMES {
                 let detail = format!("the proofs need more than {MAX_HASHED_OUTCOMES} outcomes");
@@ -86,8 +133,7 @@ impl Replica {
                 Err(cause) => problem = Some(Problem { missing_heights: None, ..cause }),
             }
         }
-        let is_absent = lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect();
-        OutcomesReply { is_absent, chunks, problem }
+        OutcomesReply { is_absent: Vec::new(), chunks, problem }
     }
 }
 

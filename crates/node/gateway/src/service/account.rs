@@ -64,15 +64,8 @@ impl Gateway {
             AccountQuery { id, summary: view.summaries[shard.as_index()], accepts_later_state };
         let mut route = Route::new(self, shard);
         while let Some(reply) = route.fetch_next_reply(&query).await {
-            let view = if accepts_later_state && reply.chunk_height > view.height() {
-                // This fails if this node is far behind, or if the replica named a false height.
-                let Ok(later_view) = Box::pin(self.load_view(reply.chunk_height)).await else {
-                    continue;
-                };
-                later_view
-            } else {
-                view.clone()
-            };
+            let state_height = if accepts_later_state { reply.chunk_height } else { view.height() };
+            let Ok(view) = self.advance_view(&view, state_height).await else { continue };
             let summary = &view.summaries[shard.as_index()];
             if route.is_local() || reply.proof.verify(id, self.spec.shard_count(), summary).is_ok()
             {

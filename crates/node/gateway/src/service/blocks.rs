@@ -123,6 +123,19 @@ impl Gateway {
         Ok(view)
     }
 
+    /// Returns `view`, or the block at `state_height` if a replica's state is above `view`. This
+    /// fails if this node is far behind, or if the replica named a false height.
+    pub(super) async fn advance_view(
+        self: &Arc<Self>,
+        view: &Arc<BlockView>,
+        state_height: Height,
+    ) -> Result<Arc<BlockView>, Problem> {
+        if state_height <= view.height() {
+            return Ok(view.clone());
+        }
+        Box::pin(self.load_view(state_height)).await
+    }
+
     /// Returns the chunk of `shard` that the block at `height` includes.
     pub(crate) async fn load_chunk(
         self: &Arc<Self>,

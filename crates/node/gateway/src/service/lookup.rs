@@ -4,11 +4,11 @@
 //! answer rests only on this node's own index, or on the chunks of the whole validity window.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::{hash::Hash, sync::Arc};
 
 use basalt_api::Problem;
 use basalt_trie::compute_root;
-use basalt_types::{Height, ShardId, TransactionId};
+use basalt_types::{Height, ShardId, Transaction, TransactionId};
 
 use crate::index::{Execution, Lookup};
 use crate::replica::{OutcomesQuery, ProvedChunk};
@@ -97,18 +97,12 @@ impl Gateway {
         while !query.ids.is_empty()
             && let Some(reply) = route.fetch_next_reply(&query).await
         {
-            if !route.is_local() {
-                match self.verify_outcomes(shard, &query, &reply.chunks).await {
-                    Ok(true) => {}
-                    Ok(false) => {
-                        route.reject_reply();
-                        continue;
-                    }
-                    Err(problem) => {
-                        route.record_problem(problem);
-                        continue;
-                    }
-                }
+            let get_key = |id, _: &Transaction| Some(id);
+            if !self
+                .accept_outcomes(&mut route, query.chunk_height, &query.ids, get_key, &reply.chunks)
+                .await
+            {
+                continue;
             }
             let mut unproved_ids = Vec::new();
             for (id, _) in query.ids.iter().zip(reply.is_absent).filter(|(_, is_absent)| *is_absent)
@@ -163,35 +157,44 @@ impl Gateway {
             .await
     }
 
-    /// Returns whether `chunks` have only transactions of `query`, each once, and match this node's
-    /// finalized headers.
-    async fn verify_outcomes(
+    /// Returns whether `chunks`, the latest reply of `route`, match this node's finalized headers
+    /// and have only transactions with distinct ones of `keys`. Otherwise it records the failure.
+    pub(super) async fn accept_outcomes<K: Copy + Eq + Hash>(
         self: &Arc<Self>,
-        shard: ShardId,
-        query: &OutcomesQuery,
+        route: &mut Route<'_>,
+        chunk_height: Height,
+        keys: &[K],
+        get_key: impl Fn(TransactionId, &Transaction) -> Option<K>,
         chunks: &[ProvedChunk],
-    ) -> Result<bool, Problem> {
-        let mut unproved: HashSet<_> = query.ids.iter().copied().collect();
+    ) -> bool {
+        if route.is_local() {
+            return true;
+        }
+        let mut unproved: HashSet<K> = keys.iter().copied().collect();
         for ProvedChunk { height, transactions, proof } in chunks {
-            if transactions.is_empty() || !(Height(1)..=query.chunk_height).contains(height) {
-                return Ok(false);
-            }
+            let mut is_valid =
+                !transactions.is_empty() && (Height(1)..=chunk_height).contains(height);
             let mut leaves = Vec::with_capacity(transactions.len());
             for (index, transaction, outcome) in transactions {
                 let id = transaction.compute_id(self.spec.chain_id());
-                if !unproved.remove(&id) {
-                    return Ok(false);
-                }
+                is_valid &= get_key(id, transaction).is_some_and(|key| unproved.remove(&key));
                 leaves.push((*index, outcome.compute_leaf_hash(&id.hash)));
             }
-            let block = self.load_block(*height).await?.block;
-            if block.body.find_chunk(shard).is_none_or(|chunk| {
-                compute_root(chunk.header.transaction_count, &leaves, proof)
-                    != Ok(chunk.header.outcomes_root)
-            }) {
-                return Ok(false);
+            if is_valid {
+                let block = self.load_block(*height).await;
+                let Ok(finalized) = block.map_err(|problem| route.record_problem(problem)) else {
+                    return false;
+                };
+                is_valid = finalized.block.body.find_chunk(route.shard).is_some_and(|chunk| {
+                    compute_root(chunk.header.transaction_count, &leaves, proof)
+                        == Ok(chunk.header.outcomes_root)
+                });
+            }
+            if !is_valid {
+                route.reject_reply();
+                return false;
             }
         }
-        Ok(true)
+        true
     }
 }

@@ -95,29 +95,28 @@ impl Gateway {
         transactions: &[&SignedTransaction],
         mut view: Arc<BlockView>,
     ) -> Result<(Height, Explanations), Problem> {
-        let ids: Vec<_> = transactions
-            .iter()
-            .map(|signed| signed.transaction.compute_id(self.spec.chain_id()))
-            .collect();
-        let mut explanations = self.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
-        let pending = ids.iter().zip(&explanations).filter(|(_, status)| {
+        let unsigned = Vec::from_iter(transactions.iter().map(|signed| &signed.transaction));
+        let mut explanations =
+            self.read_submission_statuses(&unsigned, &view, Confirmation::ExpiredOnly).await;
+        let pending = unsigned.iter().zip(&explanations).filter(|(_, status)| {
             status.as_ref().is_ok_and(|status| status.state == TransactionState::Pending)
         });
-        let senders = pending.map(|(id, _)| id.from).collect();
+        let senders = pending.map(|(transaction, _)| transaction.from).collect();
         let senders = self.read_senders(senders, &view).await;
         // An account rules a transaction out only if that is absent through the account's height.
         let account_height = senders.values().flatten().map(|(height, _)| *height).max();
         if account_height > Some(view.height()) {
             view = self.select_head(account_height).await?.view;
-            explanations = self.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
+            explanations =
+                self.read_submission_statuses(&unsigned, &view, Confirmation::ExpiredOnly).await;
         }
         let mut invalid = Vec::new();
-        for (index, (id, status)) in ids.iter().zip(&mut explanations).enumerate() {
-            match (status.as_ref().map(|status| status.state), senders.get(&id.from)) {
+        for (index, (transaction, status)) in unsigned.iter().zip(&mut explanations).enumerate() {
+            match (status.as_ref().map(|status| status.state), senders.get(&transaction.from)) {
                 (Ok(TransactionState::Expired), _) => {
                     let detail = format!(
                         "the transaction did not execute through expiry_height {}",
-                        id.expiry_height
+                        transaction.expiry_height
                     );
                     *status = Err(Problem::new(ErrorCode::Expired, detail));
                 }
@@ -133,9 +132,10 @@ impl Gateway {
             tokio::task::coop::consume_budget().await;
         }
 
-        // So far, `pending` is only a replica's claim, and an executed transaction is invalid too.
-        let invalid_ids = Vec::from_iter(invalid.iter().map(|(index, _)| ids[*index]));
-        let statuses = self.read_statuses(&invalid_ids, &view, Confirmation::EveryAbsence).await;
+        // With a nonce, `pending` was only a replica's claim, and an executed transaction is invalid too.
+        let unconfirmed = Vec::from_iter(invalid.iter().map(|(index, _)| unsigned[*index]));
+        let statuses =
+            self.read_submission_statuses(&unconfirmed, &view, Confirmation::EveryAbsence).await;
         for ((index, problem), status) in invalid.into_iter().zip(statuses) {
             explanations[index] =
                 status.and_then(

@@ -85,7 +85,7 @@ impl Gateway {
                 Ok(Some(execution)) => {
                     builder.build_status(self.spec.get_shard(id.from), execution).await
                 }
-                Ok(None) => Ok(get_absent_status(id, view)),
+                Ok(None) => Ok(get_absent_status(id.expiry_height, view)),
                 Err(problem) => Err(problem),
             });
         }
@@ -125,7 +125,7 @@ impl Gateway {
                 Ok(Some(execution)) => {
                     StatusBuilder::new(self, &view).build_status(shard, execution).await
                 }
-                Ok(None) => Ok(get_absent_status(&id, &view)),
+                Ok(None) => Ok(get_absent_status(id.expiry_height, &view)),
                 Err(problem) => Err(problem),
             };
             match self.continue_wait(wait, status.as_ref().map(|status| status.state), &view).await
@@ -176,7 +176,7 @@ impl Gateway {
     }
 }
 
-fn get_absent_status(id: &TransactionId, view: &BlockView) -> TransactionStatus {
-    let is_expired = id.expiry_height <= view.height();
+pub(super) fn get_absent_status(expiry_height: Height, view: &BlockView) -> TransactionStatus {
+    let is_expired = expiry_height <= view.height();
     if is_expired { TransactionState::Expired } else { TransactionState::Pending }.into()
 }

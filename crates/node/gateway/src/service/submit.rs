@@ -11,7 +11,9 @@ use basalt_api::{
     BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionState,
     TransactionStatus,
 };
-use basalt_runtime::{TransactionError, validate_expiry, validate_transaction};
+use basalt_runtime::{
+    TransactionError, validate_expiry, validate_payment_time, validate_transaction,
+};
 use basalt_types::{Height, SignedTransaction};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -119,12 +121,15 @@ impl Gateway {
             return Err(Problem::new(ErrorCode::WrongChain, detail));
         }
         let known_height = self.chain.get_head_height().max(min_height.unwrap_or_default());
+        let admission_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
+        let head = self.chain.wait_for_head(admission_height, Duration::ZERO).await;
+        let timestamp_ms = head.ok().map(|head| head.view.finalized.block.header.timestamp_ms);
         let is_suspect = Box::pin(self.is_sender_suspect(&transactions)).await;
         let groups = self
             .group_by_shard(transactions.iter().map(|signed| signed.transaction.from).enumerate());
         let prepare_submission = |index: usize| {
             let signed = transactions[index].clone();
-            let verdict = match self.check_stateless_rules(&signed, known_height) {
+            let verdict = match self.check_stateless_rules(&signed, known_height, timestamp_ms) {
                 Err(problem) => Verdict::Refused(problem),
                 Ok(()) if is_suspect => Verdict::Suspect,
                 Ok(()) => Verdict::Undecided,
@@ -138,7 +143,6 @@ impl Gateway {
             }));
 
         // Each further pass uses up an attempt of some route.
-        let admission_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
         let mut height = None;
         loop {
             join_all(shards.iter_mut().map(|shard| shard.send_undecided(admission_height))).await;
@@ -175,9 +179,17 @@ impl Gateway {
         &self,
         signed: &SignedTransaction,
         known_height: Height,
+        timestamp_ms: Option<u64>,
     ) -> Result<(), Problem> {
         validate_transaction(&self.spec, &signed.transaction)
             .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
+        if let Some((payment_id, timestamp_ms)) =
+            signed.transaction.replay_key.get_payment_id().zip(timestamp_ms)
+            && let Err(error @ TransactionError::PaymentTooEarly { .. }) =
+                validate_payment_time(&self.spec, payment_id, timestamp_ms)
+        {
+            return Err(Problem::new(ErrorCode::PaymentTooEarly, error));
+        }
         match validate_expiry(&self.spec, signed.transaction.expiry_height, known_height.next()) {
             Err(TransactionError::ExpiryTooFar { .. }) => {
                 let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;

@@ -5,6 +5,7 @@ mod coalitions;
 mod history;
 mod limits;
 mod past_reads;
+mod payments;
 mod reads;
 mod requests;
 mod retention;

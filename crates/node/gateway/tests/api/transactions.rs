@@ -13,7 +13,7 @@ use basalt_types::{AccountId, DeclineReason, Height, Operation, Outcome, SecretK
 
 use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, start_cluster};
 
-async fn post_binary<T: borsh::BorshDeserialize>(
+pub async fn post_binary<T: borsh::BorshDeserialize>(
     cluster: &Cluster,
     node: usize,
     path: &str,

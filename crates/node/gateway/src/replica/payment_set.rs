@@ -1,0 +1,54 @@
+//! Proofs from the current payment set.
+
+use std::sync::Arc;
+
+use basalt_api::{PaymentKey, Problem, limits::MAX_STATUS_PAYMENTS};
+use basalt_types::Height;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Audience, Query, QueryKind, Replica};
+use crate::{
+    Gateway,
+    concurrency::{check_item_count, report_internal_error},
+};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentSetQuery {
+    /// The state must include this chunk.
+    pub min_chunk_height: Height,
+    pub keys: Vec<PaymentKey>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentSetReply {
+    /// Height of the chunk whose payment set `records` proves.
+    pub chunk_height: Height,
+    pub records: Vec<u8>,
+}
+
+impl Query for PaymentSetQuery {
+    const KIND: QueryKind = QueryKind::PaymentSet;
+    type Reply = PaymentSetReply;
+
+    fn get_audience(&self) -> Audience {
+        Audience::Replicas
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        check_item_count("keys", self.keys.len(), MAX_STATUS_PAYMENTS)?;
+        let state = replica.read_state(self.min_chunk_height, |state| {
+            (state.summary().last_chunk.height, state.payments().clone())
+        });
+        let (chunk_height, set) = state.await?;
+        let build_reply = move || {
+            let keys = Vec::from_iter(self.keys.iter().map(|key| (key.from, key.payment_id)));
+            let records = set.prove_records(&keys).map_err(report_internal_error)?;
+            Ok(PaymentSetReply { chunk_height, records })
+        };
+        gateway.limits.disk_reads.run_blocking(build_reply).await
+    }
+}

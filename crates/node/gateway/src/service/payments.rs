@@ -1,0 +1,176 @@
+//! The status of payments by sender and id.
+//!
+//! The shard's payment set proves that an id is unused. The transaction that used an id comes from
+//! the history index, which outlasts the set.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use basalt_api::{
+    AbsenceProof, Encoded, OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey, PaymentStatus,
+    PaymentsProof, Problem, TransactionState,
+};
+use basalt_types::{Height, ShardId, Transaction};
+use futures::future::join_all;
+
+use super::status::{StatusBuilder, Wait};
+use crate::replica::{PaymentOutcomesQuery, ProvedChunk};
+use crate::{Gateway, chain_view::BlockView, index::Execution, routing::Route};
+
+/// The statuses of some payments as of one block, with the parts of their proof.
+#[derive(Default)]
+pub(crate) struct PaymentFindings {
+    statuses: HashMap<PaymentKey, Result<PaymentStatus, Problem>>,
+    chunks: Vec<(ShardId, ProvedChunk)>,
+    credits: BTreeSet<(Height, ShardId)>,
+    absences: Vec<AbsenceProof>,
+}
+
+impl PaymentFindings {
+    /// Returns the status of `key`, which must be a requested one, or the reason why it is unknown.
+    pub fn get_status(&self, key: &PaymentKey) -> Result<PaymentStatus, Problem> {
+        self.statuses[key].clone()
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn find_payments(
+        self: &Arc<Self>,
+        keys: &[PaymentKey],
+        view: &Arc<BlockView>,
+    ) -> PaymentFindings {
+        let groups = self.group_by_shard(keys.iter().map(|key| key.from).enumerate());
+        let searches = groups.into_iter().map(|(shard, indexes)| {
+            self.find_shard_payments(
+                shard,
+                indexes.into_iter().map(|index| keys[index]).collect(),
+                view,
+            )
+        });
+        let mut findings = PaymentFindings::default();
+        for PaymentFindings { statuses, chunks, credits, absences } in join_all(searches).await {
+            findings.statuses.extend(statuses);
+            findings.chunks.extend(chunks);
+            findings.credits.extend(credits);
+            findings.absences.extend(absences);
+        }
+        findings
+    }
+
+    /// Looks up `key` at each head from `view` on, until `wait` ends or the payment is still unused
+    /// at `last_height`.
+    pub(crate) async fn wait_for_payment(
+        self: &Arc<Self>,
+        key: PaymentKey,
+        mut view: Arc<BlockView>,
+        wait: Wait,
+        last_height: Option<Height>,
+    ) -> (Arc<BlockView>, PaymentFindings) {
+        loop {
+            let findings = self.find_payments(&[key], &view).await;
+            let state = findings.statuses[&key].as_ref().map(|payment| payment.status.state);
+            let is_expired = state == Ok(TransactionState::Pending)
+                && last_height.is_some_and(|last| last <= view.height());
+            match self.continue_wait(wait.filter(|_| !is_expired), state, &view).await {
+                Some(next_view) => view = next_view,
+                None => return (view, findings),
+            }
+        }
+    }
+
+    pub(crate) async fn prove_payments(
+        self: &Arc<Self>,
+        PaymentFindings { chunks, credits, absences, .. }: PaymentFindings,
+    ) -> Result<PaymentsProof, Problem> {
+        let mut proof = PaymentsProof { absences, ..PaymentsProof::default() };
+        for (shard, ProvedChunk { height, transactions, proof: path }) in chunks {
+            let chunk = self.prove_chunk(shard, height).await?;
+            let leaves = transactions.into_iter().map(|(index, transaction, outcome)| {
+                OutcomeLeaf { index, transaction: Encoded(transaction), outcome: Encoded(outcome) }
+            });
+            proof.chunks.push(OutcomesProof { chunk, leaves: leaves.collect(), path });
+        }
+        for (height, shard) in credits {
+            proof.credits.push(self.prove_chunk(shard, height).await?);
+        }
+        Ok(proof)
+    }
+
+    async fn find_shard_payments(
+        self: &Arc<Self>,
+        shard: ShardId,
+        mut keys: Vec<PaymentKey>,
+        view: &Arc<BlockView>,
+    ) -> PaymentFindings {
+        let mut findings = PaymentFindings::default();
+        match self.find_unused_payments(shard, &keys, view).await {
+            Ok((unused, absence)) => {
+                findings
+                    .statuses
+                    .extend(unused.into_iter().map(|(key, state)| (key, Ok(state.into()))));
+                findings.absences.extend(absence);
+            }
+            Err(problem) => {
+                findings.statuses.extend(keys.iter().map(|key| (*key, Err(problem.clone()))));
+            }
+        }
+        keys.retain(|key| !findings.statuses.contains_key(key));
+
+        let mut query = PaymentOutcomesQuery { chunk_height: view.get_chunk_height(shard), keys };
+        let (mut route, mut builder) = (Route::new(self, shard), StatusBuilder::new(self, view));
+        while !query.keys.is_empty()
+            && let Some(reply) = route.fetch_next_reply(&query).await
+        {
+            let get_key = |_, transaction: &Transaction| PaymentKey::from_transaction(transaction);
+            if !self
+                .accept_outcomes(
+                    &mut route,
+                    query.chunk_height,
+                    &query.keys,
+                    get_key,
+                    &reply.chunks,
+                )
+                .await
+            {
+                continue;
+            }
+            for chunk in reply.chunks {
+                self.add_executions(&mut findings, &mut builder, shard, chunk).await;
+            }
+            if let Some(problem) = reply.problem {
+                route.record_problem(problem);
+            }
+            query.keys.retain(|key| !findings.statuses.contains_key(key));
+        }
+        let problem = route.build_problem();
+        findings.statuses.extend(query.keys.into_iter().map(|key| (key, Err(problem.clone()))));
+        findings
+    }
+
+    async fn add_executions(
+        &self,
+        findings: &mut PaymentFindings,
+        builder: &mut StatusBuilder<'_>,
+        shard: ShardId,
+        chunk: ProvedChunk,
+    ) {
+        for (index, transaction, outcome) in &chunk.transactions {
+            let execution = Execution::new(
+                chunk.height,
+                *index,
+                transaction,
+                *outcome,
+                self.spec.shard_count(),
+            );
+            let payment = builder.build_status(shard, execution).await.map(|status| {
+                let destination = execution.destination.filter(|destination| *destination != shard);
+                findings.credits.extend(status.credit_height.zip(destination));
+                let id = transaction.compute_id(self.spec.chain_id());
+                let operation = OperationJson::from_operation(&self.spec, &transaction.operation);
+                PaymentStatus { id: Some(id), status, operation: Some(operation) }
+            });
+            findings.statuses.extend(PaymentKey::from_transaction(transaction).zip(Some(payment)));
+        }
+        findings.chunks.push((shard, chunk));
+    }
+}

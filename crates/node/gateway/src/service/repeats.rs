@@ -1,0 +1,108 @@
+//! The answer for a submitted transaction with a payment id, which another transaction may have used.
+
+use std::sync::Arc;
+
+use basalt_api::{
+    ErrorCode, OperationJson, PaymentKey, PaymentStatus, Problem, TransactionResponse,
+    TransactionState, TransactionStatus, WaitStage,
+};
+use basalt_types::Transaction;
+
+use super::Confirmation;
+use super::status::{Wait, get_absent_status};
+use crate::{Gateway, chain_view::BlockView};
+
+impl Gateway {
+    /// Like [`Self::read_statuses`], but a transaction with a payment id has the status of the
+    /// transaction that used that id with the same terms.
+    pub(super) async fn read_submission_statuses(
+        self: &Arc<Self>,
+        transactions: &[&Transaction],
+        view: &Arc<BlockView>,
+        confirmation: Confirmation,
+    ) -> Vec<Result<TransactionStatus, Problem>> {
+        let (mut keys, mut ids) = (Vec::new(), Vec::new());
+        for transaction in transactions {
+            match PaymentKey::from_transaction(transaction) {
+                Some(key) => keys.push(key),
+                None => ids.push(transaction.compute_id(self.spec.chain_id())),
+            }
+        }
+        let findings = self.find_payments(&keys, view).await;
+        let mut statuses = self.read_statuses(&ids, view, confirmation).await.into_iter();
+        let results = transactions.iter().map(|transaction| {
+            match PaymentKey::from_transaction(transaction) {
+                Some(key) => {
+                    self.compare_with_payment(transaction, key, &findings.get_status(&key)?, view)
+                }
+                None => statuses.next().expect("each transaction with a nonce has a status"),
+            }
+        });
+        results.collect()
+    }
+
+    /// Like [`Self::read_transaction`], with the statuses of [`Self::read_submission_statuses`].
+    pub(crate) async fn read_submission(
+        self: &Arc<Self>,
+        transaction: &Transaction,
+        view: Arc<BlockView>,
+        wait: Wait,
+        includes_proof: bool,
+    ) -> Result<TransactionResponse, Problem> {
+        let id = transaction.compute_id(self.spec.chain_id());
+        let Some(key) = PaymentKey::from_transaction(transaction) else {
+            return self.read_transaction(id, view, wait, includes_proof).await;
+        };
+        let debit_wait = wait.map(|(_, deadline)| (WaitStage::Debit, deadline));
+        let (view, findings) =
+            self.wait_for_payment(key, view, debit_wait, Some(id.expiry_height)).await;
+        let (payment, height) = (findings.get_status(&key)?, Some(view.height()));
+        match (self.compare_with_payment(transaction, key, &payment, &view), payment.id) {
+            (Ok(_), Some(first_id)) => {
+                self.read_transaction(first_id, view, wait, includes_proof).await
+            }
+            (Ok(status), None) => {
+                let payment_id = Some(key.payment_id);
+                Ok(TransactionResponse {
+                    id,
+                    payment_id,
+                    height,
+                    status,
+                    operation: None,
+                    proof: None,
+                })
+            }
+            (Err(problem), Some(first_id)) => {
+                let first = self.read_transaction(first_id, view, None, includes_proof).await;
+                Err(Problem { height, first_transaction: first.ok().map(Box::new), ..problem })
+            }
+            (Err(problem), None) => Err(Problem { height, ..problem }),
+        }
+    }
+
+    fn compare_with_payment(
+        &self,
+        transaction: &Transaction,
+        PaymentKey { payment_id, .. }: PaymentKey,
+        payment: &PaymentStatus,
+        view: &BlockView,
+    ) -> Result<TransactionStatus, Problem> {
+        let terms = OperationJson::from_operation(&self.spec, &transaction.operation);
+        match payment.id {
+            Some(_) if payment.operation == Some(terms) => Ok(payment.status),
+            Some(first_id) => {
+                let detail =
+                    format!("transaction {first_id} used payment_id {payment_id} with other terms");
+                Err(Problem::new(ErrorCode::PaymentConflict, detail))
+            }
+            None if payment.status.state == TransactionState::Expired => {
+                let window_ms = self.spec.parameters().get_payment_id_window_ms();
+                let detail = format!(
+                    "payment_id {payment_id} was not used within {window_ms} ms of its creation time"
+                );
+                Err(Problem::new(ErrorCode::PaymentExpired, detail))
+            }
+            None => Ok(get_absent_status(transaction.expiry_height, view)),
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Repeats, conflicts and look-ups of payment ids.
+
+use std::sync::Arc;
+
+use basalt_api::TransactionState::{Credited, Declined, Expired, Pending, Refused};
+use basalt_api::{
+    BatchResponse, BinaryBatch, Disposition, ErrorCode, PaymentKey, PaymentResponse,
+    PaymentStatusRequest, PaymentStatusResponse, Problem, ProofVerifier, TransactionState, routes,
+};
+use basalt_runtime::VerifiedTransaction;
+use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
+use basalt_types::{
+    AccountId, Height, Parameters, PaymentId, ShardId, Transaction, encoding::encode,
+};
+
+use crate::retention::prune_replicas;
+use crate::transactions::post_binary;
+use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, send_request};
+
+/// The block at height `h` has the timestamp `1000 * h`.
+const WINDOW_BLOCKS: usize = 20;
+
+fn start_cluster() -> Cluster {
+    let parameters = Parameters {
+        max_expiry_blocks: MAX_EXPIRY_BLOCKS,
+        payment_id_window_ms: Some(WINDOW_BLOCKS as u64 * 1000),
+        ..Parameters::default()
+    };
+    let config =
+        TestConfig { shard_count: 2, replicas_per_shard: 3, parameters, ..TestConfig::default() };
+    let mut cluster = Cluster::start(&config);
+    cluster.add_node(None, &[]);
+    cluster.finalize_blocks(1);
+    cluster
+}
+
+fn create_key(from: u64, number: u16) -> PaymentKey {
+    let mut random_bytes = [0; 10];
+    random_bytes[8..].copy_from_slice(&number.to_be_bytes());
+    PaymentKey { from: AccountId(from), payment_id: PaymentId::new(1000, random_bytes) }
+}
+
+fn sign_payment(cluster: &Cluster, key: PaymentKey, amount: u64) -> Arc<VerifiedTransaction> {
+    let transfer =
+        cluster.ledger.build_transaction(key.from, 0, build_transfer(AccountId(3), amount));
+    let transfer = Transaction { replay_key: key.payment_id.into(), ..transfer };
+    cluster.ledger.sign_with_key(transfer, &derive_account_key(key.from))
+}
+
+async fn get_proved_state(
+    cluster: &Cluster,
+    node: usize,
+    key: PaymentKey,
+) -> Result<TransactionState, Problem> {
+    let path = format!("{}?min_height=1&proof=true", routes::format_payment_path(key));
+    let response: PaymentResponse = cluster.get_json(node, &path).await?;
+    assert_eq!(ProofVerifier::new(cluster.spec().clone()).verify_payment(key, &response), Ok(()));
+    Ok(response.payment.status.state)
+}
+
+#[tokio::test]
+async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
+    let mut cluster = start_cluster();
+    let (key, verifier) = (create_key(2, 0), ProofVerifier::new(cluster.spec().clone()));
+    let first = sign_payment(&cluster, key, 50);
+    let first_id = cluster.compute_id(&first);
+    cluster.finalize_block(&[first], &[]);
+    for is_pruned in [false, true] {
+        cluster.finalize_blocks(1);
+        while is_pruned && get_proved_state(&cluster, 0, create_key(2, 1)).await.is_ok() {
+            cluster.finalize_blocks(WINDOW_BLOCKS);
+        }
+        let [repeat, conflict] = [50, 51].map(|amount| sign_payment(&cluster, key, amount));
+        for node in [0, OBSERVER] {
+            assert_eq!(get_proved_state(&cluster, node, key).await, Ok(Credited));
+            let response = cluster.submit_transaction(node, &repeat, "proof=true").await.unwrap();
+            assert_eq!(verifier.verify_transaction(&first_id, &response), Ok(()));
+            assert_eq!(
+                (response.status.state, response.status.timestamp_ms),
+                (Credited, Some(2000))
+            );
+            let problem =
+                cluster.submit_transaction(node, &conflict, "proof=true").await.unwrap_err();
+            assert_eq!(
+                (problem.code, problem.first_transaction),
+                (ErrorCode::PaymentConflict, Some(Box::new(response)))
+            );
+
+            let transactions = vec![repeat.signed.clone(), conflict.signed.clone()];
+            let body = encode(&BinaryBatch { chain_id: *cluster.spec().chain_id(), transactions });
+            let batch: BatchResponse =
+                post_binary(&cluster, node, routes::TRANSACTION_BATCH, body).await;
+            assert!(batch.results.iter().map(|item| item.status.state).eq([Credited, Refused]));
+        }
+    }
+    prune_replicas(&cluster, 10);
+    let synced_node = cluster.add_node(None, &[ShardId(0)]);
+    cluster.finalize_blocks(1);
+    for node in [OBSERVER, synced_node] {
+        let result = cluster
+            .submit_transaction(node, &sign_payment(&cluster, create_key(2, 1), 50), "")
+            .await;
+        assert_eq!(get_error_code(result), ErrorCode::NotRetained);
+    }
+    assert_eq!(cluster.network.lock().mempool, []);
+}
+
+#[tokio::test]
+async fn ends_a_wait_when_another_transaction_uses_the_id() {
+    let mut cluster = start_cluster();
+    let first = sign_payment(&cluster, create_key(2, 0), 50);
+    cluster.finalize_blocks(1);
+    let [repeat, conflict] = [50, 51].map(|amount| {
+        let transfer = sign_payment(&cluster, create_key(2, 0), amount);
+        tokio::spawn(cluster.submit_transaction(
+            0,
+            &transfer,
+            "wait=credit&timeout_ms=30000&min_height=2",
+        ))
+    });
+    while cluster.network.lock().mempool.len() < 2 {
+        tokio::task::yield_now().await;
+    }
+    cluster.network.lock().mempool = vec![first.clone()];
+    cluster.finalize_blocks(2);
+    let response = repeat.await.unwrap().unwrap();
+    assert_eq!((response.id, response.status.state), (cluster.compute_id(&first), Credited));
+    assert_eq!(get_error_code(conflict.await.unwrap()), ErrorCode::PaymentConflict);
+}
+
+#[tokio::test]
+async fn refuses_an_id_outside_its_window() {
+    let mut cluster = start_cluster();
+    let key = create_key(2, 0);
+    for (block_count, state) in [(WINDOW_BLOCKS - 1, Pending), (4, Expired)] {
+        cluster.finalize_blocks(block_count);
+        for node in [0, OBSERVER] {
+            assert_eq!(get_proved_state(&cluster, node, key).await, Ok(state));
+        }
+    }
+    let future_key = PaymentKey { payment_id: PaymentId::new(1 << 40, [0; 10]), ..key };
+    for (key, code, disposition) in [
+        (key, ErrorCode::PaymentExpired, Disposition::Rejected),
+        (future_key, ErrorCode::PaymentTooEarly, Disposition::NotAccepted),
+    ] {
+        let problem = cluster
+            .submit_transaction(OBSERVER, &sign_payment(&cluster, key, 50), "")
+            .await
+            .unwrap_err();
+        assert_eq!((problem.code, problem.disposition), (code, disposition));
+    }
+}
+
+#[tokio::test]
+async fn proves_a_payment_pending_below_the_height_of_the_replicas() {
+    let mut cluster = start_cluster();
+    cluster.nodes[OBSERVER].is_paused = true;
+    cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
+    let path = format!("{}?min_height=1&proof=true", routes::format_payment_path(create_key(2, 0)));
+    let request = tokio::spawn(send_request::<PaymentResponse>(
+        cluster.client.get(cluster.format_url(OBSERVER, &path)),
+    ));
+    while cluster.network.lock().queried_nodes.is_empty() {
+        tokio::task::yield_now().await;
+    }
+    cluster.nodes[OBSERVER].is_paused = false;
+    cluster.finalize_blocks(1);
+    let mut response = request.await.unwrap().unwrap();
+    assert_eq!((response.height, response.payment.status.state), (Height(1), Pending));
+    let verifier = ProofVerifier::new(cluster.spec().clone());
+    assert_eq!(verifier.verify_payment(create_key(2, 0), &response), Ok(()));
+    response.height = Height(2);
+    assert!(verifier.verify_payment(create_key(2, 0), &response).is_err());
+}
+
+#[tokio::test]
+async fn no_coalition_makes_a_used_id_look_unused() {
+    let mut cluster = start_cluster();
+    cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
+    cluster.finalize_blocks(WINDOW_BLOCKS + 2);
+    for index in 0..300 {
+        let flip_bit = Arc::new(move |mut reply: Vec<u8>| {
+            let byte_count = reply.len();
+            // The height of the state is in byte 1, and a higher one only causes a wait.
+            reply[2 + index % (byte_count - 2)] ^= 1;
+            Some(reply)
+        });
+        cluster.network.lock().reply_faults =
+            [0, 2, 4].map(|node| (node, flip_bit.clone() as _)).into();
+        match get_proved_state(&cluster, OBSERVER, create_key(2, 0)).await {
+            Ok(state) => assert_eq!(state, Credited, "index={index}"),
+            Err(problem) => assert!(problem.retryable, "index={index} problem={problem}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn proves_thousands_of_payments_in_one_response() {
+    let mut cluster = start_cluster();
+    let keys =
+        Vec::from_iter((0..2100).map(|number| create_key(2 + u64::from(number % 2), number)));
+    for (keys, amount) in [(&keys[..1000], 1), (&keys[1000..2000], u64::MAX)] {
+        let payments = Vec::from_iter(keys.iter().map(|&key| sign_payment(&cluster, key, amount)));
+        cluster.finalize_block(&payments, &[]);
+    }
+    let (path, request) = (
+        format!("{}?proof=true", routes::PAYMENT_STATUS),
+        PaymentStatusRequest { payments: keys.clone() },
+    );
+    let original: PaymentStatusResponse = post_binary(&cluster, 0, &path, encode(&request)).await;
+    let json_request = cluster.client.post(cluster.format_url(OBSERVER, &path)).json(&request);
+    assert!(send_request(json_request).await == Ok(original.clone()));
+    let expected_states = (0..keys.len()).map(|index| [Credited, Declined, Pending][index / 1000]);
+    assert!(original.payments.iter().map(|payment| payment.status.state).eq(expected_states));
+    let verifier = ProofVerifier::new(cluster.spec().clone());
+    assert_eq!(verifier.verify_payments(&keys, &original), Ok(()));
+    let bytes_per_payment = encode(&original.proof).len() / keys.len();
+    println!("the proof has {bytes_per_payment} bytes per payment");
+    assert!(bytes_per_payment < 150);
+
+    let alterations: [fn(&mut PaymentStatusResponse); 9] = [
+        |response| response.payments.swap(0, 2),
+        |response| response.payments[0] = Pending.into(),
+        |response| response.payments[0].operation = response.payments[1000].operation.clone(),
+        |response| response.payments[0].status.timestamp_ms = Some(0),
+        |response| response.payments[1000].status = response.payments[0].status,
+        |response| response.payments[2000] = Expired.into(),
+        |response| response.height.0 += 1,
+        |response| response.proof.as_mut().unwrap().credits.clear(),
+        |response| response.proof.as_mut().unwrap().absences.clear(),
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut response = original.clone();
+        alter(&mut response);
+        assert!(verifier.verify_payments(&keys, &response).is_err(), "alteration {index}");
+    }
+}
