@@ -10,9 +10,10 @@ use basalt_api::{
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::NetworkNode;
 use basalt_types::{AccountId, Amount, ChainSpec, FinalizedBlock, Height, ShardId, TransactionId};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     history::{History, Reply, Request, TransferFields},
@@ -53,6 +54,8 @@ pub struct Client {
     partition_index: u32,
     history: Option<History>,
     highest_height: watch::Sender<Height>,
+    /// The timestamp of the newest head, and the time of its arrival.
+    newest_timestamp: Mutex<(u64, Instant)>,
 }
 
 impl Client {
@@ -66,7 +69,15 @@ impl Client {
         let nodes =
             entries.iter().map(|entry| NodeClient::new(http_client.clone(), &entry.api_url));
         let highest_height = watch::Sender::default();
-        Ok(Self { spec, nodes: nodes.collect(), partition_index, history, highest_height })
+        let newest_timestamp = Mutex::new((0, Instant::now()));
+        Ok(Self {
+            spec,
+            nodes: nodes.collect(),
+            partition_index,
+            history,
+            highest_height,
+            newest_timestamp,
+        })
     }
 
     pub fn close_history(&self) -> std::io::Result<()> {
@@ -76,6 +87,12 @@ impl Client {
     /// Returns the greatest finalized height that any node has reported.
     pub fn get_highest_height(&self) -> Height {
         *self.highest_height.borrow()
+    }
+
+    /// Converts the future `time` to the clock of the block timestamps, within about one block.
+    pub fn estimate_timestamp_ms(&self, time: Instant) -> u64 {
+        let (timestamp_ms, received_at) = *self.newest_timestamp.lock();
+        timestamp_ms + time.duration_since(received_at).as_millis() as u64
     }
 
     /// Waits until any node has reported `height` to another task.
@@ -96,7 +113,7 @@ impl Client {
             to: scheduled.to,
             currency: &self.spec.genesis().currencies[scheduled.currency.as_index()].code,
             amount: scheduled.amount,
-            nonce: signed.transaction.replay_key.get_nonce().expect("the signer uses nonces"),
+            payment_id: signed.transaction.replay_key.get_payment_id(),
             expiry_height: id.expiry_height,
         };
         let request =
@@ -160,6 +177,10 @@ impl Client {
         let (request, response) = (|| Request::Head {}, node.get_head(query));
         let head = self.record_call(call, min_height, request, response, describe_head).await?;
         self.observe_height(head.height);
+        let mut newest_timestamp = self.newest_timestamp.lock();
+        if head.timestamp_ms > newest_timestamp.0 {
+            *newest_timestamp = (head.timestamp_ms, Instant::now());
+        }
         Ok(head.height)
     }
 

@@ -21,6 +21,8 @@ pub struct RunContext {
     pub partition: Partition,
     /// The time of offset 0.
     pub start: Instant,
+    /// `start` by the clock of the block timestamps.
+    pub start_timestamp_ms: u64,
     /// Whatever is pending at this time is unfinished.
     pub deadline: Instant,
     pub linger: Duration,

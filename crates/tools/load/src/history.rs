@@ -13,7 +13,7 @@ use std::{
 };
 
 use basalt_api::Problem;
-use basalt_types::{AccountId, Amount, Height, Nonce, TransactionId};
+use basalt_types::{AccountId, Amount, Height, PaymentId, TransactionId};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ pub struct TransferFields<'a> {
     pub to: AccountId,
     pub currency: &'a str,
     pub amount: Amount,
-    pub nonce: Nonce,
+    pub payment_id: Option<PaymentId>,
     pub expiry_height: Height,
 }
 

@@ -31,7 +31,7 @@ use crate::{
 const DEFAULT_CHECKED_BALANCES: usize = 100_000;
 /// Smaller, because the report of a partition lists each checked balance.
 const DEFAULT_PARTITIONED_CHECKED_BALANCES: usize = 1_000;
-/// Time before `--start-at` at which the head is read for the nonces and the first expiry.
+/// Time before `--start-at` at which the head is read for the chain's time and the first expiry.
 const HEAD_REFRESH_LEAD: Duration = Duration::from_secs(3);
 const REMAINING_BLOCKS_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,6 +81,7 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let mut record = RunRecord::new(settings, partition.index, start_unix.as_millis() as u64);
     (record.check.selected_balances, record.check.is_sample) = (balance_keys.len(), is_sample);
     let context = Arc::new(RunContext {
+        start_timestamp_ms: client.estimate_timestamp_ms(start),
         client,
         nodes,
         partition,

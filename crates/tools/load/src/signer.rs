@@ -1,11 +1,9 @@
-//! Assigns nonces to the schedule and signs it ahead of time.
+//! Assigns payment ids to the schedule and signs it ahead of time.
 
-use std::{collections::HashMap, thread, time::Duration};
+use std::{thread, time::Duration};
 
 use basalt_files::DerivedKeys;
-use basalt_types::{
-    AccountId, Hash, Height, Nonce, Operation, Reference, SignedTransaction, Transaction,
-};
+use basalt_types::{Hash, Height, Operation, PaymentId, Reference, SignedTransaction, Transaction};
 use rayon::prelude::*;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
@@ -24,9 +22,6 @@ const MIN_TRANSFERS_PER_THREAD: usize = 256;
 /// Transfers scheduled while this many are pending are never sent, and count as unfinished. This
 /// also bounds the channels to the shard tasks.
 const MAX_PENDING_TRANSFERS: usize = 4_000_000;
-/// Exceeds the number of transfers that a chunk can hold, so that a run's first nonce is above
-/// those that earlier runs have used.
-const NONCES_PER_HEIGHT: u64 = 1 << 17;
 
 /// Signs this partition's transfers and sends each to its shard's element of `shard_queues`.
 /// Blocks until shortly before the end of the schedule.
@@ -36,11 +31,8 @@ pub fn sign_schedule(
     shard_queues: Vec<UnboundedSender<Vec<SignedTransfer>>>,
 ) {
     let spec = &context.client.spec;
-    let first_nonce = context.client.get_highest_height().0.saturating_mul(NONCES_PER_HEIGHT);
     // A replica that trails the highest known height would refuse the longest expiry.
     let expiry_blocks = u64::from(spec.parameters().max_expiry_blocks) * 7 / 8;
-    // One map per shard keeps each rehash much shorter than `SIGNING_LEAD`.
-    let mut next_nonces: Vec<HashMap<AccountId, u64>> = vec![HashMap::new(); shard_queues.len()];
     let mut transfers = (context.schedule.iter())
         .filter(|transfer| context.partition.contains(transfer.from, spec.shard_count()))
         .peekable();
@@ -50,16 +42,15 @@ pub fn sign_schedule(
         let mut batch = std::iter::from_fn(|| transfers.next_if(is_in_interval)).collect();
         admit_transfers(context, &mut batch);
 
-        let assign_nonce = |transfer: ScheduledTransfer| {
-            let shard_nonces = &mut next_nonces[spec.get_shard(transfer.from).as_index()];
-            let next_nonce = shard_nonces.entry(transfer.from).or_insert(first_nonce);
-            (transfer, Nonce(std::mem::replace(next_nonce, next_nonce.saturating_add(1))))
-        };
-        let numbered: Vec<_> = batch.into_iter().map(assign_nonce).collect();
         let expiry_height = context.client.get_highest_height().saturating_add(expiry_blocks);
-        let signed: Vec<_> = (numbered.into_par_iter().with_min_len(MIN_TRANSFERS_PER_THREAD))
-            .map(|(row, nonce)| sign_transfer(row, nonce, expiry_height, spec.chain_id(), keys))
-            .collect();
+        let sign_row = |row: ScheduledTransfer| {
+            // Random bits keep apart identical rows, and runs with one seed.
+            let created_ms = context.start_timestamp_ms + row.offset.as_millis() as u64;
+            let payment_id = PaymentId::new(created_ms, rand::random());
+            sign_transfer(row, payment_id, expiry_height, spec.chain_id(), keys)
+        };
+        let signed: Vec<_> =
+            batch.into_par_iter().with_min_len(MIN_TRANSFERS_PER_THREAD).map(sign_row).collect();
 
         let mut shard_batches = vec![Vec::new(); shard_queues.len()];
         for transfer in signed {
@@ -86,14 +77,14 @@ fn admit_transfers(context: &RunContext, batch: &mut Vec<ScheduledTransfer>) {
 
 pub fn sign_transfer(
     scheduled: ScheduledTransfer,
-    nonce: Nonce,
+    payment_id: PaymentId,
     expiry_height: Height,
     chain_id: &Hash,
     keys: DerivedKeys,
 ) -> SignedTransfer {
     let ScheduledTransfer { from, to, currency, amount, .. } = scheduled;
     let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
-    let transaction = Transaction { from, replay_key: nonce.into(), expiry_height, operation };
+    let transaction = Transaction { from, replay_key: payment_id.into(), expiry_height, operation };
     let id = transaction.compute_id(chain_id);
     let signature = keys.derive_account_key(from).sign(&id.hash);
     SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }

@@ -3,6 +3,7 @@
 //!
 //! They open their own accounts, so they can run beside load generators and other probes.
 
+mod conflicts;
 mod history;
 mod listings;
 mod reads;

@@ -1,13 +1,10 @@
-//! Transfers through the SDK, and conflicting transfers through single nodes.
-
-use std::collections::VecDeque;
+//! Transfers through the SDK.
 
 use anyhow::Result;
-use basalt_api::{AccountResponse, ReadQuery, TransactionState, TransactionStatus};
+use basalt_api::{AccountResponse, TransactionState, TransactionStatus};
 use basalt_client::{Client, ClientError, Rejection, Sender};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Height, Nonce, Operation, Outcome, Reference, SignedTransaction,
-    Transaction,
+    AccountId, Amount, CurrencyId, Height, Operation, Outcome, Reference, Transaction,
 };
 use serde_json::{Value, json};
 
@@ -15,13 +12,8 @@ use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, history::Call
 
 const UNKNOWN_RECIPIENT: AccountId = AccountId(1 << 40);
 const UNKNOWN_RECIPIENT_PROBABILITY: f64 = 0.05;
-const BARRIER_PROBABILITY: f64 = 0.05;
-/// Lifetimes this short make execution race with expiry.
-const MAX_LIFETIME_BLOCKS: u64 = 5;
-/// Number of recent transfers that a conflict client polls and resubmits.
-const MAX_TRACKED_TRANSFERS: usize = 64;
 
-fn build_transfer(to: AccountId, amount: u64) -> Operation {
+pub(super) fn build_transfer(to: AccountId, amount: u64) -> Operation {
     Operation::Transfer {
         to,
         currency: CurrencyId(0),
@@ -53,11 +45,16 @@ fn describe_sdk_read(result: &Result<Option<AccountResponse>, ClientError>) -> V
 }
 
 impl Probe {
-    fn describe_submission(&self, transaction: &Transaction, min_height: Option<Height>) -> Value {
+    pub(super) fn describe_submission(
+        &self,
+        transaction: &Transaction,
+        min_height: Option<Height>,
+    ) -> Value {
         let mut transfer =
             json!(basalt_api::OperationJson::from_operation(&self.spec, &transaction.operation));
         transfer["id"] = json!(transaction.compute_id(self.spec.chain_id()));
         transfer["nonce"] = json!(transaction.replay_key.get_nonce());
+        transfer["payment_id"] = json!(transaction.replay_key.get_payment_id());
         json!({ "min_height": min_height, "transfers": [transfer] })
     }
 
@@ -141,52 +138,5 @@ impl ProbeClient<'_> {
                 tokio::time::sleep(REQUEST_INTERVAL).await;
             }
         }
-    }
-
-    /// Sends pairs of transfers with one nonce to different nodes, and resubmits older ones.
-    pub async fn send_conflicting_transfers(mut self, from: AccountId) -> Result<()> {
-        let Probe { spec, secret_key, .. } = self.probe;
-        let mut tracked = VecDeque::new();
-        for nonce in (0..).map(Nonce) {
-            for amount in [1, 2] {
-                let expiry_height =
-                    self.seen_height.saturating_add(rand::random_range(1..=MAX_LIFETIME_BLOCKS));
-                let operation = build_transfer(self.probe.choose_account(), amount);
-                let signed =
-                    Transaction { from, replay_key: nonce.into(), expiry_height, operation }
-                        .sign(spec.chain_id(), secret_key);
-                self.submit_transfer(&signed).await?;
-                tracked.push_front(signed);
-            }
-            tracked.truncate(MAX_TRACKED_TRANSFERS);
-            self.submit_transfer(&tracked[rand::random_range(..tracked.len())]).await?;
-
-            let ids: Vec<_> = tracked
-                .iter()
-                .map(|signed| signed.transaction.compute_id(spec.chain_id()))
-                .collect();
-            let min_height = self.choose_min_height(BARRIER_PROBABILITY);
-            let request = json!({ "min_height": min_height, "ids": ids });
-            let reply = self.call_random_node("status", request, |node| {
-                node.get_statuses(&ids, ReadQuery { min_height })
-            });
-            if let Some(response) = reply.await? {
-                self.observe_height(response.height);
-                let credit_height =
-                    response.statuses.iter().filter_map(|status| status.credit_height).max();
-                self.report_completion(credit_height.unwrap_or_default());
-            }
-        }
-        Ok(())
-    }
-
-    async fn submit_transfer(&self, signed: &SignedTransaction) -> Result<()> {
-        let min_height = self.choose_min_height(BARRIER_PROBABILITY);
-        let request = self.probe.describe_submission(&signed.transaction, min_height);
-        let (chain_id, batch) = (self.probe.spec.chain_id(), std::slice::from_ref(signed));
-        let reply = self.call_random_node("submit", request, |node| {
-            node.submit_batch(chain_id, batch, ReadQuery { min_height })
-        });
-        reply.await.map(drop)
     }
 }

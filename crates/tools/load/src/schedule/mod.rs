@@ -14,7 +14,7 @@ pub use workload::{Workload, WorkloadName};
 /// Maximum duration of a schedule: one week. It bounds the timeline of a report.
 pub const MAX_RUN_SECONDS: u64 = 7 * 24 * 3600;
 
-/// A transfer before it gets a nonce and a signature.
+/// A transfer before it gets a payment id and a signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScheduledTransfer {
     /// Time since the start of the run. Latency is measured from it.

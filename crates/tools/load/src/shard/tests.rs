@@ -1,6 +1,6 @@
 use basalt_api::{Disposition, ErrorCode, TransactionStatus};
 use basalt_files::DerivedKeys;
-use basalt_types::{Hash, Nonce, Outcome};
+use basalt_types::{Hash, Outcome, PaymentId};
 
 use super::*;
 use crate::{
@@ -19,7 +19,7 @@ fn submit_transfer() -> (PendingTransfers, SignedTransfer) {
     let mut pending = PendingTransfers::default();
     pending.insert_transfer(sign_transfer(
         scheduled,
-        Nonce(0),
+        PaymentId([0; 16]),
         EXPIRY_HEIGHT,
         &Hash([1; 32]),
         keys,
