@@ -93,3 +93,17 @@ random nonces of `--allow-repeat`. The Python example uses the same scheme with 
 Transfers with one debit chunk and destination share their heights. The client now proves one of them,
 and finds the others in the verified chunk. On the same network at a load average near 40, 4,096
 transfers took 24.4, 14.1 and 25.8 s before, alternating with 2.1, 2.2 and 2.1 s after.
+
+## Payment ids and one node pool
+
+Payment ids replaced the nonce allocation above: with 60 concurrent `basalt transfer` processes, the account
+reached 512 gaps, the random distance was omitted, and 866 successes were 772 payments. An id's absence has a
+Merkle proof, so chunks are scanned only for stored nonce attempts and for look-ups by transaction id.
+[payouts.md](payouts.md) describes the payouts.
+
+**A wrong key.** Without an account read, it shows only after signing, and that signature becomes valid if the
+account is rotated to the key before the expiry. An immediate rejection would be unproved, and the proof takes
+48 blocks. So a sender's first payment reads the account beside the head, but does not depend on the answer.
+
+**Failover.** The SDK asked one node at a time, so a paused node cost a 5 s timeout every 30 s. The audit had its own
+hedged requests and no memory of failures. One pool now has both. In virtual time, a paused node costs 0.5 s once.

@@ -6,7 +6,6 @@ Prints a Markdown table of medians. Run it with PYTHONPATH=clients/python/src, a
 
 import argparse
 import json
-import os
 import shutil
 import statistics
 import subprocess
@@ -220,7 +219,6 @@ def main() -> None:
     account_count, rate, seconds = SIZES[arguments.size]
     network = Network(arguments.binary.resolve(), seconds)
     with tempfile.TemporaryDirectory(prefix="basalt-timing-") as directory, chdir(directory):
-        os.environ["XDG_STATE_HOME"] = directory
         print("| Feature | Median, ms | Maximum, ms |\n|---|---|---|")
         time_genesis(network, account_count)
         Path("hosts.csv").write_text("host,region\n127.0.0.1,local\n")

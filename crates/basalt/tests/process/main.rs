@@ -9,6 +9,7 @@ mod forgery;
 mod harness;
 mod load;
 mod localnet;
+mod payouts;
 mod permissions;
 mod production;
 mod promises;

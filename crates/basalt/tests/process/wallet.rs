@@ -1,21 +1,33 @@
 //! The wallet subcommands against real nodes.
 
-use std::fs;
+use std::time::UNIX_EPOCH;
 
-use basalt_types::ShardId;
+use basalt_types::PaymentId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Network, NetworkOptions, Workspace};
 
-const NETWORK: &str = "--network net/network.json";
+pub const NETWORK: &str = "--network net/network.json";
 
-fn run_json(workspace: &Workspace, arguments: &str) -> Value {
+pub fn run_json(workspace: &Workspace, arguments: &str) -> Value {
     serde_json::from_str(&workspace.run_command(&format!("{arguments} {NETWORK} --json"))).unwrap()
 }
 
-fn assert_failure(workspace: &Workspace, arguments: &str, expected: &str) {
+pub fn assert_failure(workspace: &Workspace, arguments: &str, expected: &str) {
     workspace.assert_failure(&format!("{arguments} {NETWORK}"), expected);
+}
+
+pub fn assert_unknown(workspace: &Workspace, arguments: &str, expected: &str) {
+    let output =
+        workspace.create_command(&format!("{arguments} {NETWORK} --json")).output().unwrap();
+    let error = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"];
+    assert_eq!(
+        (output.status.code(), &error["disposition"]),
+        (Some(3), &json!("unknown")),
+        "{output:?}"
+    );
+    assert!(error["message"].as_str().unwrap().contains(expected), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -72,138 +84,33 @@ async fn equal_transfers_from_concurrent_processes_all_execute() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn payout_refuses_invalid_edited_and_copied_files() {
+async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid() {
     let network = Network::start(NetworkOptions::default()).await;
-    let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --currency USD");
-    for (row, expected) in [
-        ("BP95-2,1", "check digits"),
-        ("2,1.234", "thousands separator"),
-        ("999999,1", "line 3: account"),
-        ("2,10000000", "the unpaid rows total 10000001.00 USD"),
-    ] {
-        workspace.write_file("rows.csv", format!("to,amount\n1,1\n{row}\n"));
-        assert_failure(workspace, payout, expected);
-    }
-    workspace.write_file("rows.csv", "to,amount\n1,1\n1,1\n2,2.5\n");
-    assert_eq!(
-        run_json(workspace, &format!("{payout} --dry-run"))["totals"],
-        json!({"USD": "450"})
-    );
-    assert!(!workspace.resolve_path("rows.payout-journal").exists());
-    assert_eq!(run_json(workspace, payout)["credited"], 3);
-
-    workspace.write_file("rows.csv", "to,amount\n1,1\n1,1\n2,25\n");
-    assert_failure(workspace, payout, "an earlier run sent 2.50 USD to BP92-2");
-    workspace
-        .write_file("rows.csv", "\u{feff}Amount;To\r\n2,50;BP92-2\r\n7;3\r\n1,00;1\r\n1;1\r\n");
-    assert_eq!(run_json(workspace, payout)["credited"], 4);
-    fs::copy(workspace.resolve_path("rows.csv"), workspace.resolve_path("copy.csv")).unwrap();
-    assert_failure(workspace, "payout copy.csv --from 0 --currency USD", "--allow-repeat");
-    assert_eq!(network.ledger.get_balance_changes([1, 2, 3]).await, [200, 250, 700]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn payout_refuses_file_that_was_separated_from_its_journal() {
-    let network = Network::start(NetworkOptions::default()).await;
-    let workspace = &network.workspace;
-    fs::create_dir(workspace.resolve_path("moved")).unwrap();
-    for path in ["rows.csv", "moved/rows.csv"] {
-        workspace.write_file(path, "to,amount,currency\n1,1,USD\n");
-    }
-    let (payout, moved_payout) = ("payout rows.csv --from 0", "payout moved/rows.csv --from 0");
-    assert_eq!(run_json(workspace, payout)["credited"], 1);
-    assert_failure(workspace, moved_payout, "line 2 equals a payment in");
-    let continued_payout = format!("{moved_payout} --journal rows.payout-journal");
-    assert_eq!(run_json(workspace, &continued_payout)["credited"], 1);
-
-    // The journal accounts for the first debit, so an added equal row is not a repeat.
-    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n1,1,USD\n");
-    assert_eq!(run_json(workspace, payout)["credited"], 2);
-
-    fs::remove_file(workspace.resolve_path("rows.payout-journal")).unwrap();
-    assert_failure(workspace, payout, "equals a payment in");
-    // Another machine has neither the journal nor the registry.
-    fs::remove_dir_all(workspace.resolve_path("state")).unwrap();
-    assert_failure(workspace, moved_payout, "line 2 equals transfer");
-    assert_eq!(network.ledger.get_balance_changes([1]).await, [200]);
-    assert_eq!(run_json(workspace, &format!("{moved_payout} --allow-repeat"))["credited"], 1);
-    assert_eq!(network.ledger.get_balance_changes([1]).await, [300]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn killed_payout_pays_every_row_once() {
-    const ROW_COUNT: i64 = 40_000;
-    let mut network = Network::start(NetworkOptions::default()).await;
-    let rows: String =
-        (0..ROW_COUNT).map(|index| format!("{},0.01,USD\n", 1 + index % 4)).collect();
-    network.workspace.write_file("rows.csv", format!("to,amount,currency\n{rows}"));
-    let payout = "payout rows.csv --from 0";
-    let mut process = network.workspace.spawn_command("payout", &format!("{payout} {NETWORK}"));
-    process.wait_for_output("rows are final").await;
-    process.send_signal(Signal::STOP);
-    assert_failure(&network.workspace, payout, "another payout process");
-    process.send_signal(Signal::KILL);
-    assert!(!process.wait_for_exit().await.success());
-
-    network.kill_nodes([0]);
-    for _ in 0..2 {
-        assert_eq!(run_json(&network.workspace, payout)["credited"], ROW_COUNT);
-    }
-    assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn simultaneous_payouts_of_one_file_on_two_machines_pay_once() {
-    const ROW_COUNT: i64 = 20_000;
-    let network = Network::start(NetworkOptions::default()).await;
-    let workspace = &network.workspace;
-    let rows: String =
-        (0..ROW_COUNT).map(|index| format!("{},0.01,USD\n", 1 + index % 4)).collect();
-    let processes = ["first", "second"].map(|machine| {
-        fs::create_dir(workspace.resolve_path(machine)).unwrap();
-        workspace.write_file(&format!("{machine}/rows.csv"), format!("to,amount,currency\n{rows}"));
-        let mut command =
-            workspace.create_command(&format!("payout {machine}/rows.csv --from 0 {NETWORK}"));
-        command.env("XDG_STATE_HOME", workspace.resolve_path(machine));
-        std::thread::spawn(move || command.output().unwrap())
-    });
-    for output in processes.map(|process| process.join().unwrap()) {
-        let is_refused = String::from_utf8_lossy(&output.stderr).contains("equals transfer");
-        assert!(output.status.success() || is_refused, "{output:?}");
-    }
-    assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn payout_refuses_a_file_that_the_retained_history_cannot_check() {
-    let node_arguments = "--set protocol.snapshot_interval_blocks=2";
-    let mut network = Network::start(NetworkOptions { node_arguments, ..Default::default() }).await;
-    network.workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
-    let payout = "payout rows.csv --from 0";
-    assert_eq!(run_json(&network.workspace, payout)["credited"], 1);
-    fs::remove_file(network.workspace.resolve_path("rows.payout-journal")).unwrap();
-    fs::remove_dir_all(network.workspace.resolve_path("state")).unwrap();
-    network.ledger.wait_for_blocks(4).await;
-
-    // A replica that syncs from a snapshot has no earlier history.
-    for replica in network.ledger.spec.get_replicas(ShardId(0)).to_vec() {
-        assert_failure(&network.workspace, payout, "line 2 equals transfer");
-        let node_index = replica.as_index();
-        network.stop_node(node_index).await;
-        let home_path = network.workspace.resolve_path(&network.get_home(node_index));
-        fs::remove_dir_all(home_path.join("data")).unwrap();
-        network.start_nodes([node_index]).await;
-        network.ledger.wait_for_blocks(4).await;
-    }
-    assert_failure(&network.workspace, payout, "cannot show that these rows are unpaid");
+    let (workspace, now_ms) =
+        (&network.workspace, UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let [payment_id, unused_id] = [1, 2].map(|byte| PaymentId::new(now_ms, [byte; 10]));
+    let transfer = format!("transfer --from 0 --to 1 --payment-id {payment_id} --amount");
+    let mut killed = workspace.spawn_command("transfer", &format!("{transfer} 1 {NETWORK}"));
+    killed.wait_for_output("Submitting").await;
+    killed.send_signal(Signal::KILL);
+    let [first, repeat] = [0, 1].map(|_| run_json(workspace, &format!("{transfer} 1")));
+    assert_eq!((&repeat["id"], &repeat["is_repeat"]), (&first["id"], &json!(true)));
+    assert_failure(workspace, &format!("{transfer} 2"), "which has other terms");
+    let status = run_json(workspace, &format!("status --from 0 --payment-id {payment_id}"));
+    assert_eq!((&status["id"], &status["operation"]["amount"]), (&first["id"], &json!("100")));
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 
-    // An account that has never sent anything needs no history.
-    assert_eq!(run_json(&network.workspace, "payout rows.csv --from 2")["credited"], 1);
-    let height = network.ledger.wait_for_blocks(1).await;
-    network.workspace.write_file("new.csv", "to,amount,currency\n3,1,USD\n");
-    let new_payout = format!("payout new.csv --from 0 --unpaid-below-height {height}");
-    assert_eq!(run_json(&network.workspace, &new_payout)["credited"], 1);
+    let public_key = workspace.run_command("key generate new.key");
+    let opening =
+        format!("account open --public-key {public_key} --payment-id {payment_id} {NETWORK}");
+    assert_eq!(workspace.run_command(&opening), workspace.run_command(&opening));
+
+    let mut mistyped_id = first["id"].as_str().unwrap().to_owned();
+    mistyped_id.replace_range(40..41, if &mistyped_id[40..41] == "0" { "1" } else { "0" });
+    assert_failure(workspace, &format!("status {mistyped_id}"), "check the id");
+    for arguments in [&mistyped_id[..96], &format!("--from 0 --payment-id {unused_id}")] {
+        assert_unknown(workspace, &format!("status {arguments}"), "check the id");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -56,7 +56,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for entry_count in [4, 4096] {
         let entries = Vec::from_iter((0..entry_count).map(build_operation).map(BatchEntry::New));
         let execute_batch =
-            async || client.execute_batch(&sender, &entries, None, &mut DiscardingJournal).await;
+            async || client.execute_batch(&sender, &entries, &mut DiscardingJournal).await;
         measure_call(&format!("batch of {entry_count}"), 3, execute_batch).await?;
     }
     Ok(())

@@ -86,6 +86,11 @@ impl Client {
         self.verifier.get_height()
     }
 
+    /// Returns the chain's time: the timestamp of the latest verified head or block, or 0.
+    pub fn get_verified_timestamp_ms(&self) -> u64 {
+        self.verifier.get_timestamp_ms()
+    }
+
     /// Returns the proved state of `account`, or `None` if it is proved not to exist.
     pub async fn get_account(
         &self,
@@ -95,6 +100,15 @@ impl Client {
             self.fetch_account(node, account)
         })
         .await
+    }
+
+    /// Like [`Self::get_account`] in one round trip, but the state may miss the latest blocks.
+    pub async fn get_recent_account(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<AccountResponse>, ClientError> {
+        self.call_any(Some(self.spec.get_shard(account)), |node| self.fetch_account(node, account))
+            .await
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
@@ -196,7 +210,7 @@ impl Client {
         node: &NodeClient,
         account: AccountId,
     ) -> Result<Option<AccountResponse>, NodeError> {
-        let min_height = self.verifier.get_min_height();
+        let min_height = Some(self.verifier.get_min_height());
         let query = AccountQuery { min_height, height: None, proof: Some(true) };
         match node.get_account(account, query).await {
             Ok(response) => {

@@ -1,7 +1,9 @@
 //! Errors of [`crate::Client`], classified by what they imply for a payment.
 
-use basalt_api::Disposition;
-use basalt_types::{AccountId, DeclineReason, Height, PublicKey, TransactionId};
+use basalt_api::{Disposition, ErrorCode};
+use basalt_types::{
+    AccountId, DeclineReason, Height, Operation, PaymentId, PublicKey, TransactionId,
+};
 
 use crate::{Attempt, NodeError};
 
@@ -12,7 +14,8 @@ pub enum ClientError {
     /// The operation had no effect, and repeating it unchanged is expected to fail again.
     #[error("rejected: {0}")]
     Rejected(Rejection),
-    /// Every signed attempt is proved never to execute. Repeating the operation is safe.
+    /// Every signed attempt is proved never to execute. Repeating the operation is safe, under
+    /// the same payment id if the caller supplied one.
     #[error("not accepted: transaction {id} can never execute; last node response: {last_error}")]
     NotAccepted { id: TransactionId, last_error: Box<NodeError> },
     /// The transaction may have executed. Do not repeat the operation: pass `attempt` to
@@ -40,8 +43,12 @@ pub enum Rejection {
     UnknownSender { account: AccountId },
     #[error("the signing key has public key {public_key}, but account {account} has {expected}")]
     WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
-    #[error("account {account} has no unused nonce above its highest used one")]
-    NoncesExhausted { account: AccountId },
+    #[error("payment id {payment_id} conflicts with transaction {id}, which has other terms")]
+    PaymentConflict { payment_id: PaymentId, id: TransactionId, operation: Box<Operation> },
+    #[error("payment id {payment_id} is too old, and was never used; check the id")]
+    PaymentIdExpired { payment_id: PaymentId },
+    #[error("payment id {payment_id} has a creation time in the future; expected a UUIDv7 or ULID")]
+    PaymentIdTooEarly { payment_id: PaymentId },
     #[error("invalid operation: {0}")]
     InvalidOperation(String),
 }
@@ -53,6 +60,12 @@ impl From<Rejection> for ClientError {
 }
 
 impl ClientError {
+    /// Returns the most specific error code that a node gave for a failed read.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        let Self::Unavailable { last_error, .. } = self else { return None };
+        last_error.get_code()
+    }
+
     /// Classifies the error. Repeating the operation is safe unless this is `Unknown`.
     pub fn get_disposition(&self) -> Disposition {
         match self {

@@ -70,7 +70,7 @@ impl Client {
         let uses_barrier = requires_barrier && !has_passed_barrier.load(Ordering::SeqCst);
         let is_fresh = |time: Instant| called_at < time + self.options.max_staleness;
         if uses_barrier || !refreshed_at.as_ref().is_some_and(|time| time.is_some_and(is_fresh)) {
-            let min_height = (!uses_barrier).then(|| self.get_verified_height().max(Height(1)));
+            let min_height = (!uses_barrier).then(|| self.verifier.get_min_height());
             options.hedge_delay += if uses_barrier {
                 self.get_block_interval() * BARRIER_BLOCKS
             } else {

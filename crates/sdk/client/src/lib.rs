@@ -1,7 +1,7 @@
 //! SDK and light client of the Basalt ledger.
 //!
 //! [`Client`] trusts only the genesis. It fails over between nodes, verifies their answers, and
-//! signs a payment again only with a proof that the earlier signature can never execute.
+//! gives each payment an id, which the ledger executes at most once.
 //! [`NodeClient`] is the plain HTTP API of one node.
 //!
 //! ```no_run
@@ -29,10 +29,12 @@ mod deadline;
 mod error;
 mod events;
 mod head;
+mod lookup;
 mod node_client;
 mod node_error;
 mod node_pool;
-mod nonce_schedule;
+mod outcomes;
+mod receipt;
 mod sender;
 mod submission;
 mod tracker;
@@ -43,10 +45,10 @@ pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
 pub use error::{ClientError, Rejection};
 pub use events::StreamEvent;
+pub use lookup::PaymentStatus;
 pub use node_client::NodeClient;
 pub use node_error::{NodeError, NodeFailures};
 pub use node_pool::{CallOptions, Endpoint, NodePool};
-pub use nonce_schedule::{Deduplication, derive_nonce_residues};
-pub use sender::{Attempt, Sender, allows_random_nonce};
-pub use tracker::Receipt;
+pub use receipt::Receipt;
+pub use sender::{Attempt, Sender};
 pub use transport::{build_http_client, redact_url};

@@ -143,6 +143,10 @@ impl NodeFailures {
         self.causes.truncate(MAX_REPORTED_CAUSES);
     }
 
+    pub(crate) fn into_first_cause(mut self) -> (String, NodeError) {
+        self.causes.remove(0)
+    }
+
     /// Returns whether any of the errors may end by itself.
     pub fn is_temporary(&self) -> bool {
         self.is_temporary
@@ -159,8 +163,8 @@ impl Display for NodeFailures {
 }
 
 impl From<NodeFailures> for ClientError {
-    fn from(mut failures: NodeFailures) -> Self {
-        let (api_url, error) = failures.causes.remove(0);
+    fn from(failures: NodeFailures) -> Self {
+        let (api_url, error) = failures.into_first_cause();
         Self::Unavailable { api_url, last_error: error.into() }
     }
 }

@@ -1,39 +1,31 @@
-//! Nonce allocation.
-//!
-//! Tasks that share a [`Sender`] get consecutive nonces. Each `Sender` starts at a random distance
-//! above the account's highest used nonce, so that two processes rarely collide. A collision of
-//! different transactions costs a retry. Equal transactions would share an id and execute once,
-//! which the random distance and a random expiry height make improbable.
+//! Senders, and the preparation of their transactions with payment ids.
 
-use basalt_api::AccountResponse;
-use basalt_runtime::{MAX_NONCE_RANGES, NonceError, NonceSet};
-use basalt_types::{
-    AccountId, Hash, Height, Nonce, Operation, SecretKey, SignedTransaction, Transaction,
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::UNIX_EPOCH,
 };
+
+use basalt_api::{AccountResponse, TransactionState};
+use basalt_types::{AccountId, Height, Operation, PaymentId, ReplayKey, SecretKey, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::Mutex;
 
-use crate::{Client, ClientError, Rejection};
+use crate::{Client, ClientError, Rejection, client::HEDGE_DELAY, deadline::apply_deadline};
 
-const MAX_NONCE_DISTANCE: u64 = 1 << 24;
-/// A distance adds a range to the account's bounded list, so it is omitted from this length on.
-const MAX_RANGES_FOR_DISTANCE: usize = MAX_NONCE_RANGES / 2;
+/// A generated id's creation time is at most this far after the latest verified block.
+const MAX_CLOCK_LEAD_MS: u64 = 5000;
+/// A supplied id that is further in the future is a mistake, such as a random UUID.
+const MAX_SUPPLIED_LEAD_MS: u64 = 600_000;
 
-/// An account with its signing key. Share one instance between all tasks that send from it.
+/// An account with its signing key. Any number of tasks and processes may send from one account.
 #[derive(Debug)]
 pub struct Sender {
     account: AccountId,
     pub(crate) secret_key: SecretKey,
-    nonces: Mutex<NonceCounter>,
+    is_key_checked: AtomicBool,
 }
 
-#[derive(Debug, Default)]
-struct NonceCounter {
-    next: Option<u64>,
-    is_synchronized: bool,
-}
-
-/// A transaction whose outcome can be proved later. Persist it before submitting it.
+/// A transaction whose outcome can be proved later. Persist it before submitting it, unless its
+/// payment id is stored elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
     /// The fields to sign. Signing is deterministic, so every submission has the same bytes.
@@ -42,24 +34,10 @@ pub struct Attempt {
     pub created_after: Height,
 }
 
-impl Attempt {
-    /// Returns whether the sender's proved `account` shows the nonce unused after the expiry. This
-    /// needs no history, but the evidence disappears when the nonce floor passes the nonce.
-    pub(crate) fn has_expired_unused(&self, account: &AccountResponse) -> bool {
-        let Transaction { replay_key, expiry_height, .. } = self.transaction;
-        let Some(nonce) = replay_key.get_nonce() else { return false };
-        // At height 0 no gap counts as closed.
-        let is_unused = |nonces: &NonceSet| {
-            nonces.validate(nonce, Height(0), 0) != Err(NonceError::Used { nonce })
-        };
-        account.height >= expiry_height && get_proved_nonces(account).is_some_and(is_unused)
-    }
-}
-
 impl Sender {
-    /// Creates a sender. Its first transaction reads the account and checks the key.
+    /// Creates a sender.
     pub fn new(account: AccountId, secret_key: SecretKey) -> Self {
-        Self { account, secret_key, nonces: Mutex::default() }
+        Self { account, secret_key, is_key_checked: AtomicBool::new(false) }
     }
 
     /// The sending account.
@@ -67,45 +45,14 @@ impl Sender {
         self.account
     }
 
-    pub(crate) fn sign_attempt(&self, chain_id: &Hash, attempt: &Attempt) -> SignedTransaction {
-        attempt.transaction.clone().sign(chain_id, &self.secret_key)
-    }
-
-    /// Makes the next allocation read the account again.
-    pub(crate) async fn invalidate_nonces(&self) {
-        self.nonces.lock().await.is_synchronized = false;
-    }
-
-    /// Reserves `nonce_count` consecutive nonces and returns the first.
-    async fn allocate_nonces(&self, client: &Client, nonce_count: u64) -> Result<u64, ClientError> {
+    fn check_account(&self, state: Option<AccountResponse>) -> Result<AccountResponse, Rejection> {
         let account = self.account;
-        let mut nonces = self.nonces.lock().await;
-        let first = match nonces.next {
-            Some(next) if nonces.is_synchronized => next,
-            next => choose_first_nonce(&client.get_sender_account(self).await?, next),
-        };
-        let next = first.checked_add(nonce_count).ok_or(Rejection::NoncesExhausted { account })?;
-        *nonces = NonceCounter { next: Some(next), is_synchronized: true };
-        Ok(first)
-    }
-}
-
-pub(crate) fn get_proved_nonces(account: &AccountResponse) -> Option<&NonceSet> {
-    account.proof.as_ref().map(|proof| &proof.account.0.authority.nonces)
-}
-
-/// Returns whether a new [`Sender`] of `account` starts at a random nonce. Otherwise it takes the
-/// lowest free one, which a stale `account` could share with an equal, earlier transaction.
-pub fn allows_random_nonce(account: &AccountResponse) -> bool {
-    get_proved_nonces(account).map_or(0, NonceSet::range_count) < MAX_RANGES_FOR_DISTANCE
-}
-
-fn choose_first_nonce(account: &AccountResponse, local_next: Option<u64>) -> u64 {
-    let lowest_free = account.next_nonce.0;
-    match local_next {
-        Some(next) if next >= lowest_free => next,
-        _ if !allows_random_nonce(account) => lowest_free,
-        _ => lowest_free.saturating_add(rand::random_range(0..MAX_NONCE_DISTANCE)),
+        let state = state.ok_or(Rejection::UnknownSender { account })?;
+        let (public_key, expected) = (self.secret_key.get_public_key(), state.public_key);
+        if public_key != expected {
+            return Err(Rejection::WrongKey { account, public_key, expected });
+        }
+        Ok(state)
     }
 }
 
@@ -115,16 +62,10 @@ impl Client {
         &self,
         sender: &Sender,
     ) -> Result<AccountResponse, ClientError> {
-        let account = sender.account;
-        let state = self.get_account(account).await?.ok_or(Rejection::UnknownSender { account })?;
-        let (public_key, expected) = (sender.secret_key.get_public_key(), state.public_key);
-        if public_key != expected {
-            return Err(Rejection::WrongKey { account, public_key, expected }.into());
-        }
-        Ok(state)
+        Ok(sender.check_account(self.get_account(sender.account).await?)?)
     }
 
-    /// Assigns a nonce and an expiry height to each of `operations`, without submitting anything.
+    /// Gives each of `operations` a new payment id and an expiry height. It submits nothing.
     pub async fn prepare_attempts(
         &self,
         sender: &Sender,
@@ -132,23 +73,106 @@ impl Client {
     ) -> Result<Vec<Attempt>, ClientError> {
         let from = sender.account;
         operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
-        let created_after = self.get_head_height().await?;
-        let first_nonce = sender.allocate_nonces(self, operations.len() as u64).await?;
-        let expiry_height = self.choose_expiry_height(created_after);
-        let attempts =
-            operations.into_iter().zip(first_nonce..=u64::MAX).map(|(operation, nonce)| {
-                let transaction =
-                    Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation };
-                Attempt { transaction, created_after }
-            });
-        Ok(attempts.collect())
+        self.refresh_for_signing(sender).await?;
+        let build_attempt =
+            |operation| self.build_attempt(from, self.generate_payment_id(), operation);
+        Ok(operations.into_iter().map(build_attempt).collect())
     }
 
-    pub(crate) fn choose_expiry_height(&self, head_height: Height) -> Height {
+    /// Prepares an attempt with the caller's `payment_id`. Of all attempts with one sender and
+    /// id, from any process, at most one executes, and each returns that one's outcome.
+    pub async fn prepare_payment(
+        &self,
+        sender: &Sender,
+        payment_id: PaymentId,
+        operation: Operation,
+    ) -> Result<Attempt, ClientError> {
+        let from = sender.account;
+        self.validate_operation(from, &operation)?;
+        apply_deadline(self.options.read_timeout, async {
+            let rejection = match self.refresh_for_signing(sender).await {
+                Ok(()) => self.check_creation_time(payment_id).err(),
+                Err(ClientError::Rejected(rejection)) => Some(rejection),
+                Err(error) => return Err(error),
+            };
+            // A repeat gets its first outcome even after a key rotation or the end of its window.
+            if let Some(rejection) = rejection
+                && self.get_payment(from, payment_id).await.is_ok_and(|status| {
+                    matches!(
+                        status.get_state(),
+                        TransactionState::Pending | TransactionState::Expired
+                    )
+                })
+            {
+                return Err(rejection.into());
+            }
+            Ok(self.build_attempt(from, payment_id, operation))
+        })
+        .await
+    }
+
+    /// Reads a recent head, without a read barrier.
+    ///
+    /// A new sender's account is read at the same time, and is not required. It reveals a wrong key
+    /// before anything is signed; afterward, only the expiry proves that the signature has no effect.
+    pub(crate) async fn refresh_for_signing(&self, sender: &Sender) -> Result<(), ClientError> {
+        let is_key_suspect = async {
+            !sender.is_key_checked.load(Ordering::Relaxed)
+                && apply_deadline(HEDGE_DELAY, self.get_recent_account(sender.account))
+                    .await
+                    .is_ok_and(|state| sender.check_account(state).is_err())
+        };
+        apply_deadline(self.options.read_timeout, async {
+            let (height, is_key_suspect) = tokio::join!(self.get_recent_height(), is_key_suspect);
+            height?;
+            if is_key_suspect {
+                self.get_sender_account(sender).await?;
+            }
+            sender.is_key_checked.store(true, Ordering::Relaxed);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns a random id whose creation time is the local time, corrected by the chain's.
+    pub(crate) fn generate_payment_id(&self) -> PaymentId {
+        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let chain_ms = self.get_verified_timestamp_ms();
+        PaymentId::new(local_ms.clamp(chain_ms, chain_ms + MAX_CLOCK_LEAD_MS), rand::random())
+    }
+
+    /// Checks that `payment_id` can execute after the latest verified block.
+    pub(crate) fn check_creation_time(&self, payment_id: PaymentId) -> Result<(), Rejection> {
+        let (created_at_ms, chain_ms) =
+            (payment_id.get_created_ms(), self.get_verified_timestamp_ms());
+        if chain_ms > created_at_ms + self.spec.parameters().get_payment_id_window_ms() {
+            return Err(Rejection::PaymentIdExpired { payment_id });
+        }
+        // The chain's time lags during a halt, so the local clock must agree.
+        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        if created_at_ms > chain_ms.max(local_ms) + MAX_SUPPLIED_LEAD_MS {
+            return Err(Rejection::PaymentIdTooEarly { payment_id });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn build_attempt(
+        &self,
+        from: AccountId,
+        payment_id: PaymentId,
+        operation: Operation,
+    ) -> Attempt {
+        let created_after = self.get_verified_height();
         let max_lifetime =
             self.options.expiry_blocks.min(self.spec.parameters().max_expiry_blocks / 2);
+        // With random expiries, processes that race for one id can usually tell which of them won.
         let lifetime = max_lifetime - rand::random_range(0..=max_lifetime / 3);
-        head_height.saturating_add(lifetime.into())
+        let (replay_key, expiry_height) =
+            (ReplayKey::Payment(payment_id), created_after.saturating_add(lifetime.into()));
+        Attempt {
+            transaction: Transaction { from, replay_key, expiry_height, operation },
+            created_after,
+        }
     }
 
     /// Checks the rules that do not depend on the ledger's state.
@@ -157,14 +181,8 @@ impl Client {
         from: AccountId,
         operation: &Operation,
     ) -> Result<(), Rejection> {
-        let (nonce, expiry_height) = (Nonce(0), Height(0));
-        let transaction = Transaction {
-            from,
-            replay_key: nonce.into(),
-            expiry_height,
-            operation: operation.clone(),
-        };
-        basalt_runtime::validate_transaction(&self.spec, &transaction)
+        let attempt = self.build_attempt(from, self.generate_payment_id(), operation.clone());
+        basalt_runtime::validate_transaction(&self.spec, &attempt.transaction)
             .map_err(|error| Rejection::InvalidOperation(error.to_string()))
     }
 }

@@ -1,15 +1,17 @@
 //! Submission of one transaction and verification of its outcome.
 
 use basalt_api::{
-    Disposition, ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionQuery,
-    TransactionResponse, TransactionState, WaitStage,
+    ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionQuery, TransactionState,
+    WaitStage,
 };
-use basalt_types::{Height, Operation, TransactionId};
-use tokio::time::Instant;
+use basalt_types::{Operation, PaymentId, TransactionId};
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
-    client::build_call_options, deadline::apply_deadline, tracker::Tracker,
+    client::build_call_options,
+    deadline::apply_deadline,
+    outcomes::{OpenAttempts, get_payment_id},
 };
 
 /// Number of times that one call signs an operation.
@@ -20,36 +22,54 @@ pub(crate) const RESUBMISSION_BLOCKS: u32 = 4;
 impl Client {
     /// Executes `operation` at most once, and waits until it is final: for a transfer, credited.
     ///
-    /// Dropping the future loses the outcome. To survive that or a crash, persist the result of
-    /// [`Client::prepare_attempts`] and call [`Client::submit_attempt`].
+    /// Each call is a new payment, and dropping the future loses its outcome. To survive that or a
+    /// crash, use [`Client::execute_payment`].
     pub async fn execute_operation(
         &self,
         sender: &Sender,
         operation: Operation,
     ) -> Result<Receipt, ClientError> {
-        self.execute_with_callback(sender, operation, |_| {}).await
+        self.execute_with_callback(sender, None, operation, |_| {}).await
     }
 
-    /// Like [`Client::execute_operation`], but passes each attempt to `before_submit` first.
+    /// Like [`Client::execute_operation`], but a repeat with the same `payment_id`, from any
+    /// process, executes nothing and returns the first outcome.
+    pub async fn execute_payment(
+        &self,
+        sender: &Sender,
+        payment_id: PaymentId,
+        operation: Operation,
+    ) -> Result<Receipt, ClientError> {
+        self.execute_with_callback(sender, Some(payment_id), operation, |_| {}).await
+    }
+
+    /// Executes `operation` under `payment_id` or a new id, and passes each attempt to
+    /// `before_submit` first.
     pub async fn execute_with_callback(
         &self,
         sender: &Sender,
+        payment_id: Option<PaymentId>,
         operation: Operation,
         mut before_submit: impl FnMut(&Attempt),
     ) -> Result<Receipt, ClientError> {
-        let started_at = Instant::now();
-        let mut attempt_count = 0;
-        loop {
-            let attempt = self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0);
-            before_submit(&attempt);
-            attempt_count += 1;
-            match self.submit_attempt(sender, &attempt).await {
-                Err(ClientError::NotAccepted { .. })
-                    if attempt_count < MAX_ATTEMPT_COUNT
-                        && started_at.elapsed() < self.options.transaction_timeout => {}
-                result => return result,
+        apply_deadline(self.options.transaction_timeout, async {
+            let (mut attempt_count, mut usable_id) = (0, None);
+            loop {
+                let attempt = match payment_id.or(usable_id) {
+                    Some(id) => self.prepare_payment(sender, id, operation.clone()).await?,
+                    None => self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0),
+                };
+                before_submit(&attempt);
+                attempt_count += 1;
+                match self.submit_attempt(sender, &attempt).await {
+                    Err(ClientError::NotAccepted { .. }) if attempt_count < MAX_ATTEMPT_COUNT => {}
+                    result => return result,
+                }
+                usable_id =
+                    get_payment_id(&attempt).filter(|&id| self.check_creation_time(id).is_ok());
             }
-        }
+        })
+        .await
     }
 
     /// Submits `attempt` until its final outcome is proved. Calling it again is always safe.
@@ -59,156 +79,143 @@ impl Client {
         sender: &Sender,
         attempt: &Attempt,
     ) -> Result<Receipt, ClientError> {
-        let chain_id = *self.spec.chain_id();
-        let id = attempt.transaction.compute_id(&chain_id);
-        let signed = sender.sign_attempt(&chain_id, attempt);
-        let request = SubmitRequest {
-            chain_id,
-            transaction: TransactionJson::from_signed(&self.spec, &signed),
+        let (chain_id, transaction) = (*self.spec.chain_id(), &attempt.transaction);
+        let signed = transaction.clone().sign(&chain_id, &sender.secret_key);
+        let submission = Submission {
+            client: self,
+            sender,
+            attempt,
+            id: transaction.compute_id(&chain_id),
+            request: SubmitRequest {
+                chain_id,
+                transaction: TransactionJson::from_signed(&self.spec, &signed),
+            },
+            open: OpenAttempts::new(self, transaction.from, &[(0, attempt.clone())])?.into(),
         };
-        let mut tracker = Tracker::new(id.from, attempt.created_after);
-        tracker.add_transaction(id, attempt.transaction.replay_key.get_nonce());
-        let tracker = &tokio::sync::Mutex::new(tracker);
-        let (timeout, request) = (self.options.transaction_timeout, &request);
-        let hedge_delay = self.get_block_interval() * RESUBMISSION_BLOCKS;
-        let options = build_call_options(Some(self.spec.get_shard(id.from)), timeout, hedge_delay);
-        let submit = |node| async move {
-            let error = match self.submit_to_node(node, request, id, attempt.created_after).await {
-                Ok(receipt) => return Ok(reject_if_declined(receipt)),
-                Err(error) => error,
-            };
-            let may_be_final = error.get_disposition() == Disposition::Rejected
-                || self.get_recent_height().await.is_ok_and(|height| height >= id.expiry_height);
-            if may_be_final
-                && let Some(receipt) =
-                    self.find_final_receipt(&mut *tracker.lock().await, attempt).await
-            {
-                if receipt.status.state.is_executed() {
-                    return Ok(reject_if_declined(receipt));
-                }
-                sender.invalidate_nonces().await;
-                return Ok(Err(ClientError::NotAccepted { id, last_error: error.into() }));
+        apply_deadline(self.options.transaction_timeout, submission.submit_until_final()).await
+    }
+}
+
+struct Submission<'a> {
+    client: &'a Client,
+    sender: &'a Sender,
+    attempt: &'a Attempt,
+    id: TransactionId,
+    request: SubmitRequest,
+    open: Mutex<OpenAttempts>,
+}
+
+impl Submission<'_> {
+    async fn submit_until_final(&self) -> Result<Receipt, ClientError> {
+        let (client, interval) = (self.client, self.client.get_block_interval());
+        let (shard, timeout) =
+            (client.spec.get_shard(self.id.from), client.options.transaction_timeout);
+        let options = build_call_options(Some(shard), timeout, interval * RESUBMISSION_BLOCKS);
+        let request = |node| async move {
+            match self.submit_to_node(node).await {
+                Ok(receipt) => Ok(check_receipt(receipt)),
+                Err(error) => self.find_outcome(&error).await.ok_or(error),
             }
-            Err(error)
         };
         loop {
-            let failures = match apply_deadline(
-                options.deadline - Instant::now(),
-                self.pool.call_any(options, submit),
-            )
-            .await
-            {
+            let (_, error) = match client.pool.call_any(options, request).await {
                 Ok(result) => return result,
-                Err(failures) => failures,
+                Err(failures) => failures.into_first_cause(),
             };
             // A refusal is no proof, so the outcome remains open until the expiry.
-            let retry_time = Instant::now() + self.get_block_interval();
-            if let ClientError::Unavailable { last_error, .. } = failures.into()
-                && (retry_time >= options.deadline || last_error.get_code().is_none())
-            {
-                return Err(ClientError::Unknown {
-                    id,
-                    attempt: attempt.clone().into(),
-                    last_error,
-                });
+            let retry_time = Instant::now() + interval;
+            if retry_time >= options.deadline || error.get_code().is_none() {
+                return Err(self.build_unknown(error));
             }
             tokio::time::sleep_until(retry_time).await;
         }
     }
 
-    /// Returns the status of any transaction. Every state except `Pending` is proved. `Pending`
-    /// and `Debited` are lower bounds: the node may have withheld later progress.
-    pub async fn get_transaction(
-        &self,
-        id: TransactionId,
-    ) -> Result<TransactionResponse, ClientError> {
-        let height = self.get_head_height().await?;
-        let query =
-            TransactionQuery { min_height: Some(height), proof: Some(true), ..Default::default() };
-        let request = |node| async move {
-            let response = NodeClient::get_transaction(node, &id, query).await?;
-            if !response.status.state.is_executed() {
-                return Ok(None);
-            }
-            self.verifier.verify_transaction(&response, &id)?;
-            Ok(Some(TransactionResponse { height: Some(self.get_verified_height()), ..response }))
-        };
-        if let Some(response) = self.call_any(Some(self.spec.get_shard(id.from)), request).await? {
-            return Ok(response);
-        }
-        let mut status = TransactionState::Pending.into();
-        if id.expiry_height <= height {
-            let window_blocks = u64::from(self.spec.parameters().max_expiry_blocks) + 1;
-            let mut tracker = Tracker::new(id.from, id.expiry_height.saturating_sub(window_blocks));
-            tracker.add_transaction(id, None);
-            tracker.advance_to(self, height).await?;
-            status = tracker.take_receipts().pop().map_or(status, |receipt| receipt.status);
-        }
-        Ok(TransactionResponse {
-            id,
-            payment_id: None,
-            height: Some(height),
-            status,
-            operation: None,
-            proof: None,
-        })
-    }
-
     /// Returns the proved final receipt of an executed transaction. Any other answer is an error.
-    async fn submit_to_node(
-        &self,
-        node: &NodeClient,
-        request: &SubmitRequest,
-        id: TransactionId,
-        created_after: Height,
-    ) -> Result<Receipt, NodeError> {
-        let timeout_ms = RESUBMISSION_BLOCKS * self.spec.parameters().block_interval_ms;
+    async fn submit_to_node(&self, node: &NodeClient) -> Result<Receipt, NodeError> {
+        let Self { client, attempt, id, .. } = *self;
+        let timeout_ms = RESUBMISSION_BLOCKS * client.spec.parameters().block_interval_ms;
         let query = TransactionQuery {
-            min_height: Some(self.get_verified_height().max(created_after)),
+            min_height: Some(client.verifier.get_min_height().max(attempt.created_after)),
             wait: Some(WaitStage::Credit),
             timeout_ms: Some(timeout_ms),
             proof: Some(true),
         };
-        let response = node.submit_transaction(request, query).await?;
-        let status = response.status;
+        let response = node.submit_transaction(&self.request, query).await?;
+        let state = response.status.state;
         let build_error = |code, detail| Err(NodeError::Problem(Problem::new(code, detail)));
-        if status.state == TransactionState::Expired {
+        if state == TransactionState::Expired {
             return build_error(ErrorCode::Expired, "the transaction expired");
         }
-        if !status.state.is_final() {
-            let cause = format!("the state is {:?} after {timeout_ms} ms", status.state);
-            return Err(NodeError::Transport(cause));
+        if !state.is_final() {
+            return Err(NodeError::Transport(format!(
+                "the state is {state:?} after {timeout_ms} ms"
+            )));
         }
-        self.verifier.verify_transaction(&response, &id)?;
-        if status.debit_height <= Some(created_after) {
-            return build_error(ErrorCode::NonceUsed, "an equal transaction executed earlier");
+        let receipt = client.verifier.verify_transaction(&response, &response.id)?;
+        if (receipt.id.from, receipt.payment_id) != (id.from, get_payment_id(attempt)) {
+            return Err(NodeError::from_invalid_response("the proof is that of another payment"));
         }
-        Ok(Receipt { id, status })
+        match receipt.relate_to_attempt(attempt, id) {
+            Receipt { is_repeat: true, payment_id: None, .. } => {
+                build_error(ErrorCode::NonceUsed, "the proof is that of an earlier transaction")
+            }
+            receipt => Ok(receipt),
+        }
     }
 
-    /// Looks for the final outcome of `attempt` in the verified history or state.
-    async fn find_final_receipt(
-        &self,
-        tracker: &mut Tracker,
-        attempt: &Attempt,
-    ) -> Option<Receipt> {
-        let height = self.get_head_height().await.ok()?;
-        if tracker.advance_to(self, height).await.is_ok() {
-            return tracker.take_receipts().pop().filter(|receipt| receipt.status.state.is_final());
+    /// Returns the proved result of the attempt, if it has one after a node's `error`.
+    async fn find_outcome(&self, error: &NodeError) -> Option<Result<Receipt, ClientError>> {
+        let Self { client, id, .. } = *self;
+        if client.get_recent_height().await.ok()? < id.expiry_height && error.is_temporary() {
+            return None;
         }
-        let account = self.get_account(attempt.transaction.from).await.ok()??;
-        let id = attempt.transaction.compute_id(self.spec.chain_id());
-        attempt
-            .has_expired_unused(&account)
-            .then(|| Receipt::from_state(id, TransactionState::Expired))
+        let mut open = self.open.lock().await;
+        let mut receipts = open.poll_receipts(client).await.ok()?;
+        let mut expiry_error = ClientError::NotAccepted { id, last_error: error.clone().into() };
+        if receipts.is_empty()
+            && matches!(
+                error.get_code(),
+                Some(ErrorCode::InvalidSignature | ErrorCode::UnknownSender)
+            )
+            && let Err(rejection @ ClientError::Rejected(_)) =
+                client.get_sender_account(self.sender).await
+        {
+            // The signature becomes valid if the account gets this key before the expiry.
+            client.wait_for_height(id.expiry_height).await.ok()?;
+            (receipts, expiry_error) = (open.poll_receipts(client).await.ok()?, rejection);
+        }
+        let (_, receipt) = receipts.pop()?;
+        match receipt.status.state {
+            TransactionState::Debited => None,
+            TransactionState::Expired => Some(Err(expiry_error)),
+            TransactionState::Unknown => Some(Err(self.build_unknown(error.clone()))),
+            _ => Some(check_receipt(receipt)),
+        }
+    }
+
+    fn build_unknown(&self, last_error: NodeError) -> ClientError {
+        ClientError::Unknown {
+            id: self.id,
+            attempt: self.attempt.clone().into(),
+            last_error: last_error.into(),
+        }
     }
 }
 
-fn reject_if_declined(receipt: Receipt) -> Result<Receipt, ClientError> {
-    match receipt.status.decline_reason.zip(receipt.status.debit_height) {
-        Some((reason, height)) => {
-            Err(Rejection::Declined { id: receipt.id, height, reason }.into())
+/// Converts the receipt of a decline or a conflict into an error.
+fn check_receipt(receipt: Receipt) -> Result<Receipt, ClientError> {
+    let Receipt { id, status, .. } = receipt;
+    if let (TransactionState::Refused, Some(payment_id)) = (status.state, receipt.payment_id) {
+        return Err(Rejection::PaymentConflict {
+            payment_id,
+            id,
+            operation: receipt.operation.into(),
         }
+        .into());
+    }
+    match status.decline_reason.zip(status.debit_height) {
+        Some((reason, height)) => Err(Rejection::Declined { id, height, reason }.into()),
         None => Ok(receipt),
     }
 }

@@ -1,6 +1,6 @@
 //! Derives the outcomes of one sender's transactions from consecutive verified blocks.
 //!
-//! A node can prove that a transaction executed, but not that it did not. That conclusion needs
+//! Without a payment id, no short proof shows that a transaction did not execute. That needs
 //! every chunk of the sender's shard from the transaction's creation, through its expiry or
 //! through the chunk in which another transaction used its nonce.
 
@@ -8,35 +8,19 @@ use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, Height, Nonce, Operation, Outcome, ShardId,
-    TransactionId,
+    AccountId, BatchId, Block, ChainSpec, Chunk, Height, Nonce, Operation, Outcome, ReplayKey,
+    ShardId, TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
 
-use crate::{Attempt, Client, ClientError, nonce_schedule::NonceSchedule};
+use crate::{Client, ClientError};
 
 /// Number of heights that are downloaded concurrently.
 const PREFETCH_BLOCK_COUNT: usize = 4;
 
-/// The verified status of a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Receipt {
-    /// The transaction.
-    pub id: TransactionId,
-    /// Its status. `Expired` also describes a transaction whose nonce another one has used.
-    #[serde(flatten)]
-    pub status: TransactionStatus,
-}
-
-impl Receipt {
-    pub(crate) fn from_state(id: TransactionId, state: TransactionState) -> Self {
-        Self { id, status: state.into() }
-    }
-}
-
-pub(crate) fn find_destination(spec: &ChainSpec, operation: &Operation) -> Option<ShardId> {
-    operation.get_credit().map(|credit| spec.get_shard(credit.account))
+fn find_destination(spec: &ChainSpec, operation: &Operation) -> Option<ShardId> {
+    let Operation::Transfer { to, .. } = operation else { return None };
+    Some(spec.get_shard(*to))
 }
 
 pub(crate) struct Tracker {
@@ -47,40 +31,14 @@ pub(crate) struct Tracker {
     pending: BTreeMap<TransactionId, Option<Nonce>>,
     pending_by_nonce: HashMap<Nonce, TransactionId>,
     uncredited: BTreeMap<BatchId, Vec<TransactionId>>,
-    receipts: Vec<Receipt>,
-    pub schedule: Option<NonceSchedule>,
-    /// Entries of `schedule` that another process executed. Their receipts are reported too.
-    pub foreign_attempts: Vec<(usize, Attempt)>,
-    /// A foreign transaction that applied an operation of `schedule` without using its nonce.
-    pub unscheduled_repeat: Option<TransactionId>,
+    statuses: Vec<(TransactionId, TransactionStatus)>,
 }
 
 impl Tracker {
     /// Creates a tracker of transactions that cannot have executed at or below `height`.
     pub fn new(sender: AccountId, height: Height) -> Self {
-        let (pending, pending_by_nonce, uncredited, receipts) = Default::default();
-        let (schedule, foreign_attempts) = Default::default();
-        Self {
-            sender,
-            height,
-            pending,
-            pending_by_nonce,
-            uncredited,
-            receipts,
-            schedule,
-            foreign_attempts,
-            unscheduled_repeat: None,
-        }
-    }
-
-    /// Makes the tracker apply every block above the height of `schedule` to it.
-    pub fn with_schedule(self, schedule: Option<NonceSchedule>) -> Self {
-        let height = schedule.iter().map(|schedule| schedule.height).fold(self.height, Height::min);
-        Self { height, schedule, ..self }
-    }
-
-    pub fn height(&self) -> Height {
-        self.height
+        let (pending, pending_by_nonce, uncredited, statuses) = Default::default();
+        Self { sender, height, pending, pending_by_nonce, uncredited, statuses }
     }
 
     /// Adds a transaction that has not executed through the tracker's height. With its `nonce`, a
@@ -91,13 +49,13 @@ impl Tracker {
     }
 
     /// Returns whether every transaction has reached a final state.
-    pub fn is_idle(&self) -> bool {
+    fn is_idle(&self) -> bool {
         self.pending.is_empty() && self.uncredited.is_empty()
     }
 
     /// Returns the status changes since the last call, oldest first.
-    pub fn take_receipts(&mut self) -> Vec<Receipt> {
-        std::mem::take(&mut self.receipts)
+    pub fn take_statuses(&mut self) -> Vec<(TransactionId, TransactionStatus)> {
+        std::mem::take(&mut self.statuses)
     }
 
     /// Applies the blocks through the finalized height `target`. An error keeps the progress made.
@@ -115,7 +73,7 @@ impl Tracker {
                 Ok::<_, ClientError>((block, chunk))
             })
             .buffered(PREFETCH_BLOCK_COUNT);
-        while (self.schedule.is_some() || !self.is_idle())
+        while !self.is_idle()
             && let Some((block, chunk)) = blocks.try_next().await?
         {
             if let Some(chunk) = chunk {
@@ -135,26 +93,13 @@ impl Tracker {
                 continue;
             }
             let id = transaction.compute_id(spec.chain_id());
-            let entry_index = (self.schedule.as_mut())
-                .and_then(|schedule| schedule.record_transaction(transaction, outcome, height));
             if !self.remove_pending(&id) {
-                if let Some(nonce) = transaction.replay_key.get_nonce()
+                if let ReplayKey::Nonce(nonce) = transaction.replay_key
                     && let Some(&conflicting_id) = self.pending_by_nonce.get(&nonce)
                 {
                     self.expire_transaction(conflicting_id);
                 }
-                let Some(entry_index) = entry_index else {
-                    if let Some(schedule) = &self.schedule
-                        && schedule.height < height
-                        && !matches!(outcome, Outcome::Declined(_))
-                        && schedule.contains_operation(&transaction.operation)
-                    {
-                        self.unscheduled_repeat = Some(id);
-                    }
-                    continue;
-                };
-                let (transaction, created_after) = (transaction.clone(), height.saturating_sub(1));
-                self.foreign_attempts.push((entry_index, Attempt { transaction, created_after }));
+                continue;
             }
             let destination = find_destination(spec, &transaction.operation);
             let credit_height = (destination == Some(source)).then_some(height);
@@ -170,7 +115,7 @@ impl Tracker {
                     .or_default()
                     .push(id);
             }
-            self.receipts.push(Receipt { id, status });
+            self.statuses.push((id, status));
         }
     }
 
@@ -183,27 +128,17 @@ impl Tracker {
         for (batch, ids) in self.uncredited.extract_if(.., is_credited) {
             let status =
                 TransactionStatus::from_outcome(Outcome::Applied, true, batch.height, Some(height));
-            self.receipts.extend(ids.into_iter().map(|id| Receipt { id, status }));
+            self.statuses.extend(ids.into_iter().map(|id| (id, status)));
         }
         while let Some(&id) = self.pending.keys().next().filter(|id| id.expiry_height <= height) {
             self.expire_transaction(id);
-        }
-        if let Some(schedule) = self.schedule.as_mut().filter(|schedule| schedule.height <= height)
-        {
-            schedule.height = height;
-            // A scheduled nonce may be in an old gap, which closes before the transaction expires.
-            let unusable =
-                self.pending_by_nonce.iter().filter(|(nonce, _)| schedule.is_unusable(**nonce));
-            for id in Vec::from_iter(unusable.map(|(_, &id)| id)) {
-                self.expire_transaction(id);
-            }
         }
         self.height = height;
     }
 
     fn expire_transaction(&mut self, id: TransactionId) {
         self.remove_pending(&id);
-        self.receipts.push(Receipt::from_state(id, TransactionState::Expired));
+        self.statuses.push((id, TransactionState::Expired.into()));
     }
 
     fn remove_pending(&mut self, id: &TransactionId) -> bool {

@@ -6,11 +6,12 @@ use std::sync::{
 };
 
 use basalt_api::{
-    AccountResponse, HeadResponse, Problem, ProofError, ProofVerifier, TransactionResponse,
+    AccountResponse, HeadResponse, PaymentKey, PaymentStatusResponse, Problem, ProofError,
+    ProofVerifier, TransactionResponse, TransactionState,
 };
 use basalt_types::{AccountId, Block, ChainSpec, FinalizedBlock, Height, TransactionId};
 
-use crate::NodeError;
+use crate::{NodeError, PaymentStatus, Receipt};
 
 impl From<ProofError> for NodeError {
     fn from(error: ProofError) -> Self {
@@ -21,26 +22,34 @@ impl From<ProofError> for NodeError {
 /// A [`ProofVerifier`] that raises its height with each valid response.
 pub(crate) struct Verifier {
     proofs: ProofVerifier,
+    spec: Arc<ChainSpec>,
     height: AtomicU64,
+    timestamp_ms: AtomicU64,
 }
 
 impl Verifier {
     pub fn new(spec: Arc<ChainSpec>) -> Self {
-        Self { proofs: ProofVerifier::new(spec), height: AtomicU64::new(0) }
+        let (height, timestamp_ms) = Default::default();
+        Self { proofs: ProofVerifier::new(spec.clone()), spec, height, timestamp_ms }
     }
 
     pub fn get_height(&self) -> Height {
         Height(self.height.load(Ordering::SeqCst))
     }
 
-    /// Returns the `min_height` of a read. The first read has none, so it uses a read barrier.
-    pub fn get_min_height(&self) -> Option<Height> {
-        Some(self.get_height()).filter(|height| height.0 > 0)
+    pub fn get_timestamp_ms(&self) -> u64 {
+        self.timestamp_ms.load(Ordering::SeqCst)
+    }
+
+    /// Returns the `min_height` of a request without a read barrier.
+    pub fn get_min_height(&self) -> Height {
+        self.get_height().max(Height(1))
     }
 
     pub fn verify_head(&self, response: &HeadResponse) -> Result<(), NodeError> {
         self.proofs.verify_head(response)?;
         self.raise_height(Some(response.height));
+        self.timestamp_ms.fetch_max(response.timestamp_ms, Ordering::SeqCst);
         Ok(())
     }
 
@@ -55,6 +64,7 @@ impl Verifier {
         }
         self.proofs.verify_header(&block.header, &commit)?;
         self.raise_height(Some(height));
+        self.timestamp_ms.fetch_max(block.header.timestamp_ms, Ordering::SeqCst);
         Ok(block)
     }
 
@@ -82,11 +92,46 @@ impl Verifier {
         &self,
         response: &TransactionResponse,
         id: &TransactionId,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Receipt, NodeError> {
         self.proofs.verify_transaction(id, response)?;
         // The proof does not cover `response.height`.
         self.raise_height(response.status.debit_height.max(response.status.credit_height));
-        Ok(())
+        let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
+        Ok(Receipt::new(*id, &proof.transaction.0, response.status))
+    }
+
+    pub fn verify_payments(
+        &self,
+        keys: &[PaymentKey],
+        response: PaymentStatusResponse,
+    ) -> Result<Vec<PaymentStatus>, NodeError> {
+        self.proofs.verify_payments(keys, &response)?;
+        let convert_status = |(key, payment): (&PaymentKey, basalt_api::PaymentStatus)| {
+            let (status, height) = (payment.status, response.height);
+            Ok(match (payment.id.zip(payment.operation), status.state) {
+                (Some((id, operation)), _) => {
+                    let operation = operation
+                        .to_operation(&self.spec)
+                        .map_err(NodeError::from_invalid_response)?;
+                    self.raise_height(status.debit_height.max(status.credit_height));
+                    let payment_id = Some(key.payment_id);
+                    PaymentStatus::Executed(Receipt {
+                        id,
+                        payment_id,
+                        status,
+                        operation,
+                        is_repeat: false,
+                    })
+                }
+                (None, TransactionState::Pending) => {
+                    self.raise_height(Some(height));
+                    PaymentStatus::Pending { height }
+                }
+                (None, TransactionState::Expired) => PaymentStatus::Expired,
+                (None, _) => PaymentStatus::Unknown,
+            })
+        };
+        keys.iter().zip(response.payments).map(convert_status).collect()
     }
 
     fn raise_height(&self, height: Option<Height>) {

@@ -10,6 +10,7 @@ use clap::{Args, Subcommand};
 
 use crate::{
     output::Output,
+    payment_id::PaymentIdText,
     wallet::{NetworkArguments, Wallet},
 };
 
@@ -38,6 +39,9 @@ struct OpenArguments {
     /// The registrar's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
+    #[arg(long, value_name = "ID")]
+    payment_id: Option<PaymentIdText>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -53,6 +57,9 @@ struct RotateKeyArguments {
     // A file rather than a public key: a mistyped public key would lock the account for ever.
     #[arg(long, value_name = "FILE")]
     new_key: PathBuf,
+    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
+    #[arg(long, value_name = "ID")]
+    payment_id: Option<PaymentIdText>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -80,10 +87,11 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
     ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
     let registrar_account = wallet.spec().get_registrar_account(shard);
     let registrar = wallet.load_sender(registrar_account, arguments.key.as_deref())?;
-    let receipt =
-        wallet.execute_operation(&registrar, Operation::OpenAccount { public_key }).await?;
+    let receipt = wallet
+        .execute_operation(&registrar, arguments.payment_id, Operation::OpenAccount { public_key })
+        .await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
-    Ok(Output::new(account.to_string(), &receipt))
+    Ok(wallet.build_receipt_output(account.to_string(), &receipt))
 }
 
 async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
@@ -91,8 +99,13 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let public_key = KeySeed::read_file(&arguments.new_key)?.to_secret_key().get_public_key();
     let sender = wallet.load_sender(account, arguments.key.as_deref())?;
-    let receipt = wallet.execute_operation(&sender, Operation::RotateKey { public_key }).await?;
-    Ok(Output::new(format!("Account {account} now has public key {public_key}"), &receipt))
+    let receipt = wallet
+        .execute_operation(&sender, arguments.payment_id, Operation::RotateKey { public_key })
+        .await?;
+    Ok(wallet.build_receipt_output(
+        format!("Account {account} now has public key {public_key}"),
+        &receipt,
+    ))
 }
 
 pub async fn show_balance(arguments: BalanceArguments) -> anyhow::Result<Output> {

@@ -3,6 +3,7 @@
 mod account;
 mod key;
 mod output;
+mod payment_id;
 mod payout;
 mod statement;
 mod status;
@@ -26,7 +27,7 @@ pub enum WalletCommand {
     Balance(WithFormat<account::BalanceArguments>),
     /// List the debits and credits of an account
     Statement(WithFormat<statement::StatementArguments>),
-    /// Show the status of a transaction or of the network
+    /// Show the status of a payment, a transaction or the network
     Status(WithFormat<status::StatusArguments>),
     /// Pay every row of a CSV file once, however often the command is run
     Payout(WithFormat<payout::PayoutArguments>),

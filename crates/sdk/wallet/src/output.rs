@@ -10,6 +10,13 @@ use basalt_client::{ClientError, Rejection};
 use serde::Serialize;
 use serde_json::json;
 
+use crate::payment_id::PaymentIdText;
+
+/// The context of a look-up's error, after which the payment may have executed.
+#[derive(Debug, thiserror::Error)]
+#[error("the outcome is unknown")]
+pub struct UnknownOutcome;
+
 /// The exit status of a wallet command. Status 2 is a usage error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExitStatus {
@@ -37,12 +44,25 @@ impl Output {
 
     fn from_error(error: &anyhow::Error) -> Self {
         let client_error = error.downcast_ref::<ClientError>();
-        let disposition = client_error.map_or(Disposition::Rejected, ClientError::get_disposition);
+        let disposition = match client_error {
+            _ if error.is::<UnknownOutcome>() => Disposition::Unknown,
+            Some(error) => error.get_disposition(),
+            None => Disposition::Rejected,
+        };
+        let payment_id = match client_error {
+            Some(ClientError::Unknown { attempt, .. }) => {
+                attempt.transaction.replay_key.get_payment_id()
+            }
+            _ => None,
+        };
         let (id, decline_reason) = match client_error {
             Some(ClientError::Rejected(Rejection::Declined { id, reason, .. })) => {
                 (Some(id), Some(reason))
             }
-            Some(ClientError::Unknown { id, .. }) => (Some(id), None),
+            Some(
+                ClientError::Unknown { id, .. }
+                | ClientError::Rejected(Rejection::PaymentConflict { id, .. }),
+            ) => (Some(id), None),
             _ => (None, None),
         };
         let message = format!("{error:#}");
@@ -50,15 +70,15 @@ impl Output {
             "disposition": disposition,
             "message": message,
             "id": id,
+            "payment_id": payment_id,
             "decline_reason": decline_reason,
         }});
         let mut output = Self::new(format!("error: {message}"), &value);
         if disposition != Disposition::Unknown {
             return output.with_exit_status(ExitStatus::Failure);
         }
-        if let Some(id) = id {
-            output.text +=
-                &format!("\nSend it again only if this says expired: basalt status {id}");
+        if let Some(id) = payment_id.map(PaymentIdText::from) {
+            output.text += &format!("\nRepeat the command only with --payment-id {id}");
         }
         output.with_exit_status(ExitStatus::OutcomeUnknown)
     }

@@ -17,7 +17,7 @@ use crate::{
 pub struct StatementArguments {
     /// The account id
     account: String,
-    /// The lowest height to list [default: the start of the retained history]
+    /// The lowest height to list [default: the whole history]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
     /// List only the newest entries

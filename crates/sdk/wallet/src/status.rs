@@ -1,33 +1,53 @@
 //! `basalt status`.
 
-use basalt_api::{OperationJson, TransactionResponse, TransactionState};
-use basalt_client::Receipt;
-use basalt_types::TransactionId;
+use anyhow::{Context, bail, ensure};
+use basalt_api::{
+    OperationJson, TransactionIdText, TransactionResponse, TransactionState, TransactionStatus,
+};
+use basalt_client::PaymentStatus;
+use basalt_types::{AccountId, TransactionId};
 use clap::Args;
 use serde_json::json;
 
 use crate::{
-    output::{Output, escape_controls, format_table, format_variant},
+    output::{Output, UnknownOutcome, escape_controls, format_table, format_variant},
+    payment_id::PaymentIdText,
     wallet::{NetworkArguments, Wallet},
 };
 
+const NOT_RETAINED: &str = "no node retains that history; name an archive with --node";
+/// A mistyped id has never executed either, so it must not be reported as expired.
+const UNCHECKED_ID: &str =
+    "nothing has executed under this id, which has no check digits; check the id";
+
 #[derive(Debug, Args)]
 pub struct StatusArguments {
-    /// The transaction id; without it, the status of the network
-    id: Option<TransactionId>,
+    /// The transaction id; without any id, the status of the network
+    #[arg(conflicts_with = "payment_id")]
+    id: Option<TransactionIdText>,
+    /// The payment id
+    #[arg(long, value_name = "ID", requires = "from")]
+    payment_id: Option<PaymentIdText>,
+    /// The sender of the payment
+    #[arg(long, value_name = "ACCOUNT", requires = "payment_id")]
+    from: Option<String>,
     #[command(flatten)]
     network: NetworkArguments,
 }
 
 pub async fn show_status(arguments: StatusArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
-    match arguments.id {
-        Some(id) => show_transaction(&wallet, id).await,
-        None => show_network(&wallet).await,
+    match (arguments.id, arguments.from.zip(arguments.payment_id)) {
+        (Some(id), _) => show_transaction(&wallet, id).await.context(UnknownOutcome),
+        (None, Some((from, payment_id))) => {
+            let from = wallet.parse_account_argument("--from", &from)?;
+            show_payment(&wallet, from, payment_id).await.context(UnknownOutcome)
+        }
+        (None, None) => show_network(&wallet).await,
     }
 }
 
-pub fn describe_status(Receipt { id, status }: &Receipt) -> String {
+pub fn describe_status(id: TransactionId, status: &TransactionStatus) -> String {
     let height = status.debit_height.unwrap_or_default();
     match status.state {
         TransactionState::Credited => {
@@ -44,9 +64,45 @@ pub fn describe_status(Receipt { id, status }: &Receipt) -> String {
     }
 }
 
-async fn show_transaction(wallet: &Wallet, id: TransactionId) -> anyhow::Result<Output> {
-    let response = wallet.client.get_transaction(id).await?;
-    let subject = match (&response.operation, response.status.opened_account) {
+async fn show_transaction(wallet: &Wallet, text: TransactionIdText) -> anyhow::Result<Output> {
+    let response = wallet.client.get_transaction(text.id).await?;
+    ensure!(response.status.state != TransactionState::Unknown, NOT_RETAINED);
+    ensure!(response.status.state.is_executed() || text.has_check_digits, UNCHECKED_ID);
+    let text =
+        describe_transaction(wallet, text.id, &response.status, response.operation.as_ref())?;
+    Ok(Output::new(text, &TransactionResponse { proof: None, ..response }))
+}
+
+async fn show_payment(
+    wallet: &Wallet,
+    from: AccountId,
+    text: PaymentIdText,
+) -> anyhow::Result<Output> {
+    let status = wallet.client.get_payment(from, text.id).await?;
+    let description = match &status {
+        PaymentStatus::Executed(receipt) => {
+            let operation = OperationJson::from_operation(wallet.spec(), &receipt.operation);
+            let text = describe_transaction(wallet, receipt.id, &receipt.status, Some(&operation))?;
+            return Ok(wallet.build_receipt_output(text, receipt));
+        }
+        PaymentStatus::Unknown => bail!(NOT_RETAINED),
+        _ if !text.has_check_digits => bail!(UNCHECKED_ID),
+        PaymentStatus::Pending { .. } => {
+            "pending; it has not executed, and may be sent again with this id"
+        }
+        PaymentStatus::Expired => "expired; it has not executed and never will",
+    };
+    let value = json!({"from": from, "payment_id": text.id, "state": status.get_state()});
+    Ok(Output::new(format!("Payment of {from}: {description}"), &value))
+}
+
+fn describe_transaction(
+    wallet: &Wallet,
+    id: TransactionId,
+    status: &TransactionStatus,
+    operation: Option<&OperationJson>,
+) -> anyhow::Result<String> {
+    let subject = match (operation, status.opened_account) {
         (Some(OperationJson::Transfer { to, currency, amount, .. }), _) => {
             let money = wallet.format_money(*amount, wallet.parse_currency(currency)?);
             format!("Transfer of {money} from {} to {to}", id.from)
@@ -55,8 +111,7 @@ async fn show_transaction(wallet: &Wallet, id: TransactionId) -> anyhow::Result<
         (_, Some(account)) => format!("Opening of {account}"),
         _ => format!("Transaction of {}", id.from),
     };
-    let text = format!("{subject}: {}", describe_status(&Receipt { id, status: response.status }));
-    Ok(Output::new(text, &TransactionResponse { proof: None, ..response }))
+    Ok(format!("{subject}: {}", describe_status(id, status)))
 }
 
 async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use basalt_client::{Sender, allows_random_nonce};
-use basalt_types::{AccountId, CurrencyId, Operation, Reference};
+use basalt_types::{CurrencyId, Operation, Reference};
 use clap::Args;
 
 use crate::{
     output::Output,
+    payment_id::PaymentIdText,
     status::describe_status,
     wallet::{NetworkArguments, Wallet},
 };
@@ -33,12 +33,15 @@ pub struct TransferArguments {
     /// The sender's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
+    #[arg(long, value_name = "ID")]
+    payment_id: Option<PaymentIdText>,
     #[command(flatten)]
     network: NetworkArguments,
 }
 
 pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Output> {
-    let mut wallet = Wallet::open(&arguments.network)?;
+    let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let to = wallet.parse_account_argument("--to", &arguments.to)?;
     let currency = match &arguments.currency {
@@ -50,22 +53,16 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
         .parse_amount(&arguments.amount, currency)
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
     let sender = wallet.load_sender(from, arguments.key.as_deref())?;
-    if !can_skip_read_barrier(&wallet, &sender, to).await {
-        // The first read of a new client uses the barrier, so no refusal rests on a stale state.
-        wallet = Wallet::open(&arguments.network)?;
+    // Accounts are never closed, so only a refusal needs the read barrier.
+    if wallet.client.get_recent_account(to).await?.is_none() {
         wallet.get_opened_account(to).await?;
     }
     let reference = arguments.reference.unwrap_or_default();
     let operation = Operation::Transfer { to, currency, amount, reference };
-    let receipt = wallet.execute_operation(&sender, operation).await?;
-    let (money, status) = (wallet.format_money(amount, currency), describe_status(&receipt));
-    Ok(Output::new(format!("Sent {money} from {from} to {to}: {status}"), &receipt))
-}
-
-/// Returns whether a possibly stale state suffices to sign. Accounts are never closed, and the
-/// ledger checks the key and the funds again.
-async fn can_skip_read_barrier(wallet: &Wallet, sender: &Sender, to: AccountId) -> bool {
-    wallet.client.skip_read_barrier().await.is_ok()
-        && wallet.get_opened_account(to).await.is_ok()
-        && wallet.client.get_sender_account(sender).await.as_ref().is_ok_and(allows_random_nonce)
+    let receipt = wallet.execute_operation(&sender, arguments.payment_id, operation).await?;
+    let (money, status) =
+        (wallet.format_money(amount, currency), describe_status(receipt.id, &receipt.status));
+    let verb = if receipt.is_repeat { "Already sent" } else { "Sent" };
+    Ok(wallet
+        .build_receipt_output(format!("{verb} {money} from {from} to {to}: {status}"), &receipt))
 }

@@ -6,13 +6,17 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::AccountResponse;
+use basalt_api::{AccountResponse, OperationJson};
 use basalt_client::{Client, ClientOptions, Endpoint, Receipt, Sender};
 use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_genesis};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
 use clap::Args;
+use serde_json::json;
 
-use crate::output::print_progress;
+use crate::{
+    output::{Output, print_progress},
+    payment_id::PaymentIdText,
+};
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Network options")]
@@ -140,16 +144,29 @@ impl Wallet {
         state.with_context(|| format!("account {account} has not been opened"))
     }
 
-    /// Executes `operation`. It prints the id first, so that an interrupted user can look it up.
+    /// Executes `operation`. It prints the ids first, so that an interrupted user can repeat it.
     pub async fn execute_operation(
         &self,
         sender: &Sender,
+        payment_id: Option<PaymentIdText>,
         operation: Operation,
     ) -> anyhow::Result<Receipt> {
-        let execution = self.client.execute_with_callback(sender, operation, |attempt| {
-            let id = attempt.transaction.compute_id(self.spec().chain_id());
-            print_progress(format_args!("Submitting transaction {id}"));
-        });
+        let payment_id = payment_id.map(|text| text.id);
+        let execution =
+            self.client.execute_with_callback(sender, payment_id, operation, |attempt| {
+                if let Some(id) = attempt.transaction.replay_key.get_payment_id() {
+                    print_progress(format_args!("Payment id {}", PaymentIdText::from(id)));
+                }
+                let id = attempt.transaction.compute_id(self.spec().chain_id());
+                print_progress(format_args!("Submitting transaction {id}"));
+            });
         Ok(execution.await?)
+    }
+
+    /// Returns `text`, and as JSON `receipt` with its proved terms.
+    pub fn build_receipt_output(&self, text: String, receipt: &Receipt) -> Output {
+        let mut value = json!(receipt);
+        value["operation"] = json!(OperationJson::from_operation(self.spec(), &receipt.operation));
+        Output::new(text, &value)
     }
 }

@@ -43,7 +43,6 @@ impl Workspace {
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)
-            .env("XDG_STATE_HOME", self.resolve_path("state"))
             .stdin(Stdio::null());
         command
     }
@@ -85,7 +84,7 @@ impl Workspace {
         self.spawn_with_prelude(log_name, "trap '' XFSZ", arguments)
     }
 
-    pub(super) fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {
+    pub fn spawn_with_log(&self, log_name: &str, mut command: Command) -> Process {
         let log_path = self.resolve_path(&format!("{log_name}.log"));
         let log = File::options().create(true).append(true).open(&log_path).unwrap();
         command.stdout(log.try_clone().unwrap()).stderr(log);

@@ -1,9 +1,10 @@
 //! A chain with real state, proofs and commits that advances on demand.
 
 use basalt_api::{
-    AccountProof, AccountResponse, ChunkProof, Encoded, ErrorCode, HeadResponse, OperationJson,
-    ShardProof, TransactionProof, TransactionResponse, TransactionState, TransactionStatus,
-    testing::finalize_chunks,
+    AbsenceProof, AccountProof, AccountResponse, ChunkProof, Encoded, ErrorCode, HeadResponse,
+    OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey, PaymentStatus, PaymentStatusResponse,
+    PaymentsProof, ShardProof, TransactionProof, TransactionResponse, TransactionState,
+    TransactionStatus, testing::finalize_chunks,
 };
 use basalt_runtime::{
     VerifiedTransaction, build_shards_trie,
@@ -12,6 +13,9 @@ use basalt_runtime::{
 use basalt_trie::Trie;
 use basalt_types::*;
 use std::sync::Arc;
+
+/// The mock's blocks are one second apart.
+const PAYMENT_WINDOW_BLOCKS: u64 = 100;
 
 #[derive(Clone)]
 pub struct MockChain {
@@ -48,7 +52,11 @@ impl FinalizedHeight {
 impl MockChain {
     /// Creates a chain of 2 shards and 22 accounts at height 1.
     pub fn new() -> Self {
-        let parameters = Parameters { max_expiry_blocks: 16, ..Parameters::default() };
+        let parameters = Parameters {
+            max_expiry_blocks: 16,
+            payment_id_window_ms: Some(1000 * PAYMENT_WINDOW_BLOCKS),
+            ..Parameters::default()
+        };
         let config = TestConfig {
             shard_count: 2,
             accounts_per_shard: 11,
@@ -71,6 +79,10 @@ impl MockChain {
         }
     }
 
+    pub fn pass_payment_window(&mut self) {
+        self.finalize_blocks(PAYMENT_WINDOW_BLOCKS + 2);
+    }
+
     fn finalize_block(&mut self) {
         let parent_hash = self.ledger.context.parent_hash;
         let built_chunks = self.ledger.advance(&std::mem::take(&mut self.mempool));
@@ -82,12 +94,13 @@ impl MockChain {
     pub fn add_transaction(&mut self, signed: SignedTransaction) -> Result<(), ErrorCode> {
         let spec = self.ledger.spec();
         let Transaction { from, replay_key, .. } = signed.transaction;
-        let nonce = replay_key.get_nonce().unwrap();
         let hash = signed.transaction.compute_hash(spec.chain_id());
         let authority = &self.ledger.get_account(from).authority;
         let (public_key, max_expiry_blocks) =
             (authority.public_key, spec.parameters().max_expiry_blocks);
-        if authority.nonces.validate(nonce, self.height().next(), max_expiry_blocks).is_err() {
+        if let ReplayKey::Nonce(nonce) = replay_key
+            && authority.nonces.validate(nonce, self.height().next(), max_expiry_blocks).is_err()
+        {
             return Err(ErrorCode::NonceUsed);
         }
         if !public_key.verify(&hash, &signed.signature) {
@@ -156,6 +169,44 @@ impl MockChain {
         let operation = Some(OperationJson::from_operation(spec, operation));
         let payment_id = proof.transaction.0.replay_key.get_payment_id();
         TransactionResponse { id, payment_id, height, status, operation, proof: Some(proof) }
+    }
+
+    /// Returns the transaction that has used the payment id.
+    pub fn find_payment(&self, key: PaymentKey) -> Option<TransactionId> {
+        let chunks = self.heights.iter().flat_map(|at| &at.chunks);
+        let mut transactions = chunks.flat_map(|chunk| &chunk.body.transactions);
+        let signed = transactions
+            .find(|signed| PaymentKey::from_transaction(&signed.transaction) == Some(key))?;
+        Some(signed.transaction.compute_id(self.ledger.spec().chain_id()))
+    }
+
+    pub fn get_payments(&self, keys: &[PaymentKey]) -> PaymentStatusResponse {
+        let (mut payments, mut proof) = (Vec::new(), PaymentsProof::default());
+        for &key in keys {
+            let Some(id) = self.find_payment(key) else {
+                let end_ms = key.payment_id.get_created_ms() + 1000 * PAYMENT_WINDOW_BLOCKS;
+                let is_expired = end_ms < self.get_head().timestamp_ms;
+                let state =
+                    if is_expired { TransactionState::Expired } else { TransactionState::Pending };
+                payments.push(state.into());
+                continue;
+            };
+            let TransactionResponse { status, operation, proof: execution, .. } =
+                self.get_transaction(id);
+            let TransactionProof { debit, transaction, outcome, index, path, credit } =
+                execution.unwrap();
+            let leaves = vec![OutcomeLeaf { index, transaction, outcome }];
+            proof.chunks.push(OutcomesProof { chunk: debit, leaves, path });
+            proof.credits.extend(credit);
+            payments.push(PaymentStatus { id: Some(id), status, operation });
+        }
+        let (shard_id, shard) =
+            (self.ledger.spec().get_shard(keys[0].from), self.prove_shard_of(keys[0].from));
+        let pairs = Vec::from_iter(keys.iter().map(|key| (key.from, key.payment_id)));
+        let records =
+            self.ledger.states[shard_id.as_index()].payments().prove_records(&pairs).unwrap();
+        proof.absences.push(AbsenceProof { shard_id, shard, records });
+        PaymentStatusResponse { height: self.height(), payments, proof: Some(proof) }
     }
 
     fn find_destination(&self, operation: &Operation) -> Option<ShardId> {

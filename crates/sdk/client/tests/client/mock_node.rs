@@ -14,10 +14,10 @@ use axum::{
     routing::{get, post},
 };
 use basalt_api::*;
-use basalt_client::{Client, ClientOptions, Sender};
-use basalt_runtime::testing::{OPENING_BALANCE, derive_account_key};
+use basalt_client::{Attempt, Client, ClientOptions, Sender};
+use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
 use basalt_types::{
-    AccountId, Amount, Height, SignedTransaction, TransactionId,
+    AccountId, Amount, Height, PaymentId, SignedTransaction, TransactionId,
     encoding::{decode, encode},
 };
 use parking_lot::Mutex;
@@ -53,12 +53,16 @@ pub enum Behavior {
     /// Answers with the valid proof of another account.
     SwapsAccount,
     DeniesAccount,
+    /// Answers a submission with the valid proof of another payment.
+    SwapsPayment,
+    /// Serves neither accounts nor read barriers.
+    RefusesReads,
     ForgesHeight,
     /// Drops submissions and proves their success with blocks that one validator signed.
     ForgesSuccess,
     /// Reports this error, but executes the submission.
     RejectsFalsely(ErrorCode),
-    /// Like `RejectsFalsely(Expired)`, and serves its chunks without their transactions.
+    /// Like `RejectsFalsely(Expired)`, and denies every transaction and payment.
     HidesTransactions,
     /// Reports this error and drops the submission.
     Refuses(ErrorCode),
@@ -103,6 +107,7 @@ impl MockNetwork {
                 .route(routes::TRANSACTION, get(get_transaction))
                 .route(routes::TRANSACTIONS, post(submit_transaction))
                 .route(routes::TRANSACTION_BATCH, post(submit_batch))
+                .route(routes::PAYMENT_STATUS, post(get_payment_statuses))
                 .with_state((self.clone(), behavior));
             api_urls.push(start_server(router).await);
         }
@@ -119,11 +124,34 @@ impl MockNetwork {
         chain.ledger.get_balance(RECIPIENT).0 - OPENING_BALANCE.0
     }
 
+    /// Returns an id that was created with the first block.
+    pub fn create_payment_id(&self, seed: u64) -> PaymentId {
+        let created_ms = self.chain.lock().heights[0].block.block.header.timestamp_ms;
+        PaymentId::new(created_ms, *u128::from(seed).to_be_bytes().last_chunk().unwrap())
+    }
+
+    /// Returns a transfer to [`RECIPIENT`] as version 1 of the SDK stored it.
+    pub fn build_nonce_attempt(&self, amount: u64, nonce: u64) -> Attempt {
+        let chain = self.chain.lock();
+        let transaction =
+            chain.ledger.build_transaction(SENDER, nonce, build_transfer(RECIPIENT, amount));
+        Attempt { transaction, created_after: chain.height() }
+    }
+
+    pub fn queue_attempt(&self, attempt: &Attempt) {
+        let mut chain = self.chain.lock();
+        let signed = attempt
+            .transaction
+            .clone()
+            .sign(chain.ledger.spec().chain_id(), &derive_account_key(SENDER));
+        chain.add_transaction(signed).unwrap();
+    }
+
     fn handle_submission(&self, behavior: Behavior, signed: SignedTransaction) -> Reply<()> {
         self.submissions.lock().push((Instant::now(), signed.clone()));
         let mut chain = self.chain.lock();
         let code = match behavior {
-            Behavior::Drops | Behavior::ForgesSuccess => return Ok(()),
+            Behavior::Drops | Behavior::ForgesSuccess | Behavior::SwapsPayment => return Ok(()),
             Behavior::Refuses(code) => return Err(MockError(code)),
             Behavior::RejectsFalsely(code) => code,
             Behavior::HidesTransactions => ErrorCode::Expired,
@@ -150,9 +178,12 @@ impl IntoResponse for MockError {
 async fn get_head(
     State((network, behavior)): Node,
     Query(query): Query<HeadQuery>,
-) -> Json<HeadResponse> {
+) -> Reply<Json<HeadResponse>> {
+    if behavior == Behavior::RefusesReads && query.min_height.is_none() {
+        return Err(MockError(ErrorCode::NodeBehind));
+    }
     if behavior == Behavior::Stale {
-        return Json(MockChain::new().get_head());
+        return Ok(Json(MockChain::new().get_head()));
     }
     let mut chain = network.chain.lock();
     let block_count = query.min_height.unwrap_or_default().count_blocks_since(chain.height());
@@ -161,7 +192,7 @@ async fn get_head(
     if behavior == Behavior::ForgesHeight {
         (head.height, head.header.0.height) = (Height(u64::MAX), Height(u64::MAX));
     }
-    Json(head)
+    Ok(Json(head))
 }
 
 async fn get_account(
@@ -173,6 +204,7 @@ async fn get_account(
     let response = match behavior {
         Behavior::Stale => MockChain::new().get_account(id),
         Behavior::SwapsAccount => network.chain.lock().get_account(AccountId(id.0 + 2)),
+        Behavior::RefusesReads => None,
         Behavior::DeniesAccount if id == RECIPIENT => None,
         _ => network.chain.lock().get_account(id),
     };
@@ -226,6 +258,9 @@ async fn submit_transaction(
     let id = signed.transaction.compute_id(&request.chain_id);
     let result = network.handle_submission(behavior, signed.clone());
     network.chain.lock().finalize_blocks(2);
+    let first_id = PaymentKey::from_transaction(&signed.transaction)
+        .and_then(|key| network.chain.lock().find_payment(key));
+    let id = first_id.unwrap_or(id);
     let response = network.chain.lock().get_transaction(id);
     match behavior {
         Behavior::HangsAfterSubmission => std::future::pending().await,
@@ -234,6 +269,14 @@ async fn submit_transaction(
             fork.add_transaction(signed).unwrap();
             fork.finalize_blocks(2);
             Ok(Json(fork.get_transaction(id)))
+        }
+        Behavior::SwapsPayment => {
+            let mut other = network.build_nonce_attempt(OPENING_BALANCE.0 + 1, 0);
+            other.transaction.replay_key = network.create_payment_id(0).into();
+            network.queue_attempt(&other);
+            let mut chain = network.chain.lock();
+            chain.finalize_blocks(1);
+            Ok(Json(chain.get_transaction(other.transaction.compute_id(&request.chain_id))))
         }
         Behavior::Honest if response.status.state.is_executed() => Ok(Json(response)),
         _ => result.map(|()| Json(response)),
@@ -254,4 +297,16 @@ async fn submit_batch(State((network, behavior)): Node, body: Bytes) -> Vec<u8> 
         }
     });
     encode(&BatchResponse { height: None, results: results.collect() })
+}
+
+async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> Vec<u8> {
+    let keys: Vec<PaymentKey> = decode(&body).unwrap();
+    let chain = network.chain.lock();
+    encode(&match behavior {
+        Behavior::Stale => MockChain::new().get_payments(&keys),
+        Behavior::HidesTransactions => {
+            PaymentStatusResponse { height: chain.height(), ..MockChain::new().get_payments(&keys) }
+        }
+        _ => chain.get_payments(&keys),
+    })
 }

@@ -1,10 +1,9 @@
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use basalt_api::{Disposition, ErrorCode, TransactionState};
-use basalt_client::{ClientError, ClientOptions, Rejection, Sender};
+use basalt_client::{ClientError, ClientOptions, PaymentStatus, Rejection, Sender};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
-use basalt_types::DeclineReason;
-use tokio::task::JoinSet;
+use basalt_types::{DeclineReason, Height, PaymentId};
 
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, RETRY_AFTER, SENDER, create_sender};
 
@@ -15,6 +14,7 @@ async fn resends_the_same_bytes_and_pays_once_despite_one_faulty_node() {
         ForgesSuccess,
         HidesTransactions,
         Drops,
+        SwapsPayment,
         Refuses(ErrorCode::Overloaded),
         Refuses(ErrorCode::Expired),
         RejectsFalsely(ErrorCode::NonceUsed),
@@ -31,7 +31,7 @@ async fn resends_the_same_bytes_and_pays_once_despite_one_faulty_node() {
 }
 
 #[tokio::test]
-async fn finds_the_outcome_in_chunks_if_the_only_node_rejects_falsely() {
+async fn proves_the_outcome_if_the_only_node_rejects_falsely() {
     for code in [ErrorCode::Expired, ErrorCode::InvalidSignature] {
         let network = MockNetwork::new();
         let client = network.create_client(&[RejectsFalsely(code)]).await;
@@ -71,41 +71,104 @@ async fn honors_retry_after_until_the_expiry_is_proved() {
 }
 
 #[tokio::test]
-async fn signs_again_after_another_process_used_the_nonce() {
-    // The conflict is in the scanned chunks with 0 blocks, and precedes the attempt with 1.
-    for block_count in [0, 1] {
+async fn stored_attempt_with_a_nonce_executes_once_or_is_proved_to_have_lost_it() {
+    for conflict_amount in [None, Some(10)] {
         let (network, sender) = (MockNetwork::new(), create_sender());
         let client = network.create_client(&[Honest]).await;
-        client.execute_operation(&sender, build_transfer(RECIPIENT, 1)).await.unwrap();
-        {
-            let next_nonce =
-                network.submissions.lock()[0].1.transaction.replay_key.get_nonce().unwrap().0 + 1;
-            let mut chain = network.chain.lock();
-            let conflict = chain.ledger.sign_transfer(SENDER, RECIPIENT, 10, next_nonce);
-            chain.mempool.push(conflict);
-            chain.finalize_blocks(block_count);
+        let attempt = network.build_nonce_attempt(7, 5);
+        if let Some(amount) = conflict_amount {
+            network.queue_attempt(&network.build_nonce_attempt(amount, 5));
+            network.chain.lock().finalize_blocks(1);
         }
-        client.execute_operation(&sender, build_transfer(RECIPIENT, 100)).await.unwrap();
-        assert_eq!(network.get_received_amount(), 111, "block_count={block_count}");
+        for _ in 0..2 {
+            let error = client.submit_attempt(&sender, &attempt).await.err();
+            assert_eq!(
+                error.map(|error| error.get_disposition()),
+                conflict_amount.map(|_| Disposition::NotAccepted)
+            );
+        }
+        assert_eq!(network.get_received_amount(), conflict_amount.unwrap_or(7));
     }
 }
 
 #[tokio::test]
-async fn concurrent_tasks_get_distinct_consecutive_nonces() {
-    let client = Arc::new(MockNetwork::new().create_client(&[Honest]).await);
-    let (sender, mut tasks) = (Arc::new(create_sender()), JoinSet::new());
-    for _ in 0..50 {
-        let (client, sender) = (client.clone(), sender.clone());
-        let operations = vec![build_transfer(RECIPIENT, 1); 2];
-        tasks.spawn(async move { client.prepare_attempts(&sender, operations).await.unwrap() });
+async fn equal_payments_of_new_clients_all_execute_without_a_read_barrier_or_the_account() {
+    let network = MockNetwork::new();
+    let mut attempts = Vec::new();
+    for _ in 0..20 {
+        let client = network.create_client(&[RefusesReads]).await;
+        let operations = vec![build_transfer(RECIPIENT, 1)];
+        attempts.extend(client.prepare_attempts(&create_sender(), operations).await.unwrap());
     }
-    let attempts = tasks.join_all().await.concat();
-    let nonces: HashSet<u64> = attempts
-        .iter()
-        .map(|attempt| attempt.transaction.replay_key.get_nonce().unwrap().0)
-        .collect();
-    let first = *nonces.iter().min().unwrap();
-    assert_eq!(nonces, (first..first + 100).collect());
+    attempts.iter().for_each(|attempt| network.queue_attempt(attempt));
+    // The mock chain's time is decades before the local time.
+    let client = network.create_client(&[RefusesReads]).await;
+    client.execute_operation(&create_sender(), build_transfer(RECIPIENT, 1)).await.unwrap();
+    assert_eq!(network.get_received_amount(), 21);
+}
+
+#[tokio::test]
+async fn repeated_payment_id_returns_the_first_outcome_with_its_terms() {
+    let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
+    let (client, payment_id) =
+        (network.create_client(&[Honest]).await, network.create_payment_id(1));
+    let expected = PaymentStatus::Pending { height: Height(1) };
+    assert_eq!(client.get_payment(SENDER, payment_id).await.unwrap(), expected);
+    let first =
+        client.execute_payment(&create_sender(), payment_id, transfer.clone()).await.unwrap();
+    assert_eq!((&first.operation, first.is_repeat), (&transfer, false));
+    let expected = PaymentStatus::Executed(first.clone());
+    assert_eq!(client.get_payment(SENDER, payment_id).await.unwrap(), expected);
+    for behavior in [Honest, HidesTransactions, Refuses(ErrorCode::Expired)] {
+        let client = network.create_client(&[behavior, Honest]).await;
+        for key_account in [SENDER, RECIPIENT] {
+            let sender = Sender::new(SENDER, derive_account_key(key_account));
+            let repeat =
+                client.execute_payment(&sender, payment_id, transfer.clone()).await.unwrap();
+            assert_eq!((repeat.id, repeat.is_repeat), (first.id, true), "{behavior:?}");
+        }
+    }
+    let result =
+        client.execute_payment(&create_sender(), payment_id, build_transfer(RECIPIENT, 8)).await;
+    let expected =
+        Rejection::PaymentConflict { payment_id, id: first.id, operation: transfer.into() };
+    assert!(matches!(result, Err(ClientError::Rejected(rejection)) if rejection == expected));
+    assert_eq!(network.get_received_amount(), 7);
+}
+
+#[tokio::test]
+async fn rejects_an_unused_payment_id_outside_its_window_before_submitting() {
+    let network = MockNetwork::new();
+    let (old_id, future_id) = (network.create_payment_id(1), PaymentId::new(1 << 47, [0; 10]));
+    network.chain.lock().pass_payment_window();
+    let client = network.create_client(&[Honest]).await;
+    for (payment_id, expected) in [
+        (old_id, Rejection::PaymentIdExpired { payment_id: old_id }),
+        (future_id, Rejection::PaymentIdTooEarly { payment_id: future_id }),
+    ] {
+        let result = client
+            .execute_payment(&create_sender(), payment_id, build_transfer(RECIPIENT, 7))
+            .await;
+        assert!(
+            matches!(&result, Err(ClientError::Rejected(rejection)) if *rejection == expected),
+            "{result:?}"
+        );
+    }
+    assert!(network.submissions.lock().is_empty());
+}
+
+#[tokio::test]
+async fn reports_a_wrong_key_after_signing_only_once_the_signature_has_expired() {
+    let client = MockNetwork::new().create_client(&[Honest]).await;
+    let attempts = client
+        .prepare_attempts(&create_sender(), vec![build_transfer(RECIPIENT, 7)])
+        .await
+        .unwrap();
+    let result = client
+        .submit_attempt(&Sender::new(SENDER, derive_account_key(RECIPIENT)), &attempts[0])
+        .await;
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::WrongKey { .. }))), "{result:?}");
+    assert!(client.get_verified_height() >= attempts[0].transaction.expiry_height);
 }
 
 #[tokio::test]

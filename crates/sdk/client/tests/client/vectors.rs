@@ -2,7 +2,7 @@
 
 use std::{env, fs};
 
-use basalt_api::{Encoded, TransactionJson};
+use basalt_api::{Encoded, PaymentKey, TransactionJson};
 use basalt_types::*;
 use serde_json::{Value, json};
 
@@ -10,6 +10,14 @@ use crate::mock_chain::MockChain;
 
 const VECTORS_FILE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/test-vectors.json");
+
+fn describe_transaction(chain: &MockChain, signed: &SignedTransaction) -> Value {
+    let spec = chain.ledger.spec();
+    json!({
+        "signed": TransactionJson::from_signed(spec, signed),
+        "response": chain.get_transaction(signed.transaction.compute_id(spec.chain_id())),
+    })
+}
 
 fn build_vectors() -> Value {
     let mut chain = MockChain::new();
@@ -43,21 +51,38 @@ fn build_vectors() -> Value {
     chain.mempool.extend(transactions.clone());
     chain.finalize_blocks(2);
 
-    let transactions = transactions.map(|entry| {
-        json!({
-            "signed": TransactionJson::from_signed(&spec, &entry.signed),
-            "response": chain.get_transaction(entry.signed.transaction.compute_id(spec.chain_id())),
-        })
-    });
+    let transactions = transactions.map(|entry| describe_transaction(&chain, &entry.signed));
     let accounts = [0, 5, 22].map(|number| chain.get_account(AccountId(number)).unwrap());
-    let chunks: Vec<_> = chain.heights.iter().map(|at| Encoded(&at.chunks[0])).collect();
+    let chunks: Vec<_> = chain.heights.iter().map(|at| Encoded(at.chunks[0].clone())).collect();
+    let head = chain.get_head();
+
+    let create_key = |created_ms, byte| PaymentKey {
+        from: registrar,
+        payment_id: PaymentId::new(created_ms, [byte; 10]),
+    };
+    // Credited, declined, expired and pending.
+    let keys =
+        [create_key(4000, 1), create_key(4000, 2), create_key(4000, 3), create_key(100_000, 4)];
+    let payments = [(keys[0], 75), (keys[1], i64::MAX as u64)].map(|(key, amount)| {
+        let transaction =
+            chain.ledger.build_transaction(registrar, 0, build_transfer(5, amount, "order 9"));
+        chain.ledger.sign_with_key(
+            Transaction { replay_key: key.payment_id.into(), ..transaction },
+            &secret_key,
+        )
+    });
+    chain.mempool.extend(payments.clone());
+    chain.pass_payment_window();
+    let payments = payments.map(|entry| describe_transaction(&chain, &entry.signed));
     json!({
         "genesis": spec.genesis(),
         "key_seed": hex::encode(key_seed),
-        "head": chain.get_head(),
+        "head": head,
         "accounts": accounts,
         "transactions": transactions,
         "shard_0_chunks": chunks,
+        "payments": payments,
+        "payment_lookup": {"payments": keys, "response": chain.get_payments(&keys)},
     })
 }
 

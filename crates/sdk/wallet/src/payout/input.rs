@@ -13,6 +13,7 @@ use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::ids::MAX_ROW_COUNT;
 use crate::wallet::Wallet;
 
 const MAX_REPORTED_ERRORS: usize = 20;
@@ -106,6 +107,7 @@ pub fn read_rows(
     }
     report_errors(path, &errors)?;
     ensure!(!rows.is_empty(), "{} has no rows below its header", path.display());
+    ensure!(rows.len() <= MAX_ROW_COUNT, "{} has over {MAX_ROW_COUNT} rows", path.display());
     Ok(rows)
 }
 

@@ -1,43 +1,19 @@
-//! The append-only record of a payout.
-//!
-//! Each line is a checksum, a space and a JSON [`Record`], and is synced before anything that
-//! depends on it is sent. A last line without its line feed was therefore never acted on, and is
-//! discarded. Any other damage is an error, because a lost attempt could be paid again.
-
-use std::{
-    fs::{File, TryLockError},
-    io::{self, ErrorKind, Read},
-    ops::Range,
-    os::unix::fs::FileExt,
-    path::Path,
-};
+//! The records of a payout's journal, and the state that follows from them.
 
 use basalt_api::{TransactionState, TransactionStatus};
-use basalt_client::Attempt;
-use basalt_types::{AccountId, Hash, Height, Nonce, Transaction};
+use basalt_client::{Attempt, Receipt};
+use basalt_types::{
+    AccountId, Hash, Height, Nonce, PaymentId, ReplayKey, Transaction, TransactionId,
+};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use super::input::Payment;
 
-pub const JOURNAL_VERSION: u16 = 1;
-const CHECKSUM_DIGITS: usize = 16;
+/// The version of new payouts. A payout of version 1 continues with the records of this one.
+pub const JOURNAL_VERSION: u16 = 2;
 
-#[derive(Debug, thiserror::Error)]
-pub enum JournalError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("another payout process is using it")]
-    Locked,
-    #[error(
-        "line {line} is corrupt; restore the file, or compare the sender's statement with the \
-         payout file and pay the remaining rows from a new file"
-    )]
-    Corrupt { line: usize },
-    #[error("version is {version}, expected {JOURNAL_VERSION}")]
-    Version { version: u16 },
-}
-
-/// Identifies the ledger and the sender of a journal.
+/// Identifies a payout. The records after it belong to that payout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub version: u16,
@@ -46,32 +22,68 @@ pub struct Header {
     /// A finalized block. It distinguishes test networks that were created from the same seed.
     pub height: Height,
     pub block_hash: Hash,
+    /// The stated date, or else that of the first run. Version 1 has none.
+    pub date: Option<Date>,
+    /// The user has stated that payments below this height belong to other payouts.
+    pub start_height: Option<Height>,
+    /// Makes the payment ids of a deliberate repeat differ from all others.
+    pub repeat_salt: Option<u64>,
 }
 
 /// The fields of an [`Attempt`] that do not follow from its payment and sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptFields {
-    nonce: Nonce,
+    #[serde(flatten)]
+    key: AttemptKey,
     expiry_height: Height,
     created_after: Height,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum AttemptKey {
+    Nonce(Nonce),
+    PaymentId(PaymentId),
+}
+
 impl From<&Attempt> for AttemptFields {
-    fn from(attempt: &Attempt) -> Self {
-        let Transaction { replay_key, expiry_height, .. } = attempt.transaction;
-        let nonce = replay_key.get_nonce().expect("a payout signs with nonces");
-        Self { nonce, expiry_height, created_after: attempt.created_after }
+    fn from(Attempt { transaction, created_after }: &Attempt) -> Self {
+        let key = match transaction.replay_key {
+            ReplayKey::Nonce(nonce) => AttemptKey::Nonce(nonce),
+            ReplayKey::Payment(id) => AttemptKey::PaymentId(id),
+        };
+        Self { key, expiry_height: transaction.expiry_height, created_after: *created_after }
     }
 }
 
-/// One line of a journal. Indexes count the payments of all preceding `Payments` records.
+/// The transaction that an outcome belongs to. Another run may have signed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptIds {
+    id: TransactionId,
+    payment_id: Option<PaymentId>,
+}
+
+/// One line of a journal. Indexes count the payments of the payout's `Payments` records.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
     Header(Header),
     Payments(Vec<Payment>),
     Attempts(Vec<(usize, AttemptFields)>),
+    /// Version 1: the final status of each entry's latest attempt.
     Outcomes(Vec<(usize, TransactionStatus)>),
+    Receipts(Vec<(usize, ReceiptIds, TransactionStatus)>),
+    /// Through this height, no other run has paid an unpaid entry.
+    Checked(Height),
+}
+
+impl Record {
+    pub fn from_receipts<'a>(receipts: impl Iterator<Item = (usize, &'a Receipt)>) -> Self {
+        let build_item = |(index, &Receipt { id, payment_id, status, .. })| {
+            (index, ReceiptIds { id, payment_id }, status)
+        };
+        Self::Receipts(receipts.map(build_item).collect())
+    }
 }
 
 /// What is known about a payment.
@@ -89,15 +101,24 @@ pub enum PaymentState {
 pub struct JournalEntry {
     pub payment: Payment,
     attempt: Option<AttemptFields>,
-    /// The final status of `attempt`.
+    receipt_ids: Option<ReceiptIds>,
+    /// The outcome that followed `attempt`.
     pub status: Option<TransactionStatus>,
+    /// The height of the last comparison with the sender's statement.
+    pub checked_height: Option<Height>,
+}
+
+impl From<Payment> for JournalEntry {
+    fn from(payment: Payment) -> Self {
+        Self { payment, attempt: None, receipt_ids: None, status: None, checked_height: None }
+    }
 }
 
 impl JournalEntry {
     pub fn get_state(&self) -> PaymentState {
         match self.status.map(|status| status.state) {
-            _ if self.attempt.is_none() => PaymentState::NotSent,
-            Some(TransactionState::Expired) => PaymentState::NotSent,
+            None if self.attempt.is_none() => PaymentState::NotSent,
+            Some(TransactionState::Expired | TransactionState::Refused) => PaymentState::NotSent,
             Some(TransactionState::Credited) => PaymentState::Credited,
             Some(TransactionState::Declined) => PaymentState::Declined,
             _ => PaymentState::Unknown,
@@ -109,65 +130,72 @@ impl JournalEntry {
         matches!(self.get_state(), PaymentState::Declined | PaymentState::NotSent)
     }
 
-    /// Rebuilds the latest attempt.
-    pub fn get_attempt(&self, from: AccountId) -> Option<Attempt> {
-        let AttemptFields { nonce, expiry_height, created_after } = self.attempt?;
+    /// Returns the latest attempt, if it has no final outcome.
+    pub fn get_open_attempt(&self, from: AccountId) -> Option<Attempt> {
+        self.get_attempt(from).filter(|_| self.get_state() == PaymentState::Unknown)
+    }
+
+    pub fn get_id(&self, header: &Header) -> Option<TransactionId> {
+        let compute_id =
+            || Some(self.get_attempt(header.sender)?.transaction.compute_id(&header.chain_id));
+        self.receipt_ids.map(|ids| ids.id).or_else(compute_id)
+    }
+
+    pub fn get_payment_id(&self) -> Option<PaymentId> {
+        match (self.receipt_ids, self.attempt.map(|attempt| attempt.key)) {
+            (Some(ids), _) => ids.payment_id,
+            (None, Some(AttemptKey::PaymentId(id))) => Some(id),
+            (None, _) => None,
+        }
+    }
+
+    fn get_attempt(&self, from: AccountId) -> Option<Attempt> {
+        let AttemptFields { key, expiry_height, created_after } = self.attempt?;
+        let replay_key = match key {
+            AttemptKey::Nonce(nonce) => ReplayKey::Nonce(nonce),
+            AttemptKey::PaymentId(id) => ReplayKey::Payment(id),
+        };
         let operation = self.payment.to_operation();
-        let transaction = Transaction { from, replay_key: nonce.into(), expiry_height, operation };
+        let transaction = Transaction { from, replay_key, expiry_height, operation };
         Some(Attempt { transaction, created_after })
     }
 }
 
-/// The result of replaying a journal.
+/// The journal's latest payout.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalState {
     pub header: Option<Header>,
     pub entries: Vec<JournalEntry>,
-    /// The indexes in `entries` of each `Payments` record.
-    pub groups: Vec<Range<usize>>,
-    /// Length of the complete lines.
-    byte_count: u64,
 }
 
 impl JournalState {
-    pub fn parse(bytes: &[u8]) -> Result<Self, JournalError> {
-        let mut state = Self::default();
-        for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
-            let (&terminator, content) = line.split_last().expect("a split piece is not empty");
-            match (decode_record(content), terminator == b'\n') {
-                (None, false) => break,
-                (Some(Record::Header(Header { version, .. })), _) if version != JOURNAL_VERSION => {
-                    return Err(JournalError::Version { version });
-                }
-                (record, is_complete) => record
-                    .filter(|_| is_complete)
-                    .and_then(|record| state.apply_record(record))
-                    .ok_or(JournalError::Corrupt { line: index + 1 })?,
-            }
-            state.byte_count += line.len() as u64;
-        }
-        Ok(state)
-    }
-
-    /// Returns `None` if `record` is out of order or has an index out of range.
+    /// Returns `None` if `record` precedes the first header or has an index out of range.
     pub fn apply_record(&mut self, record: Record) -> Option<()> {
-        if matches!(record, Record::Header(_)) == self.header.is_some() {
-            return None;
-        }
         match record {
-            Record::Header(header) => self.header = Some(header),
+            Record::Header(header) => *self = Self { header: Some(header), entries: Vec::new() },
             Record::Payments(payments) => {
-                self.groups.push(self.entries.len()..self.entries.len() + payments.len());
-                self.entries.extend(payments.into_iter().map(|payment| JournalEntry {
-                    payment,
-                    attempt: None,
-                    status: None,
-                }))
+                self.header?;
+                self.entries.extend(payments.into_iter().map(JournalEntry::from));
+            }
+            Record::Checked(height) => {
+                self.entries.iter_mut().for_each(|entry| entry.checked_height = Some(height));
+            }
+            Record::Receipts(receipts) => {
+                for (index, ids, status) in receipts {
+                    let entry = self.entries.get_mut(index)?;
+                    (entry.receipt_ids, entry.status) = (Some(ids), Some(status));
+                }
             }
             Record::Attempts(attempts) => {
                 for (index, attempt) in attempts {
                     let entry = self.entries.get_mut(index)?;
-                    (entry.attempt, entry.status) = (Some(attempt), None);
+                    (entry.attempt, entry.receipt_ids, entry.status) = (Some(attempt), None, None);
+                }
+                // Version 1 checked all rows through the header's height before it sent any.
+                if let Header { version: 1, height, .. } = self.header? {
+                    for entry in &mut self.entries {
+                        entry.checked_height.get_or_insert(height);
+                    }
                 }
             }
             Record::Outcomes(outcomes) => {
@@ -180,74 +208,8 @@ impl JournalState {
     }
 }
 
-fn compute_checksum(json: &str) -> String {
-    blake3::hash(json.as_bytes()).to_hex()[..CHECKSUM_DIGITS].to_owned()
-}
-
-fn decode_record(line: &[u8]) -> Option<Record> {
-    let (checksum, json) = str::from_utf8(line).ok()?.split_once(' ')?;
-    (checksum == compute_checksum(json)).then(|| serde_json::from_str(json).ok())?
-}
-
-/// A journal file, locked against other processes.
-#[derive(Debug)]
-pub struct Journal {
-    file: File,
-    state: JournalState,
-}
-
-impl Journal {
-    /// Opens the journal at `path`, unless there is none.
-    pub fn open(path: &Path) -> Result<Option<Self>, JournalError> {
-        match File::options().read(true).write(true).open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => Self::from_file(result?).map(Some),
-        }
-    }
-
-    /// Creates an empty journal. The caller must sync its directory before relying on it.
-    pub fn create(path: &Path) -> Result<Self, JournalError> {
-        let journal = match File::create_new(path) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(JournalError::Locked),
-            result => Self::from_file(result?),
-        }?;
-        // Another process may have used the file between its creation and the lock.
-        if journal.state.header.is_some() { Err(JournalError::Locked) } else { Ok(journal) }
-    }
-
-    fn from_file(mut file: File) -> Result<Self, JournalError> {
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => JournalError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
-        // A killed process may have left a complete line that is not durable yet.
-        file.sync_all()?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        Ok(Self { file, state: JournalState::parse(&bytes)? })
-    }
-
-    pub fn state(&self) -> &JournalState {
-        &self.state
-    }
-
-    /// Appends and syncs `record`, replacing any incomplete last line.
-    pub fn append_record(&mut self, record: Record) -> io::Result<()> {
-        let json = serde_json::to_string(&record)?;
-        let line = format!("{} {json}\n", compute_checksum(&json));
-        self.file.set_len(self.state.byte_count)?;
-        self.file.write_all_at(line.as_bytes(), self.state.byte_count)?;
-        self.file.sync_data()?;
-        self.state.byte_count += line.len() as u64;
-        self.state.apply_record(record).expect("appended records are consistent");
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 pub mod tests {
-    use std::fs;
-
     use basalt_types::{Amount, CurrencyId};
 
     use super::*;
@@ -258,71 +220,26 @@ pub mod tests {
         sender: AccountId(1),
         height: Height(2),
         block_hash: Hash([3; 32]),
+        date: None,
+        start_height: None,
+        repeat_salt: None,
     };
-    pub const ATTEMPT: AttemptFields =
-        AttemptFields { nonce: Nonce(7), expiry_height: Height(40), created_after: Height(2) };
+    pub const ATTEMPT: AttemptFields = AttemptFields {
+        key: AttemptKey::PaymentId(PaymentId([7; 16])),
+        expiry_height: Height(40),
+        created_after: Height(2),
+    };
 
     pub fn build_payment(amount: u64) -> Payment {
         let reference = "line\nfeed".parse().unwrap();
         Payment { to: AccountId(2), currency: CurrencyId(0), amount: Amount(amount), reference }
     }
 
-    /// Writes a journal and returns its state before and after each record.
-    fn write_journal(path: &Path) -> Vec<JournalState> {
-        let mut journal = Journal::create(path).unwrap();
-        let mut states = vec![journal.state.clone()];
-        for record in [
-            Record::Header(HEADER),
-            Record::Payments(vec![build_payment(5), build_payment(6)]),
-            Record::Attempts(vec![(1, ATTEMPT)]),
-            Record::Outcomes(vec![(1, TransactionState::Expired.into())]),
-            Record::Attempts(vec![(1, ATTEMPT)]),
-        ] {
-            journal.append_record(record).unwrap();
-            states.push(journal.state.clone());
+    pub fn build_credited_entry(amount: u64, payment_id: PaymentId) -> JournalEntry {
+        JournalEntry {
+            attempt: Some(AttemptFields { key: AttemptKey::PaymentId(payment_id), ..ATTEMPT }),
+            status: Some(TransactionState::Credited.into()),
+            ..build_payment(amount).into()
         }
-        assert_eq!(journal.state.entries[1].get_state(), PaymentState::Unknown);
-        states
-    }
-
-    #[test]
-    fn recovers_complete_records_after_truncation_at_every_byte() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("journal");
-        let (states, bytes) = (write_journal(&path), fs::read(&path).unwrap());
-        for length in 0..=bytes.len() {
-            let expected = states.iter().rfind(|state| state.byte_count <= length as u64);
-            assert_eq!(JournalState::parse(&bytes[..length]).ok().as_ref(), expected);
-        }
-
-        fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
-        let mut journal = Journal::open(&path).unwrap().unwrap();
-        journal.append_record(Record::Payments(Vec::new())).unwrap();
-        assert_eq!(JournalState::parse(&fs::read(&path).unwrap()).unwrap(), journal.state);
-    }
-
-    #[test]
-    fn detects_corruption_of_every_byte() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("journal");
-        write_journal(&path);
-        let bytes = fs::read(&path).unwrap();
-        for index in 0..bytes.len() {
-            let mut corrupted = bytes.clone();
-            corrupted[index] ^= 1;
-            let result = JournalState::parse(&corrupted);
-            assert!(matches!(result, Err(JournalError::Corrupt { .. })), "index={index}");
-        }
-    }
-
-    #[test]
-    fn refuses_a_second_user_until_the_first_closes_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("journal");
-        let journal = Journal::create(&path).unwrap();
-        assert!(matches!(Journal::open(&path), Err(JournalError::Locked)));
-        assert!(matches!(Journal::create(&path), Err(JournalError::Locked)));
-        drop(journal);
-        assert!(Journal::open(&path).unwrap().is_some());
     }
 }

@@ -3,20 +3,14 @@
 use std::path::Path;
 
 use basalt_files::write_atomically;
-use basalt_types::{AccountId, Amount, DeclineReason, Height, TransactionId};
+use basalt_types::{AccountId, Amount, DeclineReason, Height, PaymentId, TransactionId};
 use serde::Serialize;
 
-use super::{
-    input::PayoutRow,
-    journal::{JournalEntry, PaymentState},
-};
-use crate::{
-    output::{ExitStatus, Output, format_csv, format_variant},
-    wallet::Wallet,
-};
+use super::{journal::PaymentState, run::PayoutRun};
+use crate::output::{ExitStatus, Output, format_csv, format_variant};
 
 #[derive(Serialize)]
-pub struct RowResult<'a> {
+struct RowResult<'a> {
     line: u64,
     to: AccountId,
     amount: Amount,
@@ -28,16 +22,14 @@ pub struct RowResult<'a> {
     decline_reason: Option<DeclineReason>,
     credit_height: Option<Height>,
     id: Option<TransactionId>,
+    payment_id: Option<PaymentId>,
+    paid_now: bool,
 }
 
 impl<'a> RowResult<'a> {
-    pub fn new(
-        wallet: &'a Wallet,
-        from: AccountId,
-        row: &'a PayoutRow,
-        entry: &JournalEntry,
-    ) -> Self {
-        let (payment, chain_id) = (&row.payment, wallet.spec().chain_id());
+    fn new(run: &'a PayoutRun, row_index: usize) -> Self {
+        let (wallet, row, index) = (run.wallet, &run.rows[row_index], run.indexes[row_index]);
+        let (payment, entry) = (&row.payment, &run.journal.state().entries[index]);
         Self {
             line: row.line,
             to: payment.to,
@@ -48,7 +40,9 @@ impl<'a> RowResult<'a> {
             state: entry.get_state(),
             decline_reason: entry.status.and_then(|status| status.decline_reason),
             credit_height: entry.status.and_then(|status| status.credit_height),
-            id: entry.get_attempt(from).map(|attempt| attempt.transaction.compute_id(chain_id)),
+            id: entry.get_id(&run.header),
+            payment_id: entry.get_payment_id(),
+            paid_now: run.paid_now.contains(&index),
         }
     }
 }
@@ -56,6 +50,8 @@ impl<'a> RowResult<'a> {
 #[derive(Serialize)]
 struct Report<'a> {
     credited: usize,
+    paid_now: usize,
+    already_paid: usize,
     declined: usize,
     not_sent: usize,
     unknown: usize,
@@ -63,8 +59,9 @@ struct Report<'a> {
     rows: &'a [RowResult<'a>],
 }
 
-/// Writes `rows` to `results_file` and summarizes them. `error` is why the run stopped early.
-pub fn report_results(rows: &[RowResult], results_file: &Path, error: Option<String>) -> Output {
+/// Writes the rows to `results_file` and summarizes them. `error` is why the run stopped early.
+pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String>) -> Output {
+    let rows = &Vec::from_iter((0..run.rows.len()).map(|index| RowResult::new(run, index)));
     let [credited, declined, not_sent, unknown] = [
         PaymentState::Credited,
         PaymentState::Declined,
@@ -72,8 +69,10 @@ pub fn report_results(rows: &[RowResult], results_file: &Path, error: Option<Str
         PaymentState::Unknown,
     ]
     .map(|state| rows.iter().filter(|row| row.state == state).count());
+    let (paid_now, already_paid) = (run.paid_now.len(), credited - run.paid_now.len());
     let mut text = format!(
-        "{credited} credited, {declined} declined, {not_sent} not sent, {unknown} unknown\n"
+        "{paid_now} paid now, {already_paid} already paid, {declined} declined, \
+         {not_sent} not sent, {unknown} unknown\n"
     );
     let mut errors = Vec::from_iter(error);
     match write_results(rows, results_file) {
@@ -83,14 +82,19 @@ pub fn report_results(rows: &[RowResult], results_file: &Path, error: Option<Str
     text.extend(errors.iter().map(|error| format!("error: {error}\n")));
     if credited < rows.len() {
         text += "Run the same command again to continue. No row is paid twice.";
+    } else if paid_now == 0 {
+        text += "Already paid, 0 sent. To pay these rows again, pass a later --date, or --allow-repeat.";
     }
     let exit_status = match (unknown, declined + not_sent + errors.len()) {
         (0, 0) => ExitStatus::Success,
         (0, _) => ExitStatus::Failure,
         _ => ExitStatus::OutcomeUnknown,
     };
-    Output::new(text, &Report { credited, declined, not_sent, unknown, errors, rows })
-        .with_exit_status(exit_status)
+    Output::new(
+        text,
+        &Report { credited, paid_now, already_paid, declined, not_sent, unknown, errors, rows },
+    )
+    .with_exit_status(exit_status)
 }
 
 fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
@@ -104,6 +108,8 @@ fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
         "decline_reason",
         "credit_height",
         "id",
+        "payment_id",
+        "paid_now",
     ];
     let records = rows.iter().map(|row| {
         [
@@ -116,6 +122,8 @@ fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
             format_variant(row.decline_reason),
             row.credit_height.map(|height| height.to_string()).unwrap_or_default(),
             row.id.map(|id| id.to_string()).unwrap_or_default(),
+            row.payment_id.map(|id| id.to_string()).unwrap_or_default(),
+            row.paid_now.to_string(),
         ]
     });
     Ok(write_atomically(path, format_csv(header, records)?.as_bytes())?)

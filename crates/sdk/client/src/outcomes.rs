@@ -1,0 +1,163 @@
+//! Follows submitted attempts until their outcomes are proved.
+
+use std::collections::{BTreeMap, HashMap};
+
+use basalt_api::{AccountResponse, TransactionState, TransactionStatus};
+use basalt_runtime::NonceError;
+use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
+use tokio::time::Instant;
+
+use crate::{Attempt, Client, ClientError, PaymentStatus, Receipt, Rejection, tracker::Tracker};
+
+/// The attempts of one sender that have no final receipt, by the caller's index.
+pub(crate) struct OpenAttempts {
+    sender: AccountId,
+    attempts: BTreeMap<usize, (TransactionId, Attempt)>,
+    /// Follows the attempts with nonces, whose absence has no short proof.
+    tracker: Tracker,
+}
+
+impl OpenAttempts {
+    /// Follows `attempts`, which must all be from `sender`.
+    pub fn new(
+        client: &Client,
+        sender: AccountId,
+        attempts: &[(usize, Attempt)],
+    ) -> Result<Self, Rejection> {
+        let nonce_attempts =
+            attempts.iter().filter(|(_, attempt)| get_payment_id(attempt).is_none());
+        let height = nonce_attempts.map(|(_, attempt)| attempt.created_after).min();
+        let tracker = Tracker::new(sender, height.unwrap_or_default());
+        let mut open = Self { sender, attempts: BTreeMap::new(), tracker };
+        for (index, attempt) in attempts {
+            if attempt.transaction.from != sender {
+                return Err(Rejection::InvalidOperation(format!(
+                    "an attempt has another sender than {sender}"
+                )));
+            }
+            open.add_attempt(client, *index, attempt.clone());
+        }
+        Ok(open)
+    }
+
+    pub fn add_attempt(&mut self, client: &Client, index: usize, attempt: Attempt) {
+        let id = attempt.transaction.compute_id(client.spec.chain_id());
+        if let ReplayKey::Nonce(nonce) = attempt.transaction.replay_key {
+            self.tracker.add_transaction(id, Some(nonce));
+        }
+        self.attempts.insert(index, (id, attempt));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    /// Returns the receipts that are proved at the client's verified height, and stops following
+    /// all but the `Debited` ones. A receipt is `Unknown` if no node retains the evidence.
+    pub async fn poll_receipts(
+        &mut self,
+        client: &Client,
+    ) -> Result<Vec<(usize, Receipt)>, ClientError> {
+        let payment_ids = Vec::from_iter(
+            self.attempts.values().filter_map(|(_, attempt)| get_payment_id(attempt)),
+        );
+        let mut payments = client.fetch_payments(self.sender, &payment_ids).await?.into_iter();
+        let nonce_statuses = self.poll_nonce_statuses(client).await?;
+        let mut receipts = Vec::new();
+        self.attempts.retain(|&index, (id, attempt)| {
+            let build_receipt = |status| Receipt::new(*id, &attempt.transaction, status);
+            let receipt = match get_payment_id(attempt).and_then(|id| Some((id, payments.next()?)))
+            {
+                None => nonce_statuses.get(id).copied().map(build_receipt),
+                Some((_, PaymentStatus::Executed(receipt))) => {
+                    Some(receipt.relate_to_attempt(attempt, *id))
+                }
+                Some((_, PaymentStatus::Pending { height })) if height < id.expiry_height => None,
+                // Replicas keep every id of the current window, so a later request can succeed.
+                Some((payment_id, PaymentStatus::Unknown))
+                    if client.check_creation_time(payment_id).is_ok() =>
+                {
+                    None
+                }
+                Some((_, PaymentStatus::Unknown)) => {
+                    Some(build_receipt(TransactionState::Unknown.into()))
+                }
+                Some(_) => Some(build_receipt(TransactionState::Expired.into())),
+            };
+            let is_open = receipt
+                .as_ref()
+                .is_none_or(|receipt| receipt.status.state == TransactionState::Debited);
+            receipts.extend(receipt.map(|receipt| (index, receipt)));
+            is_open
+        });
+        Ok(receipts)
+    }
+
+    /// Reads the sender's chunks or, if they are unavailable, the account's used nonces.
+    async fn poll_nonce_statuses(
+        &mut self,
+        client: &Client,
+    ) -> Result<HashMap<TransactionId, TransactionStatus>, ClientError> {
+        let mut statuses = HashMap::new();
+        if let Err(history_error) =
+            self.tracker.advance_to(client, client.get_verified_height()).await
+        {
+            let Some(account) = client.get_recent_account(self.sender).await? else {
+                return Err(history_error);
+            };
+            for (id, attempt) in
+                self.attempts.values().filter(|(_, attempt)| get_payment_id(attempt).is_none())
+            {
+                if id.expiry_height > account.height {
+                    return Err(history_error);
+                }
+                let is_unused = is_nonce_unused(&attempt.transaction, &account);
+                let state =
+                    if is_unused { TransactionState::Expired } else { TransactionState::Unknown };
+                statuses.insert(*id, state.into());
+            }
+            let mut tracker =
+                std::mem::replace(&mut self.tracker, Tracker::new(self.sender, Height(0)));
+            statuses.extend(
+                tracker.take_statuses().into_iter().filter(|(_, status)| status.state.is_final()),
+            );
+        }
+        statuses.extend(self.tracker.take_statuses());
+        Ok(statuses)
+    }
+}
+
+pub(crate) fn get_payment_id(attempt: &Attempt) -> Option<PaymentId> {
+    attempt.transaction.replay_key.get_payment_id()
+}
+
+/// This evidence needs no history, but disappears when the account's nonce floor passes the nonce.
+fn is_nonce_unused(transaction: &Transaction, account: &AccountResponse) -> bool {
+    let (ReplayKey::Nonce(nonce), Some(proof)) = (transaction.replay_key, &account.proof) else {
+        return false;
+    };
+    // At height 0 no gap counts as closed.
+    proof.account.0.authority.nonces.validate(nonce, Height(0), 0)
+        != Err(NonceError::Used { nonce })
+}
+
+impl Client {
+    /// Waits until each of `attempts`, all of one sender, is final or can no longer execute. It
+    /// submits nothing. The states are those of [`Client::execute_batch`].
+    pub async fn wait_for_outcomes(
+        &self,
+        attempts: &[Attempt],
+    ) -> Result<Vec<Receipt>, ClientError> {
+        let sender = attempts.first().map(|attempt| attempt.transaction.from).unwrap_or_default();
+        let mut open =
+            OpenAttempts::new(self, sender, &Vec::from_iter(attempts.iter().cloned().enumerate()))?;
+        let (mut receipts, started_at) = (BTreeMap::new(), Instant::now());
+        let mut height = self.get_recent_height().await?;
+        while !open.is_empty() {
+            self.check_progress(started_at, None).map_err(ClientError::BatchInterrupted)?;
+            height = self.wait_for_height(height).await?.next();
+            receipts.extend(open.poll_receipts(self).await?);
+        }
+        Ok(receipts.into_values().collect())
+    }
+}

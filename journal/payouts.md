@@ -1,0 +1,60 @@
+# Payouts on payment ids
+
+**Problem.** Five guards protected a payout: its journal, the journals beside it, a per-user registry, the
+sender's statement, and nonces derived from the whole file. They still failed in three ways. Next month's
+identical file printed "2 credited" and paid nobody. A copy whose references a spreadsheet had converted was
+paid twice. Two files with 500 common rows, run at once, made 1,000 payments. None of the guards knew which
+payout a file was.
+
+## Identity
+
+| Option | Assessment |
+|---|---|
+| A hash of the file | Not built: it changes on re-saving, and is equal next month |
+| A name, such as `2027-02` | Not built. A name has no age: once the history is pruned, a rerun without its journal looks like a first run and pays again |
+| A date | Built. It separates this month from the last, and it also says how much history must be read. If that history is gone, the run refuses |
+
+Dates are in UTC, because machines in two time zones would otherwise disagree on which payments count. A second
+payout on the same day needs `--allow-repeat`, which salts the ids.
+
+## Ids
+
+An id lives for one window, and a payout may be rerun for days. Rounding the creation time down to a multiple
+of the window gives all concurrent runs the same id, and the ledger ends it exactly when the next one starts. So
+at most one id of a row can execute at any time, and what earlier windows paid is final before a run reads it.
+
+| What an id derives from | Assessment |
+|---|---|
+| The exact row | Not built: a converted reference gives a new id |
+| Recipient and amount, with slots filled like an open-addressing hash table | Not built. Files `[x, y]` and `[y]` can put `y` in two slots, unless each slot waits for the previous one: one block per row |
+| Recipient, amount and a normalized reference | Built. A converted copy conflicts in the ledger, while `salary 2027-02` remains a new payment |
+
+The normalization knows numbers, dates with English month names, and damaged accents. A reference that a person
+rewrites is a new payment. A decline uses its id, so the id also counts the row's declines in the window.
+
+Earlier windows could be read with proofs, one look-up per row and window: 2.4 million for 100,000 rows and a day.
+The statement takes one pass, and also shows nonce transactions, manual transfers and lost references. Its
+entries are proved before a row counts as paid; its completeness is not.
+
+## CSV input
+
+The parser appended text after a closing quote, and the reader ignored trailing empty fields and unknown columns.
+Each of these paid something else than the file meant. Rows must now have the header's field count. With that
+rule, two rows that stray quotes join leave a line feed and a whole row's separators in one value, which is
+refused too. A list of dangerous column names would never be complete, so payouts list the harmless ones.
+
+367 re-saved variants of the six CSV inputs found one more misreading: `east.` and a full-width `east` became
+separate regions. Amounts with an exponent stay refused, because spreadsheets round them.
+
+## Measurements
+
+Single runs, dev profile, `localnet` with 16 validators and 4 shards, on a shared 32-core machine with a load
+average near 44.
+
+| Run | Result |
+|---|---|
+| Payout to 100,000 distinct recipients | 25.0 s, with 10.9 s of CPU. With nonces it took 16.0 s and 3.1 s |
+| 1,000 equal `basalt transfer` commands, 60 at a time | 1,000 successes and 1,000 payments; median 1.96 s, p99 2.11 s |
+
+The cause of the slower payout is not established. Each block now costs a proved look-up of every open id, which
+does not overlap with signing and submitting.
