@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use basalt_types::PeerId;
 
+use crate::Hardware;
+
 /// A fault of `nodes` during an interval of virtual time.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
@@ -90,7 +92,7 @@ pub(crate) struct Conditions {
     pub clock_offset_ms: i64,
     pub cpu_factor: u32,
     pub disk_latency: Duration,
-    pub bytes_per_second: u64,
+    max_bytes_per_second: u64,
 }
 
 impl Conditions {
@@ -104,10 +106,15 @@ impl Conditions {
             clock_offset_ms: 0,
             cpu_factor: 1,
             disk_latency: Duration::from_millis(3),
-            bytes_per_second: 125_000_000,
+            max_bytes_per_second: u64::MAX,
         };
         faults.into_iter().for_each(|fault| conditions.add_fault(fault));
         conditions
+    }
+
+    /// Returns the rate of the uplink in bytes per second.
+    pub fn limit_link_rate(&self, hardware: &Hardware) -> u64 {
+        self.max_bytes_per_second.min(hardware.link_bytes_per_second)
     }
 
     fn add_fault(&mut self, fault: &Fault) {
@@ -123,7 +130,9 @@ impl Conditions {
             FaultKind::ClockSkew { offset_ms } => self.clock_offset_ms += offset_ms,
             FaultKind::SlowCpu { factor } => self.cpu_factor = factor,
             FaultKind::SlowDisk { latency } => self.disk_latency = latency,
-            FaultKind::SlowLink { bytes_per_second } => self.bytes_per_second = bytes_per_second,
+            FaultKind::SlowLink { bytes_per_second } => {
+                self.max_bytes_per_second = bytes_per_second
+            }
             FaultKind::Backup | FaultKind::Duplicate | FaultKind::Partition { .. } => {}
         }
     }

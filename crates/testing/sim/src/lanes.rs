@@ -3,70 +3,91 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use basalt_protocol::{Job, Lane};
+use basalt_protocol::{Job, Lane, Node};
+use basalt_types::Height;
 
-use crate::fault::Conditions;
+use crate::Hardware;
+use crate::cpu::SchedulingClass;
 
-const POOL_THREAD_COUNT: usize = 2;
-/// A validation job that has waited this long has expired and returns at once.
+/// Time from the start of a height until its validation jobs expire and return at once.
 const VALIDATION_EXPIRY: Duration = Duration::from_millis(660);
-const VALIDATION_NANOSECONDS_PER_BYTE: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct Lanes {
-    /// Waiting jobs with their submission times. The key order is the pool's priority order.
-    queues: BTreeMap<Lane, VecDeque<(Job, Duration)>>,
-    busy_lanes: Vec<Lane>,
+    /// Waiting jobs, each with the head's height at its submission.
+    queues: BTreeMap<Lane, VecDeque<(Job, Height)>>,
+    busy_counts: BTreeMap<Lane, usize>,
     /// Jobs that occupy a thread and have not taken effect yet, by id.
     pub started_jobs: BTreeMap<u64, Job>,
     started_count: u64,
 }
 
-fn is_pooled(lane: Lane) -> bool {
-    lane <= Lane::Background
+/// What a started job needs before it takes effect.
+pub(crate) struct JobCost {
+    pub job_id: u64,
+    pub class: SchedulingClass,
+    pub cpu_time: Duration,
+    pub uses_disk: bool,
 }
 
-fn compute_cost(job: &Job, queue_time: Duration, conditions: &Conditions) -> Duration {
-    if job.lane == Lane::Validation && queue_time >= VALIDATION_EXPIRY {
-        return Duration::ZERO;
+/// Returns the thread count and the class that a production node with 4 cores gives `lane`.
+fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
+    let class = match lane {
+        Lane::Validation => SchedulingClass::Validation,
+        Lane::Background | Lane::Serving | Lane::Maintenance => SchedulingClass::Background,
+        _ => SchedulingClass::Critical,
+    };
+    match lane {
+        Lane::Urgent | Lane::Validation => (4, class),
+        Lane::Background => (2, class),
+        _ => (1, class),
     }
+}
+
+fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
     let fixed_microseconds = match job.name {
-        "verify_block" | "verify_synced_blocks" => 4000,
+        "verify_block" => return hardware.block_verification_time,
+        "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
         "validate_witness" | "apply_chunks" | "verify_transactions" => 500,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         _ => 50,
     };
-    let cpu_time = Duration::from_micros(fixed_microseconds)
-        + Duration::from_nanos(job.input_bytes as u64 * VALIDATION_NANOSECONDS_PER_BYTE);
-    let disk_time = if is_pooled(job.lane) { Duration::ZERO } else { conditions.disk_latency };
-    cpu_time * conditions.cpu_factor + disk_time
+    Duration::from_micros(fixed_microseconds)
+        + hardware.validation_byte_time * hardware.transaction_weight * job.input_bytes as u32
 }
 
 impl Lanes {
-    pub fn push_job(&mut self, job: Job, now: Duration) {
-        self.queues.entry(job.lane).or_default().push_back((job, now));
+    pub fn push_job(&mut self, job: Job, node: &Node) {
+        self.queues.entry(job.lane).or_default().push_back((job, node.head().height()));
     }
 
-    /// Starts the most urgent job that has a free thread, and returns its id and its cost.
-    pub fn start_job(&mut self, now: Duration, conditions: &Conditions) -> Option<(u64, Duration)> {
-        let pooled_count = self.busy_lanes.iter().filter(|&&lane| is_pooled(lane)).count();
-        let has_thread = |lane: Lane| match is_pooled(lane) {
-            true => pooled_count < POOL_THREAD_COUNT,
-            false => !self.busy_lanes.contains(&lane),
-        };
-        let mut queues = self.queues.iter_mut();
-        let (job, queued_at) =
-            queues.find_map(|(&lane, queue)| queue.pop_front_if(|_| has_thread(lane)))?;
-        let cost = compute_cost(&job, now - queued_at, conditions);
-        self.busy_lanes.push(job.lane);
+    /// Starts a job of `node` whose lane has a free thread.
+    pub fn start_job(
+        &mut self,
+        now: Duration,
+        node: &Node,
+        hardware: &Hardware,
+    ) -> Option<JobCost> {
+        let (job, height) = self.queues.iter_mut().find_map(|(&lane, queue)| {
+            queue.pop_front_if(|_| self.busy_counts.get(&lane) < Some(&get_lane_threads(lane).0))
+        })?;
+        let is_expired = job.lane == Lane::Validation
+            && (height < node.head().height()
+                || now >= node.get_height_start() + VALIDATION_EXPIRY);
+        *self.busy_counts.entry(job.lane).or_default() += 1;
         self.started_count += 1;
-        self.started_jobs.insert(self.started_count, job);
-        Some((self.started_count, cost))
+        let cost = JobCost {
+            job_id: self.started_count,
+            class: get_lane_threads(job.lane).1,
+            cpu_time: if is_expired { Duration::ZERO } else { compute_cpu_time(&job, hardware) },
+            uses_disk: job.lane > Lane::Background,
+        };
+        self.started_jobs.insert(cost.job_id, job);
+        Some(cost)
     }
 
     pub fn release_thread(&mut self, lane: Lane) {
-        let index = self.busy_lanes.iter().position(|&busy| busy == lane);
-        self.busy_lanes.swap_remove(index.expect("a finished job occupied its lane"));
+        *self.busy_counts.get_mut(&lane).expect("a finished job occupied its lane") -= 1;
     }
 }

@@ -8,6 +8,10 @@ use clap::{Parser, ValueEnum};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use tracing::level_filters::LevelFilter;
 
+use self::measurement::LoadArguments;
+
+mod measurement;
+
 /// Simulates one network per seed, and checks the ledger's guarantees under faults.
 #[derive(Parser)]
 struct Arguments {
@@ -32,6 +36,8 @@ struct Arguments {
     /// Replaces each seed's number of validators.
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1000))]
     validators: Option<u16>,
+    #[command(flatten)]
+    load: LoadArguments,
 }
 
 /// The validators that are still faulty during the progress check.
@@ -76,10 +82,13 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Counters {
     counters
 }
 
-fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
+fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
     let arguments @ Arguments { seed, count, threads, log, only, .. } = Arguments::parse();
     let subscriber = tracing_subscriber::fmt().with_max_level(log).with_ansi(false);
     subscriber.without_time().with_target(false).init();
+    if let Some(case) = arguments.load.case {
+        return arguments.load.measure_case(case, seed).map(|()| ExitCode::SUCCESS);
+    }
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     let is_selected =
         |&seed: &u64| only.is_none_or(|only| only.occurs_in(&arguments.build_scenario(seed)));

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use basalt_protocol::ProtocolConfig;
 use basalt_types::{Parameters, PeerId, ShardId};
 
-use crate::{AdversaryPlan, Fault, Recipients, Workload};
+use crate::{AdversaryPlan, Fault, Hardware, Recipients, Workload};
 
 /// Number of regions with known round-trip times.
 pub const MAX_REGION_COUNT: usize = 4;
@@ -23,6 +23,8 @@ pub struct Scenario {
     pub region_count: usize,
     /// Validators that the genesis assigns to the region after their actual one.
     pub mislabeled_validators: Vec<PeerId>,
+    /// The hosts and links.
+    pub hardware: Hardware,
     /// Number of shards.
     pub shard_count: u16,
     /// Number of funded accounts.
@@ -55,6 +57,7 @@ impl Scenario {
             observers: Vec::new(),
             region_count: MAX_REGION_COUNT,
             mislabeled_validators: Vec::new(),
+            hardware: Hardware::default(),
             shard_count,
             account_count: 8 * u64::from(shard_count),
             seat_count: None,
@@ -87,6 +90,12 @@ impl Scenario {
     pub fn get_region_label(&self, node: PeerId) -> String {
         let offset = usize::from(self.mislabeled_validators.contains(&node));
         ((self.get_region_index(node) + offset) % self.region_count).to_string()
+    }
+
+    /// Returns the host of `node`. Hosts are assigned to regions in rotation too.
+    pub fn get_host_index(&self, node: PeerId) -> usize {
+        let index_in_region = node.as_index() / self.region_count / self.hardware.nodes_per_host;
+        index_in_region * self.region_count + self.get_region_index(node)
     }
 
     /// Returns the region of `node`.

@@ -53,7 +53,8 @@ impl Proposal {
 }
 
 /// A message that matters only while its height is being decided.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum HeightMessage {
     /// Chunk producer to relay, and relay or producer to committee.
@@ -123,7 +124,8 @@ pub struct HeadReply {
 }
 
 /// Any message between nodes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Message {
     /// A step toward the block at the given height.
@@ -184,6 +186,14 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the name of the variant, for metrics.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::AtHeight(_, message) => message.into(),
+            message => message.into(),
+        }
+    }
+
     /// Returns the queue in which the message waits for its connection.
     pub fn get_priority(&self) -> Priority {
         match self {

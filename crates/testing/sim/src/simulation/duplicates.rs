@@ -5,7 +5,7 @@ use std::time::Duration;
 use basalt_protocol::HaltCause;
 use basalt_types::PeerId;
 
-use super::{Simulation, machine::Machine};
+use super::{Simulation, host::Host, machine::Machine};
 use crate::{FaultKind, Outage, Violation};
 
 /// Two processes with one key take over each peer's connection in turn, for this long.
@@ -35,7 +35,15 @@ impl Simulation {
         (original.data_loss_height, original.was_duplicated) = (data_loss_height, true);
         let disk = original.disk.deep_copy();
         let machine = Machine::new(&self.scenario, &self.chain, node);
-        self.machines.push(Machine { disk, data_loss_height, was_duplicated: true, ..machine });
+        let host_index = self.hosts.len();
+        self.hosts.push(Host::new(&self.scenario.hardware, host_index));
+        self.machines.push(Machine {
+            disk,
+            host_index,
+            data_loss_height,
+            was_duplicated: true,
+            ..machine
+        });
         self.start_process(PeerId(self.machines.len() as u16 - 1))
             .map_err(|error| Violation::Store { node, reason: error.to_string() })
     }

@@ -80,8 +80,9 @@ impl Simulation {
         let machine = &mut self.machines[node.as_index()];
         let faults = self.active_faults.values().filter(|fault| fault.nodes.contains(&node));
         let conditions = Conditions::from_faults(faults);
-        let ratio = machine.conditions.bytes_per_second as f64 / conditions.bytes_per_second as f64;
-        machine.uplink.scale_backlog(self.now, ratio);
+        let [old_rate, new_rate] = [machine.conditions, conditions]
+            .map(|conditions| conditions.limit_link_rate(&self.scenario.hardware) as f64);
+        self.hosts[machine.host_index].uplink.scale_backlog(self.now, old_rate / new_rate);
         machine.conditions = conditions;
         machine.disk.set_capacity(conditions.is_disk_full.then(|| machine.disk.count_used_bytes()));
         if machine.process.is_some() || conditions.is_stopped || conditions.is_disk_full {

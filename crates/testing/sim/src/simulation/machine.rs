@@ -12,7 +12,8 @@ use basalt_store::{MemoryFileSystem, Store, StoreError};
 use basalt_types::{ChunkPointer, Height, PeerId, ShardId};
 use rand::RngExt;
 
-use super::network::Uplink;
+use super::host::CpuWork;
+use super::network::NetworkThread;
 use super::{Simulation, Task};
 use crate::adversary::Envelope;
 use crate::fault::Conditions;
@@ -50,7 +51,9 @@ pub(super) struct Machine {
     pub disk: MemoryFileSystem,
     pub backup: Option<MemoryFileSystem>,
     pub conditions: Conditions,
-    pub uplink: Uplink,
+    pub host_index: usize,
+    /// Indexed by direction.
+    pub network_threads: [NetworkThread; 2],
     pub process: Option<Process>,
     pub start_count: u32,
     /// The chain's height when the disk last lost synced data.
@@ -69,7 +72,8 @@ impl Machine {
             was_duplicated: false,
             backup: None,
             conditions: Conditions::from_faults([]),
-            uplink: Uplink::new(scenario.get_region_index(node)),
+            host_index: scenario.get_host_index(node),
+            network_threads: Default::default(),
             process: None,
             start_count: 0,
             data_loss_height: None,
@@ -190,9 +194,14 @@ impl Simulation {
 
     fn schedule_jobs_and_timer(&mut self, node: PeerId) {
         let (now, conditions) = (self.now, self.machines[node.as_index()].conditions);
-        while let Some((job_id, cost)) = self.get_process(node).lanes.start_job(now, &conditions) {
-            let time = now + cost.mul_f64(self.rng.random_range(0.5..1.5));
-            self.schedule_event(time, node, ProcessEvent::ExecuteJob { job_id, started_at: now });
+        let hardware = self.scenario.hardware;
+        while let Process { lanes, node: state, .. } = self.get_process(node)
+            && let Some(cost) = lanes.start_job(now, state, &hardware)
+        {
+            let factor = self.rng.random_range(0.5..1.5);
+            let disk_time = (conditions.disk_latency * cost.uses_disk.into()).mul_f64(factor);
+            let work = CpuWork::Job { job_id: cost.job_id, started_at: now, disk_time };
+            self.start_cpu_work(node, cost.class, cost.cpu_time.mul_f64(factor), work);
         }
         let process = self.get_process(node);
         let deadline = process.node.get_next_deadline();
@@ -231,8 +240,8 @@ impl Simulation {
                 }
             }
             Action::Run(job) => {
-                let now = self.now;
-                self.get_process(node).lanes.push_job(job, now);
+                let process = self.get_process(node);
+                process.lanes.push_job(job, &process.node);
             }
             Action::Submitted { request, results } => {
                 self.finish_submission(node, request, results)

@@ -4,6 +4,7 @@ mod clients;
 mod duplicates;
 mod faults;
 mod history;
+mod host;
 mod machine;
 mod network;
 mod progress;
@@ -20,11 +21,15 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::clients::Clients;
+use self::host::Host;
 use self::machine::{Machine, ProcessEvent};
+pub use self::network::Traffic;
+use self::network::{Direction, Link, Transit};
+pub(crate) use self::network::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_bytes};
 use crate::adversary::Adversary;
 use crate::checker::{BlockRecord, Checker};
 use crate::genesis::TestChain;
-use crate::{Counters, Fault, Scenario, Violation};
+use crate::{Counters, Fault, MAX_REGION_COUNT, Scenario, Violation};
 
 /// Replaces a message from the first peer to the second by any messages, each with an extra delay.
 pub type Interceptor = Box<dyn FnMut(PeerId, PeerId, &Message) -> Vec<(Duration, Message)>>;
@@ -35,6 +40,12 @@ enum Task {
         node: PeerId,
         start_count: u32,
         event: ProcessEvent,
+    },
+    EnterRegionLink(Transit),
+    EnterDownlink(Transit),
+    ReceiveMessage(Transit),
+    FinishCpuWork {
+        host_index: usize,
     },
     StartFault(Fault),
     EndFault {
@@ -53,6 +64,10 @@ pub struct Simulation {
     task_count: u64,
     rng: ChaCha8Rng,
     machines: Vec<Machine>,
+    hosts: Vec<Host>,
+    /// Indexed by the source region, then by the destination.
+    region_links: [[Link; MAX_REGION_COUNT]; MAX_REGION_COUNT],
+    traffic: BTreeMap<(&'static str, bool), Traffic>,
     active_faults: BTreeMap<u64, Fault>,
     faults_end: Duration,
     adversary: Adversary,
@@ -67,12 +82,17 @@ impl Simulation {
     /// Starts every node of `scenario` from the genesis.
     pub fn new(scenario: Scenario) -> Self {
         let chain = TestChain::new(&scenario);
+        let host_indexes =
+            0..=scenario.iter_nodes().map(|id| scenario.get_host_index(id)).max().unwrap_or(0);
         let mut simulation = Self {
             now: Duration::ZERO,
             tasks: BTreeMap::new(),
             task_count: 0,
             rng: ChaCha8Rng::seed_from_u64(!scenario.seed),
             machines: scenario.iter_nodes().map(|id| Machine::new(&scenario, &chain, id)).collect(),
+            hosts: host_indexes.map(|index| Host::new(&scenario.hardware, index)).collect(),
+            region_links: Default::default(),
+            traffic: BTreeMap::new(),
             active_faults: BTreeMap::new(),
             faults_end: Duration::ZERO,
             adversary: Adversary::new(&scenario, &chain),
@@ -122,6 +142,16 @@ impl Simulation {
     /// Passes every later message through `interceptor`.
     pub fn set_interceptor(&mut self, interceptor: Option<Interceptor>) {
         self.interceptor = interceptor;
+    }
+
+    /// The scenario.
+    pub fn scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    /// Returns the traffic since the last call, by message kind and by whether it crosses regions.
+    pub fn take_traffic(&mut self) -> BTreeMap<(&'static str, bool), Traffic> {
+        std::mem::take(&mut self.traffic)
     }
 
     /// The virtual time.
@@ -201,6 +231,10 @@ impl Simulation {
                     self.handle_process_event(node, event)?;
                 }
             }
+            Task::EnterRegionLink(transit) => self.enter_region_link(transit),
+            Task::EnterDownlink(transit) => self.enter_downlink(transit),
+            Task::ReceiveMessage(transit) => self.process_message(Direction::Inbound, transit),
+            Task::FinishCpuWork { host_index } => self.finish_cpu_work(host_index),
             Task::StartFault(fault) => self.start_fault(task_id, fault)?,
             Task::EndFault { fault_id } => self.end_fault(fault_id)?,
             Task::SendClientRequest => self.send_client_request(),

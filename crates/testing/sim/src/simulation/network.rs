@@ -1,52 +1,118 @@
-//! Message transit: uplink queues, delays between regions, loss, duplication and partitions.
+//! The path of a message: the sender's CPU, its uplink, the link between regions, the recipient's
+//! downlink and its CPU. Loss, duplication and partitions apply after the uplink.
 
+use std::collections::VecDeque;
 use std::hash::Hash;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{MAX_MESSAGE_BYTES, Message, Priority};
+use basalt_protocol::{HeightMessage, MAX_MESSAGE_BYTES, Message, Priority};
 use basalt_types::PeerId;
-use basalt_types::encoding::encode;
+use basalt_types::encoding::{count_encoded_bytes, encode};
 use rand::RngExt;
 
-use super::Simulation;
+use super::host::CpuWork;
 use super::machine::ProcessEvent;
+use super::{Simulation, Task};
 use crate::MAX_REGION_COUNT;
 use crate::adversary::Envelope;
+use crate::cpu::SchedulingClass;
 
-const ROUND_TRIPS_MS: [[u64; MAX_REGION_COUNT]; MAX_REGION_COUNT] =
+pub(crate) const ROUND_TRIPS_MS: [[u64; MAX_REGION_COUNT]; MAX_REGION_COUNT] =
     [[1, 70, 110, 60], [70, 1, 160, 130], [110, 160, 1, 160], [60, 130, 160, 1]];
-const FRAME_OVERHEAD_BYTES: u64 = 80;
+pub(crate) const PACKET_BYTES: u64 = 1500;
+const PACKET_OVERHEAD_BYTES: u64 = 80;
+const PRIORITY_COUNT: usize = Priority::Sync as usize + 1;
 
-/// A machine's outgoing link, on which a message delays those of equal and lower priority.
-pub(super) struct Uplink {
-    region_index: usize,
-    busy_until: [Duration; Priority::Sync as usize + 1],
+/// A link on which a message delays those of equal and lower priority. Congestion control keeps
+/// the queues at the senders, so their priorities and expiry also apply to shared links.
+#[derive(Default)]
+pub(super) struct Link {
+    busy_until: [Duration; PRIORITY_COUNT],
 }
 
-impl Uplink {
-    pub fn new(region_index: usize) -> Self {
-        Self { region_index, busy_until: Default::default() }
-    }
-
+impl Link {
     /// Rescales the queued transmission time after the bandwidth was divided by `ratio`.
     pub fn scale_backlog(&mut self, now: Duration, ratio: f64) {
         self.busy_until = self.busy_until.map(|time| now + time.saturating_sub(now).mul_f64(ratio));
     }
 
-    /// Returns when a transmission of `duration` ends.
-    fn reserve_time(&mut self, now: Duration, priority: Priority, duration: Duration) -> Duration {
-        for busy_until in &mut self.busy_until[priority as usize..] {
-            *busy_until = now.max(*busy_until) + duration;
+    /// Returns when the transmission starts and when it ends, or `None` if `transit` expires first.
+    fn reserve_time(
+        &mut self,
+        now: Duration,
+        transit: &Transit,
+        bytes_per_second: u64,
+    ) -> Option<(Duration, Duration)> {
+        let duration = Duration::from_nanos(transit.byte_count * 1_000_000_000 / bytes_per_second);
+        let queues = &mut self.busy_until[transit.message.get_priority() as usize..];
+        let start = now.max(queues[0]);
+        if start > now.max(transit.expires_at) {
+            return None;
         }
-        self.busy_until[priority as usize]
+        queues.iter_mut().for_each(|busy_until| *busy_until = now.max(*busy_until) + duration);
+        Some((start, start + duration))
+    }
+}
+
+/// One copy of a message.
+#[derive(Clone)]
+pub(super) struct Transit {
+    from: PeerId,
+    to: PeerId,
+    /// The `start_count` of the recipient when the copy left the uplink.
+    start_count: u32,
+    message: Rc<Message>,
+    byte_count: u64,
+    expires_at: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Outbound,
+    Inbound,
+}
+
+/// The thread that encrypts and sends a node's messages, or the one that receives them.
+#[derive(Default)]
+pub(super) struct NetworkThread {
+    queues: [VecDeque<Transit>; PRIORITY_COUNT],
+    is_busy: bool,
+}
+
+/// The copies of one kind of message that have left their senders.
+#[derive(Clone, Copy, Debug, Default)]
+#[allow(missing_docs)]
+pub struct Traffic {
+    pub message_count: u64,
+    pub byte_count: u64,
+}
+
+/// Returns the bytes of `message` that grow with the number of transactions.
+pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
+    match message {
+        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => part.bytes.len(),
+        Message::Transactions { transactions, .. } => count_encoded_bytes(transactions),
+        Message::Chunks(chunks) => {
+            chunks.iter().map(|chunk| count_encoded_bytes(&chunk.body.transactions)).sum()
+        }
+        Message::Receipts(deliveries) => {
+            deliveries.iter().map(|delivery| count_encoded_bytes(&delivery.transfers)).sum()
+        }
+        _ => 0,
+    }
+}
+
+impl Transit {
+    fn get_node(&self, direction: Direction) -> PeerId {
+        [self.from, self.to][direction as usize]
     }
 }
 
 impl Simulation {
     pub(super) fn send_message(&mut self, envelope: Envelope, expires_at: Duration) {
         let Envelope { from, recipients, message } = envelope;
-        let (bytes, priority) = (encode(&message), message.get_priority());
+        let bytes = encode(&message);
         assert!(bytes.len() <= MAX_MESSAGE_BYTES, "node {from} sent {} bytes", bytes.len());
         (self.now, from, &recipients, &bytes).hash(&mut self.trace_hasher);
         tracing::trace!(
@@ -55,53 +121,137 @@ impl Simulation {
             format!("{message:?}")
         );
 
-        let byte_count = bytes.len() as u64 + FRAME_OVERHEAD_BYTES;
-        let bytes_per_second = self.machines[from.as_index()].conditions.bytes_per_second;
-        let duration = Duration::from_nanos(byte_count * 1_000_000_000 / bytes_per_second);
-        self.counters.add("network.bytes", byte_count * recipients.len() as u64);
+        let added_weight = self.scenario.hardware.transaction_weight as usize - 1;
+        let payload_bytes = (bytes.len() + added_weight * count_weighted_bytes(&message)) as u64;
+        let packet_count = payload_bytes.div_ceil(PACKET_BYTES - PACKET_OVERHEAD_BYTES);
+        let byte_count = payload_bytes + packet_count * PACKET_OVERHEAD_BYTES;
         let message = Rc::new(message);
         for to in recipients {
-            let uplink = &mut self.machines[from.as_index()].uplink;
-            if uplink.busy_until[priority as usize].max(self.now) > expires_at {
-                return;
-            }
-            let sent_at = uplink.reserve_time(self.now, priority, duration);
-            let Some(interceptor) = &mut self.interceptor else {
-                self.propagate_message(from, to, sent_at, &message);
-                continue;
-            };
-            for (delay, replacement) in interceptor(from, to, &message) {
-                self.propagate_message(from, to, sent_at + delay, &Rc::new(replacement));
-            }
+            let message = message.clone();
+            let transit = Transit { from, to, start_count: 0, message, byte_count, expires_at };
+            self.process_message(Direction::Outbound, transit);
         }
     }
 
-    fn propagate_message(
-        &mut self,
-        from: PeerId,
-        to: PeerId,
-        sent_at: Duration,
-        message: &Rc<Message>,
-    ) {
-        let [sender, recipient] = [from, to].map(|node| &self.machines[node.as_index()]);
-        let probability =
-            sender.conditions.loss_probability.max(recipient.conditions.loss_probability);
+    pub(super) fn process_message(&mut self, direction: Direction, transit: Transit) {
+        if self.scenario.hardware.message_time.is_zero() {
+            return self.forward_message(direction, transit);
+        }
+        let node = transit.get_node(direction);
+        let thread = &mut self.machines[node.as_index()].network_threads[direction as usize];
+        thread.queues[transit.message.get_priority() as usize].push_back(transit);
+        if !thread.is_busy {
+            self.start_processing(node, direction);
+        }
+    }
+
+    fn start_processing(&mut self, node: PeerId, direction: Direction) {
+        let thread = &mut self.machines[node.as_index()].network_threads[direction as usize];
+        let next = std::iter::from_fn(|| thread.queues.iter_mut().find_map(VecDeque::pop_front))
+            .find(|transit| {
+                matches!(direction, Direction::Inbound) || transit.expires_at >= self.now
+            });
+        thread.is_busy = next.is_some();
+        if let Some(transit) = next {
+            let hardware = &self.scenario.hardware;
+            let cost =
+                hardware.message_time + hardware.network_byte_time * transit.byte_count as u32;
+            let work = CpuWork::Message(direction, transit);
+            self.start_cpu_work(node, SchedulingClass::Critical, cost, work);
+        }
+    }
+
+    pub(super) fn finish_processing(&mut self, direction: Direction, transit: Transit) {
+        let node = transit.get_node(direction);
+        if self.machines[node.as_index()].process.is_some() {
+            self.forward_message(direction, transit);
+        }
+        self.start_processing(node, direction);
+    }
+
+    fn forward_message(&mut self, direction: Direction, transit: Transit) {
+        if let Direction::Outbound = direction {
+            return self.enter_uplink(transit);
+        }
+        let Transit { from, to: node, start_count, message, .. } = transit;
+        let event = ProcessEvent::Message { from, message };
+        self.schedule_task(self.now, Task::Process { node, start_count, event });
+    }
+
+    fn get_region_indexes(&self, transit: &Transit) -> [usize; 2] {
+        [transit.from, transit.to]
+            .map(|node| self.scenario.get_region_index(self.machines[node.as_index()].identity))
+    }
+
+    fn enter_uplink(&mut self, transit: Transit) {
+        let sender = &self.machines[transit.from.as_index()];
+        let rate = sender.conditions.limit_link_rate(&self.scenario.hardware);
+        let uplink = &mut self.hosts[sender.host_index].uplink;
+        let is_useful = transit.expires_at >= self.now;
+        let Some((_, sent_at)) =
+            is_useful.then(|| uplink.reserve_time(self.now, &transit, rate)).flatten()
+        else {
+            return;
+        };
+        let [source, destination] = self.get_region_indexes(&transit);
+        let key = (transit.message.get_kind(), source != destination);
+        let traffic = self.traffic.entry(key).or_default();
+        traffic.message_count += 1;
+        traffic.byte_count += transit.byte_count;
+        self.counters.add("network.bytes", transit.byte_count);
+        let Some(interceptor) = &mut self.interceptor else {
+            return self.propagate_message(transit, sent_at);
+        };
+        for (delay, replacement) in interceptor(transit.from, transit.to, &transit.message) {
+            let message = Rc::new(replacement);
+            self.propagate_message(Transit { message, ..transit }, sent_at + delay);
+        }
+    }
+
+    fn propagate_message(&mut self, mut transit: Transit, sent_at: Duration) {
+        let Transit { from, to, .. } = transit;
+        let [sender, recipient] = [from, to].map(|node| self.machines[node.as_index()].conditions);
+        let probability = sender.loss_probability.max(recipient.loss_probability);
         if self.active_faults.values().any(|fault| fault.blocks_link(from, to))
             || self.rng.random_bool(probability)
         {
             return;
         }
-        let max_delay = sender.conditions.max_delay.max(recipient.conditions.max_delay);
-        let round_trip_ms =
-            ROUND_TRIPS_MS[sender.uplink.region_index][recipient.uplink.region_index];
         if self.is_honest(from) && !self.is_honest(to) {
-            self.adversary.observe_message(self.checker.head(), from, message);
+            self.adversary.observe_message(self.checker.head(), from, &transit.message);
         }
+        let [source, destination] = self.get_region_indexes(&transit);
+        let is_shared =
+            source != destination && self.scenario.hardware.region_link_bytes_per_second.is_some();
+        let build_task = if is_shared { Task::EnterRegionLink } else { Task::EnterDownlink };
+        transit.to = self.resolve_recipient(from, to);
+        transit.start_count = self.machines[transit.to.as_index()].start_count;
         for _ in 0..1 + u8::from(self.rng.random_bool(probability)) {
-            let delay =
-                Duration::from_millis(round_trip_ms) / 2 + max_delay.mul_f64(self.rng.random());
-            let event = ProcessEvent::Message { from, message: message.clone() };
-            self.schedule_event(sent_at + delay, self.resolve_recipient(from, to), event);
+            let delay = Duration::from_millis(ROUND_TRIPS_MS[source][destination]) / 2
+                + sender.max_delay.max(recipient.max_delay).mul_f64(self.rng.random());
+            self.schedule_task(sent_at + delay, build_task(transit.clone()));
+        }
+    }
+
+    pub(super) fn enter_region_link(&mut self, transit: Transit) {
+        let [source, destination] = self.get_region_indexes(&transit);
+        let rate = self.scenario.hardware.region_link_bytes_per_second.unwrap_or(u64::MAX);
+        let link = &mut self.region_links[source][destination];
+        if let Some((_, end)) = link.reserve_time(self.now, &transit, rate) {
+            self.schedule_task(end, Task::EnterDownlink(transit));
+        }
+    }
+
+    /// The uplink has already charged the transmission time, so a copy only waits for earlier ones.
+    pub(super) fn enter_downlink(&mut self, transit: Transit) {
+        let downlink = &mut self.hosts[self.machines[transit.to.as_index()].host_index].downlink;
+        let rate = self.scenario.hardware.link_bytes_per_second;
+        match downlink.reserve_time(self.now, &transit, rate) {
+            Some((start, _)) if start == self.now => {
+                self.process_message(Direction::Inbound, transit)
+            }
+            Some((start, _)) => self.schedule_task(start, Task::ReceiveMessage(transit)),
+            None => {}
         }
     }
 }

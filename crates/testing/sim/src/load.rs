@@ -1,0 +1,252 @@
+//! A steady load of transfers on a scaled reference network, and what it measures.
+//!
+//! Each host has the work of a reference host, and rates are stated for 64 shards.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Hash, Nonce, Operation, PeerId, Reference, ShardId, Transaction,
+};
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{BlockRecord, Hardware, Scenario, Simulation, Traffic, Violation};
+
+const REFERENCE_SHARD_COUNT: f64 = 64.0;
+/// Gives a weighted transfer the witness bytes of a reference one.
+const ACCOUNTS_PER_SHARD: u32 = 1500;
+const STEPS_PER_SECOND: u32 = 50;
+/// A client submits a transfer again if it is not final after this many seconds.
+const RETRY_SECONDS: u32 = 3;
+
+impl Scenario {
+    /// Returns `host_count` reference hosts, with as many shards as give each validator the
+    /// reference number of witnesses.
+    pub fn from_reference_hosts(seed: u64, host_count: usize) -> Self {
+        let hardware = Hardware::REFERENCE;
+        let validator_count = host_count * hardware.nodes_per_host;
+        // A small network needs about 40% of its validators for a chunk, and a large one 61.
+        let shard_count = 12.max(validator_count * 64 * 61 / 800 / 56) as u16;
+        let mut scenario = Self { hardware, ..Self::new(seed, validator_count, shard_count) };
+        scenario.account_count = u64::from(ACCOUNTS_PER_SHARD) * u64::from(shard_count);
+        scenario.workload.requests_per_second = 0;
+        let config = &mut scenario.config;
+        config.signature_hints = false;
+        config.snapshot_interval_blocks = config.snapshot_interval_blocks.saturating_add(248);
+        config.retention_blocks = 1000;
+        for size in
+            [&mut config.max_chunk_bytes, &mut config.part_bytes, &mut config.max_direct_bytes]
+        {
+            *size /= hardware.transaction_weight as usize;
+        }
+        scenario
+    }
+
+    /// Returns the factor by which the reference network is larger.
+    pub fn compute_reference_ratio(&self) -> f64 {
+        REFERENCE_SHARD_COUNT / f64::from(self.shard_count)
+    }
+}
+
+struct PendingTransfer {
+    transaction: Transaction,
+    hash: Hash,
+    scheduled_at: Duration,
+}
+
+/// Submits transfers between random accounts at a constant rate.
+pub struct LoadGenerator {
+    /// The network.
+    pub simulation: Simulation,
+    /// The offered rate.
+    pub transfers_per_second: f64,
+    /// The share of transfers that shard 0 sends in addition to its own, as on 64 shards.
+    pub hot_shard_share: f64,
+    rng: ChaCha8Rng,
+    due_count: f64,
+    transfer_count: u64,
+    next_nonces: BTreeMap<AccountId, u64>,
+    pending: Vec<PendingTransfer>,
+}
+
+/// The measurements of one interval.
+pub struct LoadReport {
+    /// Finalized transfers.
+    pub transfers_per_second: f64,
+    /// The blocks of the interval.
+    pub blocks: Vec<BlockRecord>,
+    /// The sorted times from schedule to debit. An unfinished transfer counts with its age.
+    pub debit_latencies: Vec<Duration>,
+    /// The messages of one second, by kind and by whether they cross regions.
+    pub traffic: BTreeMap<(&'static str, bool), Traffic>,
+}
+
+impl LoadGenerator {
+    /// Starts the network, and runs it without load until its schedule is steady.
+    pub fn start(scenario: Scenario, transfers_per_second: f64) -> Result<Self, Violation> {
+        let rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_until(Duration::from_secs(60), |state| state.blocks().len() >= 6)?;
+        Ok(Self {
+            simulation,
+            transfers_per_second,
+            hot_shard_share: 0.0,
+            rng,
+            due_count: 0.0,
+            transfer_count: 0,
+            next_nonces: BTreeMap::new(),
+            pending: Vec::new(),
+        })
+    }
+
+    /// Runs the load for `second_count` seconds.
+    pub fn run_for(&mut self, second_count: u32) -> Result<LoadReport, Violation> {
+        let scenario = self.simulation.scenario();
+        let (ratio, weight) =
+            (scenario.compute_reference_ratio(), f64::from(scenario.hardware.transaction_weight));
+        let hot_count = self.transfers_per_second * self.hot_shard_share / weight;
+        let total_count = hot_count + (self.transfers_per_second / weight - hot_count) / ratio;
+        let first_index = self.simulation.blocks().len();
+        self.simulation.take_traffic();
+        let mut debit_latencies = Vec::new();
+        for _ in 0..second_count * STEPS_PER_SECOND {
+            self.due_count += total_count / f64::from(STEPS_PER_SECOND);
+            while self.due_count >= 1.0 {
+                self.due_count -= 1.0;
+                self.start_transfer(hot_count / total_count);
+            }
+            self.simulation.run_for(Duration::from_secs(1) / STEPS_PER_SECOND)?;
+            self.poll_transfers(&mut debit_latencies);
+        }
+        let finalized_count = debit_latencies.len() as f64;
+        let now = self.simulation.now();
+        debit_latencies.extend(self.pending.iter().map(|transfer| now - transfer.scheduled_at));
+        debit_latencies.sort();
+        let factor = ratio / f64::from(second_count);
+        let mut traffic = self.simulation.take_traffic();
+        for Traffic { message_count, byte_count } in traffic.values_mut() {
+            for count in [message_count, byte_count] {
+                *count = (*count as f64 * factor) as u64;
+            }
+        }
+        Ok(LoadReport {
+            transfers_per_second: finalized_count * weight * factor,
+            blocks: self.simulation.blocks()[first_index..].to_vec(),
+            debit_latencies,
+            traffic,
+        })
+    }
+
+    fn start_transfer(&mut self, hot_probability: f64) {
+        let shard_count = self.simulation.scenario().shard_count;
+        // Shards take turns, because a few weighted transfers would vary far more than many real ones.
+        let is_hot = self.rng.random_bool(hot_probability);
+        self.transfer_count += 1;
+        let turns = [
+            if is_hot { 0 } else { self.transfer_count },
+            self.transfer_count + self.transfer_count / u64::from(shard_count),
+        ];
+        let [from, to] = turns.map(|turn| {
+            let shard = ShardId((turn % u64::from(shard_count)) as u16);
+            let leaf_index = self.rng.random_range(4..ACCOUNTS_PER_SHARD);
+            AccountId::from_leaf_index(shard, leaf_index, shard_count)
+        });
+        let nonce = *self.next_nonces.entry(from).and_modify(|nonce| *nonce += 1).or_default();
+        let (currency, reference) = (CurrencyId(0), Reference::default());
+        let transaction = Transaction {
+            from,
+            replay_key: Nonce(nonce).into(),
+            expiry_height: self.simulation.head().height().saturating_add(100),
+            operation: Operation::Transfer { to, currency, amount: Amount(1), reference },
+        };
+        let (hash, scheduled_at) = (self.submit_transaction(&transaction), self.simulation.now());
+        self.pending.push(PendingTransfer { transaction, hash, scheduled_at });
+    }
+
+    fn submit_transaction(&mut self, transaction: &Transaction) -> Hash {
+        let head = self.simulation.head();
+        let replicas = head.spec().get_replicas(head.spec().get_shard(transaction.from));
+        let is_current = |&node: &PeerId| {
+            self.simulation
+                .get_status(node)
+                .is_some_and(|status| status.height.next() >= head.height())
+        };
+        let candidates = replicas.iter().map(|&id| PeerId::from(id)).filter(is_current);
+        let node = candidates.choose(&mut self.rng).unwrap_or(replicas[0].into());
+        self.simulation.submit_transaction(node, transaction.clone())
+    }
+
+    fn poll_transfers(&mut self, debit_latencies: &mut Vec<Duration>) {
+        for transfer in std::mem::take(&mut self.pending) {
+            if let Some((height, _)) = self.simulation.find_outcome(&transfer.hash) {
+                let record = &self.simulation.blocks()[height.0 as usize - 1];
+                debit_latencies.push(record.finalized_at - transfer.scheduled_at);
+                continue;
+            }
+            let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();
+            if age_ms.is_multiple_of(u128::from(1000 * RETRY_SECONDS)) {
+                self.submit_transaction(&transfer.transaction);
+            }
+            self.pending.push(transfer);
+        }
+    }
+}
+
+fn get_percentile<T: Copy + Default>(sorted_values: &[T], percent: usize) -> T {
+    let index = sorted_values.len().saturating_sub(1) * percent / 100;
+    sorted_values.get(index).copied().unwrap_or_default()
+}
+
+impl LoadReport {
+    /// Returns the share of chunks that the blocks include.
+    pub fn compute_included_share(&self) -> f64 {
+        let count_shards = |record: &BlockRecord| f64::from(record.head.spec().shard_count());
+        self.blocks.iter().map(|record| record.chunks.len() as f64).sum::<f64>()
+            / self.blocks.iter().map(count_shards).sum::<f64>()
+    }
+
+    /// Returns a percentile of [`Self::debit_latencies`].
+    pub fn get_debit_latency(&self, percent: usize) -> Duration {
+        get_percentile(&self.debit_latencies, percent)
+    }
+
+    /// Returns a percentile of the times of each block's last certificate.
+    pub fn compute_last_certificate_ms(&self, percent: usize) -> u16 {
+        let mut times = Vec::from_iter(self.blocks.iter().filter_map(|record| {
+            record.finalized.block.body.chunks.iter().map(|chunk| chunk.certified_after_ms).max()
+        }));
+        times.sort();
+        get_percentile(&times, percent)
+    }
+
+    /// Returns the bytes that cross regions for each finalized transfer.
+    pub fn compute_crossing_bytes(&self) -> f64 {
+        let crossing = self.traffic.iter().filter(|((_, is_crossing), _)| *is_crossing);
+        crossing.map(|(_, traffic)| traffic.byte_count as f64).sum::<f64>()
+            / self.transfers_per_second
+    }
+}
+
+impl Display for LoadReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let traffic = || self.traffic.values();
+        write!(
+            formatter,
+            "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, last certificate \
+             p50 {} max {} ms, {:.0} crossing B/transfer, {} MB/s in {} messages",
+            self.transfers_per_second,
+            self.blocks.len(),
+            100.0 * self.compute_included_share(),
+            self.get_debit_latency(50),
+            self.get_debit_latency(99),
+            self.compute_last_certificate_ms(50),
+            self.compute_last_certificate_ms(100),
+            self.compute_crossing_bytes(),
+            traffic().map(|traffic| traffic.byte_count).sum::<u64>() / 1_000_000,
+            traffic().map(|traffic| traffic.message_count).sum::<u64>(),
+        )
+    }
+}

@@ -1,0 +1,123 @@
+//! The conditions under which a [`LoadGenerator`] measures the network.
+
+use std::time::Duration;
+
+use basalt_types::PeerId;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::simulation::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_bytes};
+use crate::{FaultKind, Interceptor, LoadGenerator, Outage, Scenario};
+
+/// A sender notices a loss this long after the round trip, on average.
+const LOSS_DETECTION_TIME: Duration = Duration::from_millis(15);
+
+/// A limit, a skew or a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LoadCase {
+    /// No fault.
+    Healthy,
+    /// 0.5% of the packets between regions are lost and retransmitted.
+    LossyRegions,
+    /// A tenth of the hosts lose power.
+    PowerLoss,
+    /// A fifth of the hosts are slow: by 300 ms of delay, 10% loss, CPU or disk, in rotation.
+    Stragglers,
+    /// The first region is cut off.
+    RegionLoss,
+    /// Each region sends 500 Mbit/s to each other one.
+    SlowRegionLinks,
+    /// Each host sends and receives 200 Mbit/s.
+    SlowHostLinks,
+    /// One shard sends 30% of the transfers.
+    HotShard,
+}
+
+/// Returns the nodes of every `step`-th host from `first_index`.
+fn list_host_nodes(scenario: &Scenario, first_index: usize, step: usize) -> Vec<PeerId> {
+    scenario
+        .iter_nodes()
+        .filter(|&node| scenario.get_host_index(node) % step == first_index)
+        .collect()
+}
+
+/// Delays each message by the first value of `get_link(from, to)`, and by the retransmissions of
+/// packets that are lost with the second as their probability.
+fn build_lossy_links(
+    scenario: Scenario,
+    get_link: impl Fn(&Scenario, PeerId, PeerId) -> (Duration, f64) + 'static,
+) -> Option<Interceptor> {
+    let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    Some(Box::new(move |from, to, message| {
+        let (mut delay, probability) = get_link(&scenario, from, to);
+        let [source, destination] = [from, to].map(|node| scenario.get_region_index(node));
+        let byte_count =
+            count_weighted_bytes(message) * scenario.hardware.transaction_weight as usize;
+        let mut packet_count = 1 + byte_count / PACKET_BYTES as usize;
+        loop {
+            packet_count = (0..packet_count).filter(|_| rng.random_bool(probability)).count();
+            if packet_count == 0 {
+                return vec![(delay, message.clone())];
+            }
+            delay +=
+                Duration::from_millis(ROUND_TRIPS_MS[source][destination]) + LOSS_DETECTION_TIME;
+        }
+    }))
+}
+
+impl LoadCase {
+    /// Applies the limits that hold from the start.
+    pub fn limit_links(self, scenario: &mut Scenario) {
+        match self {
+            Self::SlowRegionLinks => {
+                let bytes_per_second = 62_500_000.0 / scenario.compute_reference_ratio();
+                scenario.hardware.region_link_bytes_per_second = Some(bytes_per_second as u64);
+            }
+            Self::SlowHostLinks => scenario.hardware.link_bytes_per_second = 25_000_000,
+            _ => {}
+        }
+    }
+
+    /// Starts the fault or skew. Outages, partitions and slow hosts end after `duration`.
+    pub fn start_fault(self, generator: &mut LoadGenerator, duration: Duration) {
+        let simulation = &mut generator.simulation;
+        let scenario = simulation.scenario().clone();
+        match self {
+            Self::Healthy | Self::SlowRegionLinks | Self::SlowHostLinks => {}
+            Self::HotShard => generator.hot_shard_share = 0.3,
+            Self::LossyRegions => {
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, to| {
+                    let is_local = scenario.get_region_index(from) == scenario.get_region_index(to);
+                    (Duration::ZERO, if is_local { 0.0 } else { 0.005 })
+                }))
+            }
+            Self::PowerLoss => {
+                let nodes = list_host_nodes(&scenario, 9, 10);
+                simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), nodes, duration);
+            }
+            Self::RegionLoss => {
+                let kind = FaultKind::Partition { blocks_inbound: true, blocks_outbound: true };
+                let nodes = list_host_nodes(&scenario, 0, scenario.region_count);
+                simulation.inject_fault(kind, nodes, duration);
+            }
+            Self::Stragglers => {
+                let slow_disk = FaultKind::SlowDisk { latency: Duration::from_millis(450) };
+                for (first_index, kind) in [(10, FaultKind::SlowCpu { factor: 5 }), (15, slow_disk)]
+                {
+                    simulation.inject_fault(
+                        kind,
+                        list_host_nodes(&scenario, first_index, 20),
+                        duration,
+                    );
+                }
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {
+                    match scenario.get_host_index(from) % 20 {
+                        0 => (Duration::from_millis(300), 0.0),
+                        5 => (Duration::ZERO, 0.1),
+                        _ => (Duration::ZERO, 0.0),
+                    }
+                }));
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The command line's load measurements.
+
+use std::error::Error;
+use std::time::Duration;
+
+use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario};
+use serde_json::{Map, Value};
+
+/// The length of the intervals before and after the fault.
+const MARGIN_SECONDS: u32 = 5;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Load measurement")]
+pub struct LoadArguments {
+    /// Measures one case on a scaled reference network, instead of running generated scenarios.
+    #[arg(long = "load")]
+    pub case: Option<LoadCase>,
+    /// Offered transfers per second, for 64 shards.
+    #[arg(long, default_value_t = 25_000, requires = "case")]
+    rate: u32,
+    /// Number of hosts, each with 8 validators.
+    #[arg(long, default_value_t = 20, requires = "case", value_parser = clap::value_parser!(u16).range(4..=125))]
+    hosts: u16,
+    /// Duration of the fault.
+    #[arg(long, default_value_t = 15, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
+    seconds: u32,
+    /// Protocol settings as a JSON object. Sizes are for a 32nd of the transactions.
+    #[arg(long, default_value = "{}", requires = "case")]
+    config: String,
+}
+
+fn log_details(report: &LoadReport) {
+    for record in &report.blocks {
+        let chunks = || record.finalized.block.body.chunks.iter();
+        tracing::warn!(
+            "{:.2?} block {}: {} transactions, {} witness bytes, seats {:?}, times {:?}",
+            record.finalized_at,
+            record.head.height(),
+            chunks().map(|chunk| chunk.header.transaction_count).sum::<u32>(),
+            chunks().map(|chunk| chunk.witness_bytes).sum::<u32>(),
+            Vec::from_iter(chunks().map(|chunk| chunk.seat_count)),
+            Vec::from_iter(chunks().map(|chunk| chunk.certified_after_ms)),
+        );
+    }
+    for ((kind, is_crossing), traffic) in &report.traffic {
+        tracing::warn!("{kind}, is_crossing {is_crossing}: {traffic:?}");
+    }
+}
+
+impl LoadArguments {
+    /// Prints the measurements before, during and after the fault of `case`.
+    pub fn measure_case(&self, case: LoadCase, seed: u64) -> Result<(), Box<dyn Error>> {
+        let mut scenario = Scenario::from_reference_hosts(seed, self.hosts.into());
+        let mut config = serde_json::to_value(&scenario.config)?;
+        for (name, value) in serde_json::from_str::<Map<String, Value>>(&self.config)? {
+            config[name] = value;
+        }
+        scenario.config = serde_json::from_value(config)?;
+        case.limit_links(&mut scenario);
+        let mut generator = LoadGenerator::start(scenario, self.rate.into())?;
+        let print_report = |name: &str, report: LoadReport| {
+            log_details(&report);
+            println!("{name}: {report}");
+        };
+        print_report("before", generator.run_for(MARGIN_SECONDS)?);
+        case.start_fault(&mut generator, Duration::from_secs(self.seconds.into()));
+        print_report("during", generator.run_for(self.seconds)?);
+        generator.simulation.set_interceptor(None);
+        print_report("after", generator.run_for(MARGIN_SECONDS)?);
+        Ok(())
+    }
+}
