@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_protocol::{
-    HeadReply, HeightMessage, Manifest, Message, PartLayout, Proposal, Request, SafetyMessage,
-    SignedVote, VotingState, WitnessPart, decode_witness, encode_witness,
+    ChunkReport, HeadReply, HeightMessage, Manifest, Message, Multicast, MulticastContent,
+    PartLayout, Proposal, Request, Route, SafetyMessage, SignedVote, VotingState, WitnessPart,
+    decode_witness, encode_witness,
 };
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
@@ -40,10 +41,17 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
     });
     let signature = derive_network_key(SENDER).sign(&block_hash);
     let part = build_parts(2, &[7; 100]).remove(3);
+    let indexes = Bitmap::from_indexes(6, [1]);
     vec![
-        HeightMessage::WitnessPart { part, should_relay: true },
-        HeightMessage::PartRelayed { shard, index: 1 },
-        HeightMessage::PartRequest { shard, held_parts: Bitmap::from_indexes(6, [1]) },
+        HeightMessage::PartRequest {
+            payload_id: part.manifest.get_payload_id(),
+            indexes: indexes.clone(),
+        },
+        HeightMessage::WitnessPart { part: part.clone(), standby_indexes: indexes.clone() },
+        HeightMessage::RelayPart {
+            part,
+            routes: vec![Route { region_index: 1, standby_indexes: indexes }],
+        },
         HeightMessage::Endorsement { shard, chunk_hash: header.compute_hash(), share },
         HeightMessage::ChunkAnnouncement { header, seat_count: 4, witness_bytes: 100 },
         HeightMessage::CertifiedChunk(Box::new(included)),
@@ -54,7 +62,6 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::CandidateRequest { block_hash },
         HeightMessage::Candidate(block),
         HeightMessage::ProposalRequest { round: Round(1) },
-        HeightMessage::CertificateNotice { shard, witness_bytes: 1000 },
     ]
 }
 
@@ -83,7 +90,13 @@ pub fn build_message_seeds() -> Seeds {
         latest_vote: Some(signed),
     };
     let height_messages = build_height_messages(&block, signed);
+    let content = MulticastContent::Chunk { chunk: Arc::new(chunk.clone()), receipts: Vec::new() };
     let mut messages = vec![
+        Message::Multicast {
+            multicast: Multicast { origin: SENDER, height, shard, content },
+            signature: None,
+        },
+        Message::ChunkReport { height, shard, report: ChunkReport::default() },
         Message::Transactions {
             shard,
             transactions: Vec::from_iter(
@@ -116,7 +129,7 @@ pub fn build_message_seeds() -> Seeds {
 
 /// Checks that the encoding is canonical, and that an authentic part has a valid index.
 pub fn check_message(input: &[u8]) -> Option<()> {
-    if let Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) = decode_canonical(input)?
+    if let Some(part) = decode_canonical::<Message>(input)?.find_part()
         && part.verify_manifest(LEDGER.spec(), SENDER)
         && part.verify_bytes()
     {

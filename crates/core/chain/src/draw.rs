@@ -38,9 +38,14 @@ pub(crate) fn generate_spaced_fractions(
     seed: &Hash,
     purpose: Purpose,
 ) -> impl Iterator<Item = u64> + use<> {
+    let start = draw_fraction(seed, purpose);
+    (0..).map(move |index| get_spaced_fraction(start, index))
+}
+
+/// Returns the element at `index` of the spaced fractions that begin with `start`.
+pub(crate) fn get_spaced_fraction(start: u64, index: u64) -> u64 {
     const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
-    let start = Some(draw_fraction(seed, purpose));
-    std::iter::successors(start, |fraction| Some(fraction.wrapping_add(GOLDEN_RATIO_FRACTION)))
+    start.wrapping_add(index.wrapping_mul(GOLDEN_RATIO_FRACTION))
 }
 
 /// Returns `fraction / 2^64` of `total`, rounded down.

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::draw::{
     Purpose, StakeTable, draw_fraction, generate_fractions, generate_spaced_fractions,
-    scale_fraction,
+    get_spaced_fraction, scale_fraction,
 };
 use crate::{Committee, QuorumTable, Topology};
 
@@ -23,8 +23,8 @@ const MIN_COLLECTOR_COUNT: usize = 3;
 const MAX_REDRAW_COUNT: usize = 16;
 /// Rounds are grouped by this number, and a group avoids repeating a proposer.
 const DISTINCT_PROPOSER_ROUNDS: u32 = 8;
-/// A region with fewer present validators leaves relaying to the whole network.
-const MIN_REGIONAL_RELAY_COUNT: usize = 16;
+/// A region with fewer validators leaves relaying to the whole network.
+const MIN_REGIONAL_RELAY_COUNT: usize = 4;
 
 /// The inputs from which the duties of one height are drawn.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,6 +53,8 @@ pub struct Duties {
     present_by_region: Vec<StakeTable>,
     chunk_producers: Vec<ValidatorId>,
     regional_aggregators: Vec<ValidatorId>,
+    /// The start of the spaced fractions that select relays.
+    relay_fraction: u64,
 }
 
 impl Duties {
@@ -72,6 +74,7 @@ impl Duties {
             present_by_region: topology.regions.iter().map(filter_present).collect(),
             chunk_producers: Vec::new(),
             regional_aggregators: Vec::new(),
+            relay_fraction: draw_fraction(&input.seed, Purpose::Relays),
             topology,
             height,
             rules,
@@ -192,33 +195,24 @@ impl Duties {
         [self.regional_aggregators[shard.as_index()], self.get_chunk_producer(shard)]
     }
 
-    /// Returns the relay of each of the first `part_count` witness parts of `shard`. Relays are in
-    /// the producer's region, so a part crosses between regions at most once.
-    pub fn get_relays(&self, shard: ShardId, part_count: usize) -> Vec<ValidatorId> {
-        let region_index = self.topology.get_region_index(self.get_chunk_producer(shard));
-        let mut table = &self.present_by_region[region_index];
-        let is_regional = table.validators().len() >= MIN_REGIONAL_RELAY_COUNT;
-        if !is_regional {
-            table = &self.present;
-        }
-        let count_sharing = |producers: &[ValidatorId]| {
-            let shares_table = |id: &&ValidatorId| {
-                !is_regional || self.topology.get_region_index(**id) == region_index
-            };
-            producers.iter().filter(shares_table).count()
+    /// Returns the validator that copies one witness part of `shard` to the members in a region.
+    pub fn get_relay(&self, shard: ShardId, region_index: usize, part_index: u16) -> ValidatorId {
+        let (region, present) =
+            (&self.topology.regions[region_index], &self.present_by_region[region_index]);
+        let table = if region.validators().len() < MIN_REGIONAL_RELAY_COUNT {
+            &self.present
+        } else if present.total_stake() < region.total_stake().div_ceil(2) {
+            // The first validators to return after an outage could not serve the whole region.
+            region
+        } else {
+            present
         };
         // The table is cut into one slice per shard. For each part index the shards take different
         // slices. Successive indexes are evenly spaced over the slices and within a slice.
-        let slice_count = count_sharing(&self.chunk_producers) as u64;
-        let first_slice = count_sharing(&self.chunk_producers[..shard.as_index()]) as u64;
-        generate_spaced_fractions(&self.input.seed, Purpose::Relays)
-            .map(|fraction| {
-                let slice = (first_slice + scale_fraction(fraction, slice_count)) % slice_count;
-                u64::MAX / slice_count * slice + fraction / slice_count
-            })
-            .map(|fraction| table.select_validator(fraction))
-            .take(part_count)
-            .collect()
+        let slice_count = self.chunk_producers.len() as u64;
+        let fraction = get_spaced_fraction(self.relay_fraction, part_index.into());
+        let slice = (u64::from(shard.0) + scale_fraction(fraction, slice_count)) % slice_count;
+        table.select_validator(u64::MAX / slice_count * slice + fraction / slice_count)
     }
 
     /// Returns the seed of this height.

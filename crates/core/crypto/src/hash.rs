@@ -38,6 +38,7 @@ pub enum HashDomain {
     PaymentKey = 40,
     PaymentLeaf = 41,
     PaymentBranch = 42,
+    Multicast = 34,
 }
 
 impl Hash {

@@ -9,7 +9,7 @@ use basalt_store::StoreError;
 use basalt_types::{Height, ShardId, SignedTransaction, encoding};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{clock::Clock, executor::Executor, reporter::Reporter};
+use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
 const MAX_UNANSWERED_REQUESTS: usize = 16_384;
@@ -64,6 +64,7 @@ pub(crate) struct EventLoop {
     pub network: Network,
     pub executor: Executor,
     pub reporter: Reporter,
+    pub traffic_metrics: TrafficMetrics,
     pub client_requests: mpsc::Receiver<ClientRequest>,
     pub pending_replies: PendingReplies,
 }
@@ -132,9 +133,10 @@ impl EventLoop {
             match action {
                 Action::Send { recipients, message, expires_at } => {
                     let priority = convert_priority(message.get_priority());
-                    let payload = encoding::encode(&message).into();
+                    let payload = encoding::encode(&message);
+                    self.traffic_metrics.record_message(&message, payload.len(), &recipients);
                     let expires_at = self.clock.to_instant(expires_at);
-                    self.network.send_message(&recipients, priority, payload, expires_at);
+                    self.network.send_message(&recipients, priority, payload.into(), expires_at);
                     has_sent = true;
                 }
                 Action::Run(job) => self.executor.submit_job(job),

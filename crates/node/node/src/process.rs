@@ -27,7 +27,7 @@ use crate::{
     clock::Clock,
     event_loop::{EventLoop, PendingReplies},
     executor::Executor,
-    metrics::{JobMetrics, ProtocolMetrics, ResourceCollector},
+    metrics::{JobMetrics, ProtocolMetrics, ResourceCollector, TrafficMetrics},
     reporter::Reporter,
     scheduling::SchedulingClass,
     signals::listen_for_stop_signal,
@@ -94,6 +94,10 @@ impl RunningNode {
             Store::open(file_system, spec.chain_id(), &home.shards, StoreOptions::default())?;
         let store = Arc::new(store);
         basalt_protocol::initialize_coding_tables();
+        let own_id = match setup.role {
+            Role::Validator { id, .. } => Some(id),
+            Role::Observer { .. } => None,
+        };
         let node = Node::open(setup, &store, clock.read_time())?;
         let (network, network_driver) = Network::start(&build_network_config(home, &spec))?;
 
@@ -117,6 +121,7 @@ impl RunningNode {
         network.register_metrics(registry);
         gateway.register_metrics(registry);
         let metrics = ProtocolMetrics::register(registry, spec.validator_count());
+        let traffic_metrics = TrafficMetrics::register(registry, spec.clone(), own_id);
         let job_metrics = Arc::new(JobMetrics::register(registry));
         backend.registry.get_or_init(|| root_registry);
 
@@ -154,6 +159,7 @@ impl RunningNode {
             network,
             executor,
             reporter,
+            traffic_metrics,
             client_requests,
             pending_replies,
         };

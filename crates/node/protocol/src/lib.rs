@@ -18,7 +18,8 @@ mod sync;
 mod tests;
 
 pub use chunk::{
-    Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+    ChunkReport, Manifest, PartLayout, PayloadId, Route, WitnessPart, decode_witness,
+    encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};
@@ -32,6 +33,7 @@ pub use driver::node::Node;
 pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
 };
+pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
     HaltCause, Objection, ProcessId, SILENT_BLOCK_COUNT, SafetyMessage, VotingState,
 };

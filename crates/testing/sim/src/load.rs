@@ -37,9 +37,12 @@ impl Scenario {
         config.signature_hints = false;
         config.snapshot_interval_blocks = config.snapshot_interval_blocks.saturating_add(248);
         config.retention_blocks = 1000;
-        for size in
-            [&mut config.max_chunk_bytes, &mut config.part_bytes, &mut config.max_direct_bytes]
-        {
+        for size in [
+            &mut config.max_chunk_bytes,
+            &mut config.part_bytes,
+            &mut config.max_direct_bytes,
+            &mut config.max_upload_bytes,
+        ] {
             *size /= hardware.transaction_weight as usize;
         }
         scenario

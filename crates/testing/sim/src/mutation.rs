@@ -117,8 +117,16 @@ pub fn mutate_message(
             let digest = SigningPayload::Vote(signed.vote).compute_digest(spec.chain_id());
             signed.share = LinearKey::new(sender).sign_share(&digest);
         }
-        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => {
+        Message::AtHeight(
+            _,
+            HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. },
+        ) => {
             mutate_part(rng, spec, sender, Arc::make_mut(part));
+        }
+        Message::Multicast { multicast, .. } => {
+            *message =
+                multicast.clone().into_messages().choose(rng).expect("it has content").clone();
+            mutate_message(rng, spec, sender, message);
         }
         Message::Chunks(chunks) => {
             mutate_list(rng, chunks);

@@ -28,7 +28,8 @@ fn spreads_producers_relays_and_collectors_evenly() {
         for shard in chain.head.spec().iter_shards() {
             let region_index = topology.get_region_index(duties.get_chunk_producer(shard));
             producer_counts[region_index] += 1;
-            for relay in duties.get_relays(shard, 16) {
+            for (region_index, part_index) in (0..16).map(|index| (index / 4, index as u16 % 4)) {
+                let relay = duties.get_relay(shard, region_index, part_index);
                 assert_eq!(topology.get_region_index(relay), region_index);
                 relay_counts[relay.as_index()] += 1;
             }

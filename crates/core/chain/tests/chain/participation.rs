@@ -58,7 +58,8 @@ fn an_absent_validator_loses_chunk_duties_keeps_seats_and_returns() {
         append_without(&mut chain, &[0, 1, 2], &[SILENT]);
         let (duties, shard) = (chain.head.duties(), ShardId(1));
         assert!(!duties.get_aggregators(shard).contains(&SILENT));
-        assert!(!duties.get_relays(shard, 64).contains(&SILENT));
+        let region_index = chain.head.topology().get_region_index(SILENT);
+        assert!((0..64).all(|index| duties.get_relay(shard, region_index, index) != SILENT));
         seat_count += duties.draw_committee(shard, 12).count_seats(SILENT);
     }
     assert!(seat_count > 0);

@@ -3,6 +3,7 @@
 mod jobs;
 mod protocol;
 mod resources;
+mod traffic;
 
 pub(crate) use jobs::JobMetrics;
 use prometheus_client::{
@@ -11,6 +12,7 @@ use prometheus_client::{
 };
 pub(crate) use protocol::ProtocolMetrics;
 pub(crate) use resources::ResourceCollector;
+pub(crate) use traffic::TrafficMetrics;
 
 /// A family of metrics `M` with one label, whose values have type `V`.
 type Labeled<M, V = &'static str> = Family<[(&'static str, V); 1], M>;

@@ -64,7 +64,7 @@ define_protocol_metrics! {
     missing_chunks: Counter, "Shards without a chunk in finalized blocks";
     omitted_chunks: Labeled<Counter>, "Missing chunks that this node produced or aggregated";
     produced_chunks: Counter, "Chunks that this node built";
-    resent_parts: Labeled<Counter>, "Witness parts sent beyond the initial ones";
+    resent_parts: Labeled<Counter>, "Witness parts sent on request";
     extra_rounds: Counter, "Consensus rounds entered after round 0";
     stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
     inbox_credits: Labeled<Gauge, u16>, "Unapplied credits of each stored shard";
@@ -97,10 +97,9 @@ impl ProtocolMetrics {
                 let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
                 return histogram.observe(elapsed.as_secs_f64());
             }
-            Event::PartsResent { part_count, is_pulled } => {
-                let trigger = if *is_pulled { "pull" } else { "timeout" };
-                self.resent_parts.get_or_create(&[("trigger", trigger)]).inc_by(*part_count as u64);
-                return;
+            Event::PartResent { is_producer } => {
+                let role = if *is_producer { "producer" } else { "standby" };
+                &self.resent_parts.get_or_create_owned(&[("role", role)])
             }
             Event::ChunkOmitted { cause, .. } => {
                 &self.omitted_chunks.get_or_create_owned(&[("cause", cause.into())])

@@ -32,20 +32,12 @@ impl AcknowledgementHistory {
         }
     }
 
-    pub fn is_unreliable(&self, validator: ValidatorId) -> bool {
-        has_repeated_misses(self.miss_histories[validator.as_index()])
-    }
-
-    /// Iterates over the validators that are unreliable or missed the last block.
+    /// Iterates over the validators that are often late or missed the last block.
     pub fn iter_missing(&self) -> impl Iterator<Item = ValidatorId> {
         let histories = (0..).map(ValidatorId).zip(&self.miss_histories);
         histories
             .filter(|&(_, &history)| history & 1 == 1 || has_repeated_misses(history))
             .map(|(id, _)| id)
-    }
-
-    pub fn compute_missing_share(&self, spec: &ChainSpec) -> f64 {
-        spec.sum_stake(self.iter_missing()) as f64 / spec.total_stake() as f64
     }
 }
 

@@ -16,9 +16,8 @@ use bytes::Bytes;
 use super::erasure::{Interpolator, compute_recovery_parts};
 
 pub(super) const MAX_DATA_PART_COUNT: usize = 128;
-/// With fewer parts, a single spare part would add too many bytes.
-const PREFERRED_MIN_DATA_PART_COUNT: usize = 6;
-const MIN_PART_BYTES: usize = 6000;
+/// The number of separately signed payloads that make up a witness.
+const PAYLOAD_COUNT: u8 = 1;
 
 /// How many parts a witness has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,10 +31,8 @@ pub struct PartLayout {
 impl PartLayout {
     /// Returns the layout whose parts have at most about `part_bytes`.
     pub fn new(witness_bytes: usize, part_bytes: usize) -> Self {
-        let part_bytes = part_bytes
-            .min(witness_bytes.div_ceil(PREFERRED_MIN_DATA_PART_COUNT))
-            .max(MIN_PART_BYTES);
-        let data_part_count = witness_bytes.div_ceil(part_bytes).clamp(1, MAX_DATA_PART_COUNT);
+        let data_part_count =
+            witness_bytes.div_ceil(part_bytes.max(1)).clamp(1, MAX_DATA_PART_COUNT);
         Self { witness_bytes: witness_bytes as u32, data_part_count: data_part_count as u16 }
     }
 
@@ -54,23 +51,47 @@ impl PartLayout {
     }
 }
 
-/// What a chunk producer signs for its witness.
+/// Names one payload of a height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct PayloadId {
+    pub shard: ShardId,
+    pub index: u8,
+}
+
+/// What a chunk producer signs for one payload of its witness.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct Manifest {
     pub height: Height,
     pub shard: ShardId,
+    pub payload_index: u8,
     /// Size of the committee that receives the witness.
     pub seat_count: u16,
     /// The members of that committee that get no parts. It may have no bytes if there are none.
     pub skipped_members: Bitmap,
     pub layout: PartLayout,
+    /// How long a member waits for a further part before it requests the missing ones.
+    pub repair_delay_ms: u16,
 }
 
 impl Manifest {
-    /// Returns the manifest of a witness for a whole committee.
+    /// Returns the manifest of a first payload that a whole committee gets without repairs.
     pub fn new(height: Height, shard: ShardId, seat_count: u16, layout: PartLayout) -> Self {
-        Self { height, shard, seat_count, skipped_members: Bitmap::default(), layout }
+        Self {
+            height,
+            shard,
+            seat_count,
+            skipped_members: Bitmap::default(),
+            layout,
+            payload_index: 0,
+            repair_delay_ms: u16::MAX,
+        }
+    }
+
+    /// Returns the shard and the payload index.
+    pub fn get_payload_id(&self) -> PayloadId {
+        PayloadId { shard: self.shard, index: self.payload_index }
     }
 
     /// Returns the members that get the witness, or `None` if `duties` have no such committee.
@@ -117,6 +138,7 @@ impl WitnessPart {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
+            && self.manifest.payload_index < PAYLOAD_COUNT
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
             && spec.get_validator(producer).network_key.verify(&digest, &self.signature)
     }

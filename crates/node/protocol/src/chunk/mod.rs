@@ -2,27 +2,26 @@
 
 mod acknowledgement_history;
 mod aggregator;
-mod budget;
-mod budget_floor;
 mod coding;
-mod distribution;
+mod dissemination;
 mod endorser;
 mod erasure;
-mod network_load;
 mod planner;
 mod producer;
 mod recipients;
-mod redundancy;
-mod relay_allowance;
-mod relay_queue;
-mod schedule;
+mod report;
 
 pub(crate) use acknowledgement_history::AcknowledgementHistory;
 pub(crate) use aggregator::Aggregator;
 pub use coding::{
-    Manifest, PartLayout, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+    Manifest, PartLayout, PayloadId, WitnessPart, decode_witness, encode_witness,
+    initialize_coding_tables,
 };
-pub(crate) use distribution::ping_relays;
-pub(crate) use endorser::{DurableEndorsements, EndorsementWriter, Endorser, ValidatedChunk};
+pub(crate) use dissemination::Dissemination;
+pub use dissemination::Route;
+pub(crate) use endorser::{
+    DurableEndorsements, EndorsementWriter, ValidatedChunk, start_validation,
+};
 pub(crate) use planner::Planner;
 pub(crate) use producer::{PreparedChunk, Producer};
+pub use report::ChunkReport;

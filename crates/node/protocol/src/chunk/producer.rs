@@ -5,24 +5,28 @@ use std::sync::Arc;
 use basalt_runtime::{BuildError, BuiltChunk, build_chunk};
 use basalt_types::{ShardId, ValidatorId};
 
-use super::distribution::Distribution;
-use super::recipients::{Recipients, choose_recipients, list_unreachable};
-use super::relay_allowance::RelayAllowance;
+use super::dissemination::{Dissemination, RelayAllowance, choose_layout};
+use super::recipients::Recipients;
+use super::report::EndorsementMonitor;
 use crate::driver::context::Context;
 use crate::driver::job::{HeightJob, HeightJobResult};
 use crate::driver::timers::Timers;
 use crate::replica::Replica;
 use crate::{
-    Event, HeightMessage, HeightStep, Manifest, Message, OmissionCause, PartLayout, WitnessPart,
-    encode_witness,
+    Event, HeightMessage, HeightStep, Manifest, Message, MulticastContent, OmissionCause,
+    PartLayout, WitnessPart, encode_witness,
 };
 
 const REBUILD_DELAY_MS: u32 = 40;
 /// Time from the start of the height at which results are sent even without a certificate.
 const RESULT_DELAY_MS: u32 = 450;
 
-/// A chunk with the parts of its witness.
-pub(crate) type PreparedChunk = (BuiltChunk, Vec<Arc<WitnessPart>>);
+/// A chunk with the parts of its witness, and their recipients.
+pub(crate) struct PreparedChunk {
+    built: BuiltChunk,
+    parts: Vec<Arc<WitnessPart>>,
+    recipients: Recipients,
+}
 
 /// This validator's turn as the chunk producer of one shard.
 pub(crate) struct Producer {
@@ -35,11 +39,12 @@ pub(crate) struct Producer {
     pub build_error: Option<BuildError>,
     /// A chunk that waits for its send time.
     prepared: Option<PreparedChunk>,
-    pub distribution: Option<Distribution>,
-    /// The body and the receipts. They wait so that they do not compete with witness parts.
+    /// The outgoing receipts. They wait so that they do not compete with witness parts.
     results: Vec<(Vec<ValidatorId>, Message)>,
-    /// What the replicas are told once the chunk is certified.
-    certificate_notice: Option<HeightMessage>,
+    /// The body and the applied receipts, for the replicas. They wait too.
+    body: Option<MulticastContent>,
+    /// `None` once the report is sent.
+    monitor: Option<EndorsementMonitor>,
 }
 
 impl Producer {
@@ -50,50 +55,64 @@ impl Producer {
             omission_cause: Some(OmissionCause::ProducerRecovering),
             build_error: None,
             prepared: None,
-            distribution: None,
+
             results: Vec::new(),
-            certificate_notice: None,
+            body: None,
+            monitor: None,
         }
     }
 
-    /// Tells the replicas, once, that the chunk is certified, and sends its results.
-    pub fn report_certificate(&mut self, context: &mut Context) {
-        if let Some(notice) = self.certificate_notice.take() {
-            context.send_at_height(
-                context.chain.head.validators().get_replicas(self.shard).to_vec(),
-                notice,
-            );
+    pub fn record_endorsement(&mut self, timers: &Timers, from: ValidatorId) {
+        if let Some(monitor) = &mut self.monitor {
+            monitor.record_endorsement(timers.now(), from);
         }
+    }
+
+    /// Sends whatever is still unsent, because the height is final.
+    pub fn finish_height(&mut self, context: &mut Context) {
         self.send_results(context);
+        if let Some(monitor) = self.monitor.take() {
+            monitor.send_report(context, self.shard);
+        }
     }
 
     /// Sends the body to the replicas and the receipts to their destinations, once.
     pub fn send_results(&mut self, context: &mut Context) {
         self.results.drain(..).for_each(|(recipients, message)| context.send(recipients, message));
+        if let Some(body) = self.body.take() {
+            context.send_multicast(self.shard, body);
+        }
     }
 
-    pub fn poll(&mut self, context: &mut Context, replica: &mut Replica) {
-        let plan = replica.planner.get_plan(context);
-        let send_time = context.chain.height_start.saturating_sub(plan.lead_time);
-        if let Some((built, parts)) =
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        dissemination: &mut Dissemination,
+    ) {
+        let send_time = context.chain.height_start.saturating_sub(replica.planner.plan().lead_time);
+        if let Some(prepared) =
             self.prepared.take_if(|_| context.timers.poll_deadline(send_time).is_ready())
         {
-            self.send_chunk(context, replica, built, parts);
+            self.send_chunk(context, replica, dissemination, prepared);
         }
         if !self.results.is_empty()
             && context.timers.poll_delay(context.chain.height_start, RESULT_DELAY_MS).is_ready()
         {
             self.send_results(context);
         }
-        if let Some(distribution) = &mut self.distribution {
-            return distribution.poll(context);
+        let deadline = context.chain.get_endorsement_deadline();
+        if let Some(monitor) = self.monitor.take_if(|monitor| {
+            monitor.is_complete() || context.timers.poll_deadline(deadline).is_ready()
+        }) {
+            monitor.send_report(context, self.shard);
         }
         let Some(next_attempt) = self.next_attempt else { return };
         // A chunk that starts in the second half of the window would only delay the others.
         let latest_start =
             (context.chain.height_start + context.chain.get_endorsement_deadline()) / 2;
         // Building ends at the send time, which leaves the whole window to the committee.
-        let earliest_start = send_time.saturating_sub(plan.build_time);
+        let earliest_start = send_time.saturating_sub(replica.planner.estimate_build_time(context));
         if context.timers.poll_deadline(next_attempt.max(earliest_start)).is_pending() {
             return;
         }
@@ -115,22 +134,16 @@ impl Producer {
     }
 
     fn start_build(&self, context: &mut Context, replica: &mut Replica) {
-        let (shard, height, plan) =
-            (self.shard, context.chain.height(), replica.planner.get_plan(context));
-        let Recipients { seat_count, skipped_members, recipient_count } = choose_recipients(
-            &context.chain,
-            shard,
-            plan.redundancy.missing_share,
-            &list_unreachable(context),
-        );
+        let (shard, height) = (self.shard, context.chain.height());
+        let recipients = replica.planner.update_plan(context);
+        let (plan, recipient_count) = (replica.planner.plan(), recipients.members.len());
         let allowance = RelayAllowance::new(&context.chain, shard, recipient_count);
         let byte_budget = plan.byte_budget.min(allowance.get_max_witness_bytes());
         let batches = replica.receipts.list_inbox_batches();
         let candidates = replica.ingress.mempool.select_candidates(byte_budget);
         let (view, chunk_context) =
             (replica.follower.view.clone(), context.chain.head.get_chunk_context());
-        let (identity, has_hints) =
-            (context.chain.identity().clone(), context.chain.config.signature_hints);
+        let (identity, config) = (context.chain.identity().clone(), context.chain.config.clone());
         let work = move || {
             let guard = view.read();
             // The state moves on if the height is finalized while the job waits for the lock.
@@ -145,17 +158,28 @@ impl Producer {
                 &batches,
                 &candidates,
                 byte_budget,
-                has_hints,
+                config.signature_hints,
             );
             drop(guard);
             let encode_parts = |mut built: BuiltChunk| {
-                let layout =
-                    allowance.fit_layout(PartLayout::new(built.witness.len(), plan.part_bytes));
-                let manifest = Manifest { height, shard, seat_count, skipped_members, layout };
                 let witness = std::mem::take(&mut built.witness);
+                let repair_delay_ms = plan.compute_repair_delay(witness.len()).as_millis();
+                let manifest = Manifest {
+                    height,
+                    shard,
+                    payload_index: 0,
+                    seat_count: recipients.committee.size.seat_count,
+                    skipped_members: recipients.build_skipped_bitmap(),
+                    layout: allowance.fit_layout(choose_layout(
+                        &config,
+                        witness.len(),
+                        recipient_count,
+                    )),
+                    repair_delay_ms: repair_delay_ms.try_into().unwrap_or(u16::MAX),
+                };
                 let parts =
                     encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness);
-                (built, parts)
+                PreparedChunk { built, parts, recipients }
             };
             HeightJobResult::ChunkBuilt(shard, result.map(encode_parts))
         };
@@ -182,20 +206,19 @@ impl Producer {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        built: BuiltChunk,
-        parts: Vec<Arc<WitnessPart>>,
+        dissemination: &mut Dissemination,
+        PreparedChunk { built, parts, recipients }: PreparedChunk,
     ) {
         let Manifest {
             height, shard, seat_count, layout: PartLayout { witness_bytes, .. }, ..
         } = parts[0].manifest;
         self.omission_cause = None;
-        self.certificate_notice = Some(HeightMessage::CertificateNotice { shard, witness_bytes });
-        self.distribution =
-            Some(Distribution::start(context, parts, replica.planner.get_plan(context)));
+        self.monitor = Some(EndorsementMonitor::new(context, &recipients, witness_bytes));
+        dissemination.send_payload(context, parts, &recipients);
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.chain.head.duties().get_aggregators(shard);
         let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
-        context.send_at_height(aggregators, announcement.clone());
+        context.send_at_height(aggregators, announcement);
         context.report_step(HeightStep::ChunkBuilt);
         let transaction_count = built.chunk.body.transactions.len();
         context.outbox.report_event(Event::ChunkProduced {
@@ -215,15 +238,10 @@ impl Producer {
             };
             self.results.push(([1, 2].map(predict).to_vec(), Message::Receipts(vec![delivery])));
         }
-        let mut replicas = context.sort_distant_first(
-            context.chain.head.validators().get_replicas(shard).iter().copied(),
-        );
-        self.results.push((replicas.clone(), Message::AtHeight(height, announcement)));
-        let applied = replica.receipts.list_deliveries(&built.chunk.body.incoming);
-        if !applied.is_empty() {
-            self.results.push((replicas.clone(), Message::Receipts(applied)));
-        }
-        replicas.push(context.chain.identity().id);
-        self.results.push((replicas, Message::Chunks(vec![Arc::new(built.chunk)])));
+        let (receipts, chunk) =
+            (replica.receipts.list_deliveries(&built.chunk.body.incoming), Arc::new(built.chunk));
+        self.results
+            .push((vec![context.chain.identity().id], Message::Chunks(vec![chunk.clone()])));
+        self.body = Some(MulticastContent::Chunk { chunk, receipts });
     }
 }

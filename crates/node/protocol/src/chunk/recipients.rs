@@ -1,95 +1,120 @@
 //! Chooses the prefix of a shard's seats that gets a witness, and the members that are left out.
 //!
 //! Every permitted prefix is safe, whoever picks it, so a wrong choice costs only time. Blocks say
-//! who is missing, but a faulty proposer can falsify that. So their records only lengthen the
-//! prefix, at most until its quorum is two-thirds, and a member is left out only if it also fails
-//! to answer this node's own pings.
+//! who is missing, but a faulty proposer can falsify that. So a member is left out only if it also
+//! fails this node's own pings, and the records lengthen the prefix only if the shard's previous
+//! producer missed about as many endorsements.
 
 use std::collections::BTreeSet;
 
 use basalt_chain::{Committee, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
+use super::planner::{Observation, Share, estimate_losses};
 use crate::driver::{context::Context, height_context::HeightContext};
 
-/// Exceeds the longest round trip, and is over by the time that the next chunk is built.
-const PING_TIMEOUT_MS: u32 = 500;
+/// Exceeds the longest round trip. A member that is this slow endorses too late to be useful.
+const PING_TIMEOUT_MS: u32 = 300;
 
 /// The validators that get a witness.
 pub(super) struct Recipients {
-    pub seat_count: u16,
-    /// Indexes the members of the committee with `seat_count` seats.
-    pub skipped_members: Bitmap,
-    pub recipient_count: usize,
+    pub committee: Committee,
+    /// Its members, without the skipped ones.
+    pub members: Vec<ValidatorId>,
+    /// The validators that are not expected to endorse or relay.
+    pub uncounted: BTreeSet<ValidatorId>,
+    pub silent_share: Share,
+    pub unreachable_share: Share,
 }
 
 impl Recipients {
-    fn new(committee: &Committee, skipped: &BTreeSet<ValidatorId>) -> Self {
-        let member_count = committee.members.len();
-        let indexes = (0..member_count)
-            .filter(|&index| skipped.contains(&committee.members[index].validator));
-        Self {
-            seat_count: committee.size.seat_count,
-            recipient_count: member_count - indexes.clone().count(),
-            skipped_members: Bitmap::from_indexes(member_count, indexes),
-        }
+    /// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
+    pub fn choose(context: &Context, shard: ShardId, observations: &[Observation]) -> Self {
+        let (chain, validators) = (&context.chain, context.chain.head.validators());
+        let recorded = list_recorded_missing(chain);
+        let timeout = context.timers.scale_ms(PING_TIMEOUT_MS);
+        let mut unreachable = recorded.clone();
+        unreachable
+            .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
+        let compute_share = |ids: &BTreeSet<ValidatorId>| {
+            Share(
+                validators.sum_stake(ids.iter().copied()) as f64 / validators.total_stake() as f64,
+            )
+        };
+        let unreachable_share = compute_share(&unreachable);
+        let losses = estimate_losses(observations, compute_share(&recorded), unreachable_share);
+        let uncounted = if losses.confirms_records { recorded } else { unreachable.clone() };
+        let explained_share = compute_share(&uncounted).saturating_sub(unreachable_share);
+        let unexplained_share = losses.silent_share.saturating_sub(explained_share);
+
+        let committee = choose_committee(chain, shard, &uncounted, unexplained_share);
+        let is_reachable = |id| !unreachable.contains(&id);
+        // Without a reachable quorum, the chunk's only chance is that members have returned.
+        let has_quorum = committee
+            .iter_prefixes(chain.head.duties().get_quorum_table(), is_reachable)
+            .any(|prefix| prefix.has_quorum());
+        let members =
+            committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
+        Self { committee, members, uncounted, silent_share: losses.silent_share, unreachable_share }
     }
+
+    /// Returns the bitmap of the committee's members that get no witness.
+    pub fn build_skipped_bitmap(&self) -> Bitmap {
+        let drawn = &self.committee.members;
+        let indexes =
+            (0..drawn.len()).filter(|&index| !self.members.contains(&drawn[index].validator));
+        Bitmap::from_indexes(drawn.len(), indexes)
+    }
+
+    /// Returns about how many members the certificate will list.
+    pub fn estimate_endorser_count(&self) -> usize {
+        let (size, member_count) = (self.committee.size, self.committee.members.len());
+        (member_count * usize::from(size.quorum)).div_ceil(size.seat_count.into())
+    }
+}
+
+fn list_recorded_missing(chain: &HeightContext) -> BTreeSet<ValidatorId> {
+    let missing = chain.acknowledgement_history.iter_missing();
+    missing.filter(|&id| Some(id) != chain.validator_id()).collect()
 }
 
 /// Pings the validators that recent blocks record as missing.
 pub(super) fn ping_missing_validators(context: &mut Context) {
-    let mut missing = BTreeSet::from_iter(context.chain.acknowledgement_history.iter_missing());
-    missing.remove(&context.chain.identity().id);
-    missing.into_iter().for_each(|validator| context.send_ping(validator));
+    list_recorded_missing(&context.chain).into_iter().for_each(|id| context.send_ping(id));
 }
 
-/// Returns the missing validators that have not answered [`ping_missing_validators`].
-pub(super) fn list_unreachable(context: &Context) -> BTreeSet<ValidatorId> {
-    let missing = context.chain.acknowledgement_history.iter_missing();
-    missing.filter(|&validator| context.has_unanswered_ping(validator, PING_TIMEOUT_MS)).collect()
-}
-
-/// Returns whether the selected seats hold the quorum and spares, even without `late_share` of them.
-fn has_spare_seats(prefix: &Prefix, late_share: f64) -> bool {
+/// Returns whether the selected seats hold the quorum and spares, even without `silent_share` of them.
+fn has_spare_seats(prefix: &Prefix, silent_share: Share) -> bool {
     let size = prefix.size;
     let has_lowest_quorum =
         size.get_draw() == SeatDraw::WithReplacement && size == CommitteeSize::new(size.seat_count);
-    let timely_share = if has_lowest_quorum { 1.0 } else { 1.0 - late_share };
+    let timely_share = if has_lowest_quorum { 1.0 } else { 1.0 - silent_share.0 };
     // A validator's seats fail together. This gives 9 spares for 68 seats of 61 validators, and
     // always covers the loss of any one validator.
     let spare_seats = f64::from(prefix.squared_seats).sqrt();
     timely_share * f64::from(prefix.selected_seats) >= f64::from(size.quorum) + spare_seats
 }
 
-/// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
-/// `missing_share` is the share of stake that is expected to be late or `unreachable`.
-pub(super) fn choose_recipients(
+fn choose_committee(
     chain: &HeightContext,
     shard: ShardId,
-    missing_share: f64,
-    unreachable: &BTreeSet<ValidatorId>,
-) -> Recipients {
-    let (duties, validators) = (chain.head.duties(), chain.head.validators());
-    let (table, is_reachable) = (duties.get_quorum_table(), |id| !unreachable.contains(&id));
-    let unreachable_share =
-        validators.sum_stake(unreachable.iter().copied()) as f64 / validators.total_stake() as f64;
-    let late_share = (missing_share - unreachable_share).max(0.0) / (1.0 - unreachable_share);
+    uncounted: &BTreeSet<ValidatorId>,
+    silent_share: Share,
+) -> Committee {
+    let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
+    if let Some(seat_count) = chain.config.fixed_seat_count {
+        return duties.draw_committee(shard, seat_count);
+    }
     let shorten_committee = |longest: Committee| {
         let prefix = longest
-            .iter_prefixes(table, is_reachable)
-            .find(|prefix| has_spare_seats(prefix, late_share))?;
-        Some(Recipients::new(&duties.draw_committee(shard, prefix.size.seat_count), unreachable))
+            .iter_prefixes(duties.get_quorum_table(), is_counted)
+            .find(|prefix| has_spare_seats(prefix, silent_share))?;
+        Some(duties.draw_committee(shard, prefix.size.seat_count))
     };
     let candidates = duties.iter_longest_committees(shard).filter_map(shorten_committee);
-    let committee = match chain.config.fixed_seat_count {
-        Some(seat_count) => duties.draw_committee(shard, seat_count),
-        None => match candidates.min_by_key(|recipients| recipients.recipient_count) {
-            Some(recipients) => return recipients,
-            // Independent seats give every height a chance of a quorum, however much is missing.
-            None => duties.iter_longest_committees(shard).next().expect("a table has a size"),
-        },
-    };
-    // Without a reachable quorum, the chunk's only chance is that members have returned.
-    let has_quorum = committee.iter_prefixes(table, is_reachable).any(|prefix| prefix.has_quorum());
-    Recipients::new(&committee, if has_quorum { unreachable } else { const { &BTreeSet::new() } })
+    candidates
+        .min_by_key(|committee| committee.iter_validators().filter(|&id| is_counted(id)).count())
+        // Independent seats give every height a chance of a quorum, however much is missing.
+        .or_else(|| duties.iter_longest_committees(shard).next())
+        .expect("a table has a size")
 }

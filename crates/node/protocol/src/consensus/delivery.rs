@@ -3,7 +3,7 @@
 //! Relays only save the proposer's bandwidth. A voter whose relays fail requests the proposal from
 //! the proposer before its round times out, so faulty validators cannot end an honest round.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use basalt_types::{Round, Signature, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -125,7 +125,11 @@ fn choose_relays(
     for mut group in head.topology().groups().iter().cloned() {
         group.shuffle(&mut context.rng);
         group.sort_by_key(|&id| {
-            (id != own_id, !acknowledgements.has_share(id), context.get_latency_class(id))
+            (
+                id != own_id,
+                !acknowledgements.has_share(id),
+                context.get_latency_class(id, Duration::ZERO),
+            )
         });
         fastest_relays.push(group.remove(0));
         prefer_candidates(&mut group, |id| acknowledgements.has_share(id));

@@ -25,13 +25,19 @@ pub struct ProtocolConfig {
     pub max_lead_ms: u16,
     /// Target size of a witness part.
     pub part_bytes: usize,
-    /// Minimum of the parts sent at once beyond those needed to decode, as a percentage of the
-    /// latter. It is 0 by default, because spares cost bytes and decoding, and producers add them
-    /// after omissions. Raise it on links with steady loss. See `journal/distribution.md`.
+    /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
+    /// decode. They save the repair delay but cost every member their bytes, so the default is 0.
+    /// Raise it on links with steady loss. See `journal/regional-relays.md`.
     pub spare_part_percent: usize,
+    /// Recovery parts that are sent to each region, as the same percentage and including the spares.
+    /// Relays hold them for repairs. With 0, a repair takes a round trip to the producer.
+    pub standby_part_percent: usize,
+    /// If one copy of a witness for each region exceeds this size, the producer uploads only one, and
+    /// relays in its region make the others.
+    pub max_upload_bytes: usize,
     /// A witness goes to its committee without relays if all copies total at most this size.
     pub max_direct_bytes: usize,
-    /// Chooses relays, send orders and relay timeouts by measured round trips rather than by the
+    /// Chooses relays and send orders by measured round trips rather than by the
     /// region labels of the genesis. Avoiding a slow relay makes members decode, so turn it off if
     /// the labels are correct and CPU is the limit. See `journal/round-trip-routing.md`.
     pub route_by_round_trip: bool,
@@ -56,6 +62,8 @@ impl Default for ProtocolConfig {
             max_lead_ms: 400,
             part_bytes: 58_000,
             spare_part_percent: 0,
+            standby_part_percent: 40,
+            max_upload_bytes: 2 << 20,
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
             fixed_seat_count: None,

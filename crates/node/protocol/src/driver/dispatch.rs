@@ -5,6 +5,7 @@ use std::sync::Arc;
 use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
 
+use crate::chunk::start_validation;
 use crate::{
     Action, HeightMessage, Input, Message, Node, VotingState, driver::context::Context,
     replica::Replica,
@@ -106,6 +107,19 @@ impl Node {
                     });
                 }
             }
+            (Message::Multicast { multicast, signature }, Some(from)) => {
+                if context.accept_multicast(from, &multicast, signature) {
+                    let origin = multicast.origin.into();
+                    multicast
+                        .into_messages()
+                        .into_iter()
+                        .for_each(|message| self.dispatch_message(origin, message));
+                }
+            }
+            (Message::ChunkReport { height, shard, report }, Some(from)) => self
+                .visit_replica(shard, |context, replica| {
+                    replica.planner.handle_report(context, from, height, report)
+                }),
             (Message::ChunkHeaders(headers), _) => {
                 for header in headers {
                     self.visit_replica(header.shard, |context, replica| {
@@ -158,33 +172,20 @@ impl Node {
     fn dispatch_current(&mut self, from: ValidatorId, message: HeightMessage) {
         let (context, current) = (&mut self.context, &mut self.current);
         match message {
-            HeightMessage::WitnessPart { part, should_relay } => {
-                current.endorser.handle_part(context, from, part, should_relay)
-            }
-            HeightMessage::PartRelayed { shard, index } => {
-                if let Some(distribution) = current
-                    .producers
-                    .get_mut(&shard)
-                    .and_then(|producer| producer.distribution.as_mut())
+            HeightMessage::WitnessPart { part, standby_indexes } => {
+                if let Some(parts) =
+                    current.dissemination.handle_part(context, from, &part, &standby_indexes)
                 {
-                    distribution.handle_confirmation(from, index);
+                    start_validation(context, part.manifest.clone(), parts);
                 }
             }
-            HeightMessage::PartRequest { shard, held_parts } => {
-                if let Some(distribution) = current
-                    .producers
-                    .get_mut(&shard)
-                    .and_then(|producer| producer.distribution.as_mut())
-                {
-                    distribution.handle_pull(context, from, &held_parts);
-                }
+            HeightMessage::RelayPart { part, routes } => {
+                current.dissemination.relay_part(context, from, part, routes)
+            }
+            HeightMessage::PartRequest { payload_id, indexes } => {
+                current.dissemination.handle_request(context, from, payload_id, &indexes)
             }
             HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
-                if let Some(replica) = self.replicas.get_mut(&header.shard)
-                    && from == context.chain.head.duties().get_chunk_producer(header.shard)
-                {
-                    replica.planner.observe_announcement(&context.chain, witness_bytes);
-                }
                 if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {
                     aggregator.handle_announcement(
                         &context.chain,
@@ -199,16 +200,11 @@ impl Node {
                 if let Some(aggregator) = current.aggregators.get_mut(&shard) {
                     aggregator.handle_endorsement(from, chunk_hash, share);
                 }
-            }
-            HeightMessage::CertificateNotice { shard, witness_bytes } => {
-                if let Some(replica) = self.replicas.get_mut(&shard)
-                    && from == context.chain.head.duties().get_chunk_producer(shard)
-                {
-                    replica
-                        .planner
-                        .observe_certificate(witness_bytes, context.get_time_since_height_start());
+                if let Some(producer) = current.producers.get_mut(&shard) {
+                    producer.record_endorsement(&context.timers, from);
                 }
             }
+
             HeightMessage::CertifiedChunk(chunk) => {
                 current.assembler.handle_chunk(context, from, *chunk)
             }

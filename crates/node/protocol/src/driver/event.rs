@@ -25,8 +25,8 @@ pub enum Event {
     StepReached { step: HeightStep, elapsed: Duration },
     /// This node built a chunk.
     ChunkProduced { shard: ShardId, witness_bytes: usize, transaction_count: usize },
-    /// This node sent `part_count` witness parts beyond the initial ones.
-    PartsResent { part_count: usize, is_pulled: bool },
+    /// This node sent a requested witness part, as a standby or as the chunk producer.
+    PartResent { is_producer: bool },
     /// The block at `height` lacks a chunk. Both aggregators of the chunk report it.
     ChunkOmitted { shard: ShardId, height: Height, cause: OmissionCause, is_producer: bool },
     /// This node's last attempt to build the chunk of `shard` at `height` failed.

@@ -16,8 +16,8 @@ use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
 
 /// Where a job runs.
 ///
-/// The first three lanes share one pool of threads, in strict priority order. Each other lane
-/// runs its jobs one at a time, in submission order.
+/// The first three lanes each have a pool of threads, in descending order of CPU priority. Each other
+/// lane runs its jobs one at a time, in submission order.
 #[derive(
     Clone,
     Copy,

@@ -6,7 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
 use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
 
-use crate::chunk::{Aggregator, EndorsementWriter, Endorser, Producer, ping_relays};
+use crate::chunk::{Aggregator, Dissemination, EndorsementWriter, Producer};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::consensus::{
     AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
@@ -29,7 +29,7 @@ const MAX_PROPOSER_WRITE_MS: u32 = 300;
 /// The components that exist for one height.
 pub(crate) struct CurrentHeight {
     pub producers: BTreeMap<ShardId, Producer>,
-    pub endorser: Endorser,
+    pub dissemination: Dissemination,
     pub aggregators: BTreeMap<ShardId, Aggregator>,
     pub assembler: Assembler,
     pub acknowledgements: AcknowledgementPool,
@@ -55,10 +55,10 @@ impl CurrentHeight {
                 aggregators.insert(shard, Aggregator::new(shard));
             }
         }
-        producers.keys().for_each(|&shard| ping_relays(context, shard));
+
         Self {
             producers,
-            endorser: Endorser::default(),
+            dissemination: Dissemination::default(),
             aggregators,
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementPool::new(context),
@@ -223,7 +223,7 @@ impl Node {
             || head.height().0 % context.chain.config.snapshot_interval_blocks == 0;
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
         self.server.publish_block(context, &finalized);
-        self.current.producers.values_mut().for_each(|producer| producer.send_results(context));
+        self.current.producers.values_mut().for_each(|producer| producer.finish_height(context));
         context.advance_head(finalized.clone(), head.clone());
         context.chain.height_start = self.schedule.schedule_height(
             context,
@@ -282,7 +282,7 @@ impl Node {
         };
         // Other voters may still wait for the current proposer, and the expected one may fail.
         let likely_rounds = round.0..=expected_round.next().0;
-        current.endorser.poll(context);
+        current.dissemination.poll(context);
         self.endorsement_writer.poll(context);
         current
             .aggregators
@@ -296,11 +296,12 @@ impl Node {
         if context.chain.height() >= self.recovery.first_chunk_height {
             for (shard, producer) in &mut current.producers {
                 if current.aggregators[shard].is_certified() {
-                    producer.report_certificate(context);
+                    producer.send_results(context);
                 }
                 producer.poll(
                     context,
                     self.replicas.get_mut(shard).expect("a producer stores its shard"),
+                    &mut current.dissemination,
                 );
             }
         }

@@ -9,7 +9,10 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{HistoryRecords, HistoryRequest, SafetyMessage, VotingState, WitnessPart};
+use crate::{
+    ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route, SafetyMessage,
+    VotingState, WitnessPart,
+};
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
@@ -57,12 +60,12 @@ impl Proposal {
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum HeightMessage {
-    /// Chunk producer to relay, and relay or producer to committee.
-    WitnessPart { part: Arc<WitnessPart>, should_relay: bool },
-    /// Relay to chunk producer.
-    PartRelayed { shard: ShardId, index: u16 },
-    /// Committee member to chunk producer.
-    PartRequest { shard: ShardId, held_parts: Bitmap },
+    /// Relay or chunk producer to committee member, with the parts that its region's standbys hold.
+    WitnessPart { part: Arc<WitnessPart>, standby_indexes: Bitmap },
+    /// Chunk producer to relay, and a relay of the producer's region to that of another.
+    RelayPart { part: Arc<WitnessPart>, routes: Vec<Route> },
+    /// Committee member to standby or chunk producer.
+    PartRequest { payload_id: PayloadId, indexes: Bitmap },
     /// Chunk producer to aggregators.
     ChunkAnnouncement { header: Box<ChunkHeader>, seat_count: u16, witness_bytes: u32 },
     /// Committee member to aggregators.
@@ -84,8 +87,6 @@ pub enum HeightMessage {
     Candidate(Arc<Block>),
     /// Voter to block proposer, if no relay has delivered its proposal.
     ProposalRequest { round: Round },
-    /// Chunk producer to replicas: it holds a certificate for its chunk.
-    CertificateNotice { shard: ShardId, witness_bytes: u32 },
 }
 
 /// A request for stored data. A node that lacks the data does not answer.
@@ -139,6 +140,17 @@ pub enum Message {
     Receipts(Vec<ReceiptDelivery>),
     /// Chunks of a shard that the recipient stores.
     Chunks(Vec<Arc<Chunk>>),
+    /// Replica to replicas. Its origin signs it if some of them get it through a relay.
+    Multicast {
+        multicast: Multicast,
+        signature: Option<Signature>,
+    },
+    /// Chunk producer to replicas.
+    ChunkReport {
+        height: Height,
+        shard: ShardId,
+        report: ChunkReport,
+    },
     /// Asks a validator for its head.
     HeadQuery {
         nonce: u64,
@@ -186,6 +198,17 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the witness part that the message carries, to a relay or to a member.
+    pub fn find_part(&self) -> Option<&Arc<WitnessPart>> {
+        match self {
+            Self::AtHeight(
+                _,
+                HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. },
+            ) => Some(part),
+            _ => None,
+        }
+    }
+
     /// Returns the name of the variant, for metrics.
     pub fn get_kind(&self) -> &'static str {
         match self {
@@ -197,8 +220,12 @@ impl Message {
     /// Returns the queue in which the message waits for its connection.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::AtHeight(_, HeightMessage::WitnessPart { .. }) => Priority::Witness,
+            Self::AtHeight(
+                _,
+                HeightMessage::WitnessPart { .. } | HeightMessage::RelayPart { .. },
+            ) => Priority::Witness,
             Self::AtHeight(..)
+            | Self::ChunkReport { .. }
             | Self::HeadQuery { .. }
             | Self::HeadReply(_)
             | Self::Head(_)
@@ -206,9 +233,10 @@ impl Message {
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::Request(_) => Priority::Consensus,
-            Self::Transactions { .. } | Self::Receipts(_) | Self::Chunks(_) => {
-                Priority::Transactions
-            }
+            Self::Transactions { .. }
+            | Self::Receipts(_)
+            | Self::Chunks(_)
+            | Self::Multicast { .. } => Priority::Transactions,
             Self::Blocks(_)
             | Self::Checkpoint { .. }
             | Self::ChunkHeaders(_)

@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod message;
+pub(crate) mod multicast;
 pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod quota;

@@ -150,7 +150,7 @@ impl Context {
     }
 
     /// Returns whether `peer` has answered none of the pings since one `timeout_ms` or more ago.
-    pub fn has_unanswered_ping(&self, peer: ValidatorId, timeout_ms: u32) -> bool {
+    fn has_unanswered_ping(&self, peer: ValidatorId, timeout_ms: u32) -> bool {
         let unanswered_since = self.peers.pings.peers[peer.as_index()].unanswered_since;
         unanswered_since
             .is_some_and(|since| self.timers.has_passed(since + self.timers.scale_ms(timeout_ms)))
@@ -162,12 +162,13 @@ impl Context {
         self.chain.config.route_by_round_trip.then_some(sample.round_trip)
     }
 
-    /// Returns a sort key that is lower for peers that reply sooner.
-    pub fn get_latency_class(&self, peer: ValidatorId) -> u32 {
+    /// Returns a sort key that is lower for peers that reply sooner after `base_latency`.
+    pub fn get_latency_class(&self, peer: ValidatorId, base_latency: Duration) -> u32 {
         if !self.chain.config.route_by_round_trip {
             return 0;
         }
-        let latency = self.peers.pings.get_latency(peer, self.timers.now());
+        let latency =
+            self.peers.pings.get_latency(peer, self.timers.now()).saturating_sub(base_latency);
         latency.div_duration_f64(self.timers.scale_ms(LATENCY_CLASS_MS)) as u32
     }
 

@@ -14,7 +14,7 @@ use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, V
 use super::follower::Follower;
 use super::verification::{Sender, Verification, Verifier};
 use crate::driver::timers::Timers;
-use crate::{Action, Message, RequestId, driver::context::Context};
+use crate::{Action, Message, MulticastContent, RequestId, driver::context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
@@ -111,13 +111,12 @@ impl Ingress {
         {
             let mut pending = entry.remove();
             pending.retain(|verified| self.mempool.contains(&verified.hash));
-            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
-            self.send_transactions(
-                context,
-                &replicas,
+            for transactions in self.watch_transactions(
                 pending,
                 view_height.saturating_add(REBROADCAST_INTERVAL_BLOCKS),
-            );
+            ) {
+                context.send_multicast(self.shard, MulticastContent::Transactions(transactions));
+            }
         }
     }
 
@@ -170,27 +169,25 @@ impl Ingress {
         if context.timers.poll_deadline(urgent_from.clamp(earliest, latest)).is_ready() {
             let producers = [open_height, open_height.next()]
                 .map(|height| context.chain.head.predict_chunk_producer(self.shard, height));
-            let transactions = std::mem::take(&mut self.unsent);
-            self.send_transactions(context, &producers, transactions, open_height);
+            let (pending, own_id) =
+                (std::mem::take(&mut self.unsent), context.chain.validator_id());
+            for transactions in self.watch_transactions(pending, open_height) {
+                let others = producers.into_iter().filter(|&id| Some(id) != own_id);
+                context.send(others, Message::Transactions { shard: self.shard, transactions });
+            }
         }
     }
 
-    fn send_transactions(
+    /// Schedules a broadcast of `pending` after `check_height`, and returns it in message-sized lists.
+    fn watch_transactions(
         &mut self,
-        context: &mut Context,
-        recipients: &[ValidatorId],
         pending: Vec<Arc<VerifiedTransaction>>,
-        next_check_height: Height,
-    ) {
-        let own_id = context.chain.validator_id();
-        for batch in pending.chunks(MAX_MESSAGE_TRANSACTIONS) {
-            let transactions = batch
-                .iter()
-                .map(|verified| (verified.signed.clone(), verified.public_key))
-                .collect();
-            let others = recipients.iter().copied().filter(|&id| Some(id) != own_id);
-            context.send(others, Message::Transactions { shard: self.shard, transactions });
-            self.watched.entry(next_check_height).or_default().extend_from_slice(batch);
-        }
+        check_height: Height,
+    ) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
+        let watch_batch = |batch: &[Arc<VerifiedTransaction>]| {
+            self.watched.entry(check_height).or_default().extend_from_slice(batch);
+            batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
+        };
+        pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(watch_batch).collect()
     }
 }

@@ -45,7 +45,7 @@ impl Replica {
             receipts: ReceiptPool::new(shard),
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
-            planner: Planner::new(&context.chain, shard),
+            planner: Planner::new(context, shard),
             credit_checker: CreditChecker::default(),
         };
         replica.observe_head(&context.chain);
@@ -65,7 +65,7 @@ impl Replica {
     fn observe_head(&mut self, chain: &HeightContext) {
         self.receipts.observe_head(chain);
         self.credit_checker.observe_ledger(chain.head.ledger(), self.shard);
-        self.ingress.mempool.advance(chain.head.ledger(), self.planner.byte_budget());
+        self.ingress.mempool.advance(chain.head.ledger(), self.planner.plan().byte_budget);
     }
 
     pub fn handle_delivery(
@@ -100,8 +100,8 @@ impl Replica {
             shard: self.shard,
             height: self.follower.get_view_height(),
             pending_count: self.ingress.mempool.len(),
-            byte_budget: self.planner.byte_budget(),
-            lead_time: self.planner.lead_time(),
+            byte_budget: self.planner.plan().byte_budget,
+            lead_time: self.planner.plan().lead_time,
         }
     }
 
@@ -110,6 +110,6 @@ impl Replica {
         self.snapshots.poll(context, &mut self.follower);
         self.receipts.poll(context);
         self.details.poll(context);
-        self.ingress.poll(context, &self.follower, self.planner.lead_time());
+        self.ingress.poll(context, &self.follower, self.planner.plan().lead_time);
     }
 }

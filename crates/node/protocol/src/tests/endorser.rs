@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use basalt_runtime::testing::derive_network_key;
-use basalt_types::{PeerId, ShardId, ValidatorId};
+use basalt_types::{Bitmap, PeerId, ShardId, ValidatorId};
 
 use self::Output::*;
 use super::fixture::{Step::*, *};
@@ -42,6 +42,7 @@ fn start_member(witness: Vec<u8>) -> (TestNode, Vec<Arc<WitnessPart>>) {
     });
     let (member, mut manifest) = recorded.unwrap();
     manifest.layout = PartLayout { witness_bytes: witness.len() as u32, data_part_count: 2 };
+    manifest.repair_delay_ms = 150;
     let mut node = TestNode::start_voting(member);
     // It may have endorsed its own chunk of another shard.
     node.actions.clear();
@@ -53,7 +54,10 @@ fn build_witness(shard: ShardId) -> Vec<u8> {
 }
 
 fn receive_part(part: &Arc<WitnessPart>) -> Step {
-    Receive(get_producer(), HeightMessage::WitnessPart { part: part.clone(), should_relay: false })
+    Receive(
+        get_producer(),
+        HeightMessage::WitnessPart { part: part.clone(), standby_indexes: Bitmap::default() },
+    )
 }
 
 #[test]

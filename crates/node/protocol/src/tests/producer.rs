@@ -2,7 +2,7 @@ use basalt_types::{Bitmap, ShardId};
 
 use self::Output::*;
 use super::fixture::{Step::*, *};
-use crate::{Action, HeightMessage, Message};
+use crate::{Action, HeightMessage, Message, PayloadId};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -14,7 +14,7 @@ enum Output {
 
 fn describe_action(action: &Action) -> Option<Output> {
     match action {
-        Action::Send { message: Message::Chunks(_), .. } => Some(Body),
+        Action::Send { message: Message::Multicast { .. }, .. } => Some(Body),
         _ => matches!(find_message(action)?, HeightMessage::WitnessPart { .. }).then_some(Part),
     }
 }
@@ -42,7 +42,7 @@ fn sends_the_body_of_an_uncertified_chunk_before_the_deadline() {
 }
 
 #[test]
-fn serves_one_pull_of_each_member() {
+fn serves_a_part_once_to_each_member() {
     let is_endorsement = |message: &HeightMessage| {
         matches!(message, HeightMessage::Endorsement { shard: SHARD, .. })
     };
@@ -56,7 +56,10 @@ fn serves_one_pull_of_each_member() {
     let pull = || {
         Receive(
             member,
-            HeightMessage::PartRequest { shard: SHARD, held_parts: Bitmap::from_indexes(0, []) },
+            HeightMessage::PartRequest {
+                payload_id: PayloadId { shard: SHARD, index: 0 },
+                indexes: Bitmap::from_indexes(5, [4]),
+            },
         )
     };
     start_producer().check_steps(

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use basalt_chain::{ChainHead, Committee, Prefix};
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, PartLayout, SharedShardView, decode_witness, encode_witness,
+    HeightMessage, Manifest, Message, Multicast, MulticastContent, PartLayout, SharedShardView,
+    decode_witness, encode_witness,
 };
 use basalt_runtime::{BuiltChunk, validate_witness};
-use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
+use basalt_types::{Bitmap, Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
 use rand::RngExt;
 
 use super::flooding::FLOODING_BEHAVIORS;
@@ -37,13 +38,17 @@ impl Adversary {
         envelope: &Envelope,
     ) -> bool {
         let (height, shard) = match &envelope.message {
-            Message::AtHeight(height, HeightMessage::WitnessPart { part, .. }) => {
-                (*height, part.manifest.shard)
-            }
+            Message::AtHeight(
+                height,
+                HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. },
+            ) => (*height, part.manifest.shard),
             Message::AtHeight(height, HeightMessage::ChunkAnnouncement { header, .. }) => {
                 (*height, header.shard)
             }
-            Message::Chunks(chunks) => (chunks[0].header.height, chunks[0].header.shard),
+            Message::Multicast {
+                multicast: Multicast { height, shard, content: MulticastContent::Chunk { .. }, .. },
+                ..
+            } => (*height, *shard),
             _ => return false,
         };
         let head = chain.head();
@@ -90,7 +95,7 @@ impl Adversary {
         message: &Message,
     ) -> Option<Chunk> {
         let parts = self.original_parts.entry(shard).or_default();
-        if let Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) = message {
+        if let Some(part) = message.find_part() {
             parts.push(part.clone());
             let layout = part.manifest.layout;
             let matching = parts.iter().filter(|other| other.parts_root == part.parts_root);
@@ -138,7 +143,7 @@ impl Adversary {
         let part_count =
             if self.plan.waits_for_capture { 0 } else { layout.data_part_count.into() };
         for part in encode_witness(&self.spec, &key, manifest, built.witness).drain(..part_count) {
-            let message = HeightMessage::WitnessPart { part, should_relay: false };
+            let message = HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
             self.send(producer, committee.iter_validators(), Message::AtHeight(height, message));
         }
 

@@ -15,9 +15,9 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
     use Behavior::*;
     match message {
         Message::AtHeight(_, message) => match message {
-            HeightMessage::WitnessPart { .. } | HeightMessage::Candidate(_) => {
-                &[CorruptData, WithholdData]
-            }
+            HeightMessage::WitnessPart { .. }
+            | HeightMessage::RelayPart { .. }
+            | HeightMessage::Candidate(_) => &[CorruptData, WithholdData],
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],
             HeightMessage::Acknowledgement { .. } => &[InvalidShares, FalseSnapshotOffers],
@@ -27,7 +27,9 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             HeightMessage::Certificate(_) => &[ForgedCertificate, SelectiveCollector],
             _ => &[],
         },
-        Message::Chunks(_) | Message::Receipts(_) => &[CorruptData, WithholdData],
+        Message::Chunks(_) | Message::Multicast { .. } | Message::Receipts(_) => {
+            &[CorruptData, WithholdData]
+        }
         Message::HeadReply(_) | Message::Head(_) => &[FalseHead],
         Message::Pong { .. } => &[FalseTime],
         Message::Blocks(_)
@@ -87,7 +89,7 @@ impl Adversary {
                     certificate.aggregate.signature =
                         self.sign_jointly(self.spec.iter_validators(), payload);
                 }
-                HeightMessage::WitnessPart { part, .. } => {
+                HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. } => {
                     mutate_value(&mut self.rng, Arc::make_mut(part))
                 }
                 message => mutate_value(&mut self.rng, message),

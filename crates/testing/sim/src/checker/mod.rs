@@ -79,8 +79,15 @@ impl Checker {
     }
 
     pub fn record_chunks(&mut self, message: &Message) {
-        let Message::Chunks(chunks) = message else { return };
-        chunks.iter().for_each(|chunk| self.record_chunk(chunk.clone()));
+        match message {
+            Message::Chunks(chunks) => {
+                chunks.iter().for_each(|chunk| self.record_chunk(chunk.clone()))
+            }
+            Message::Multicast { multicast, .. } => {
+                multicast.clone().into_messages().iter().for_each(|inner| self.record_chunks(inner))
+            }
+            _ => {}
+        }
     }
 
     pub fn has_chunk(&self, chunk_hash: &Hash) -> bool {

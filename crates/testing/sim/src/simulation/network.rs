@@ -6,7 +6,7 @@ use std::hash::Hash;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, MAX_MESSAGE_BYTES, Message, Priority};
+use basalt_protocol::{MAX_MESSAGE_BYTES, Message, Priority};
 use basalt_types::PeerId;
 use basalt_types::encoding::{count_encoded_bytes, encode};
 use rand::RngExt;
@@ -91,7 +91,9 @@ pub struct Traffic {
 /// Returns the bytes of `message` that grow with the number of transactions.
 pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
     match message {
-        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => part.bytes.len(),
+        Message::Multicast { multicast, .. } => {
+            multicast.clone().into_messages().iter().map(count_weighted_bytes).sum()
+        }
         Message::Transactions { transactions, .. } => count_encoded_bytes(transactions),
         Message::Chunks(chunks) => {
             chunks.iter().map(|chunk| count_encoded_bytes(&chunk.body.transactions)).sum()
@@ -99,7 +101,7 @@ pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
         Message::Receipts(deliveries) => {
             deliveries.iter().map(|delivery| count_encoded_bytes(&delivery.transfers)).sum()
         }
-        _ => 0,
+        _ => message.find_part().map_or(0, |part| part.bytes.len()),
     }
 }
 

@@ -23,7 +23,7 @@ fn list_recipients(
     let shared_recipients = recipients.clone();
     simulation.set_interceptor(build_filter(move |from, to, message| {
         let Message::AtHeight(height, message) = message else { return Some(Duration::ZERO) };
-        if let HeightMessage::WitnessPart { part, should_relay: false } = message {
+        if let HeightMessage::WitnessPart { part, .. } = message {
             shared_recipients
                 .borrow_mut()
                 .entry((*height, part.manifest.shard))
@@ -68,15 +68,23 @@ fn loss_of_a_tenth_of_stake_adds_few_copies_and_sends_it_none() -> TestResult {
 }
 
 #[test]
-fn validators_that_blocks_falsely_record_as_missing_still_get_witnesses() -> TestResult {
-    let is_dropped: fn(PeerId, &HeightMessage) -> bool =
-        |from, message| from.0 < 12 && matches!(message, HeightMessage::Acknowledgement { .. });
+fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_no_prefix()
+-> TestResult {
+    let is_dropped: fn(PeerId, &HeightMessage) -> bool = |from, message| {
+        if let HeightMessage::WitnessPart { part, .. } = message {
+            assert_eq!(part.manifest.skipped_members.iter().count(), 0);
+        }
+        from.0 < 12 && matches!(message, HeightMessage::Acknowledgement { .. })
+    };
     let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    let healthy_count = compute_mean_count(&list_recipients(&mut simulation, 5, |_, _| false)?);
     drop_messages(&mut simulation, is_dropped);
     finalize_blocks(&mut simulation, 5)?;
-    for recipients in list_recipients(&mut simulation, 10, is_dropped)? {
-        assert!(recipients.range(..PeerId(12)).count() >= 9, "{recipients:?}");
-    }
+    assert!(!simulation.head().duties().is_present(basalt_types::ValidatorId(0)));
+    assert_eq!(
+        compute_mean_count(&list_recipients(&mut simulation, 10, is_dropped)?),
+        healthy_count
+    );
     Ok(())
 }
 

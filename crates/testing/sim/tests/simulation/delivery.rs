@@ -3,10 +3,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, PartLayout, WitnessPart, decode_witness, encode_witness,
+    HeightMessage, Manifest, Message, Multicast, MulticastContent, PartLayout, WitnessPart,
+    decode_witness, encode_witness,
 };
 use basalt_sim::{FaultKind, OPENING_BALANCE, Outage, Scenario, Simulation, derive_network_key};
-use basalt_types::{AccountId, Height, Outcome, PeerId, ShardId, ValidatorId, VoteKind};
+use basalt_types::{AccountId, Bitmap, Height, Outcome, PeerId, ShardId, ValidatorId, VoteKind};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::support::*;
@@ -112,13 +113,14 @@ fn false_parts_ahead_of_good_ones_do_not_displace_honest_chunks() -> TestResult 
         let (parent, spec) = (simulation.head().clone(), simulation.head().spec().clone());
         let producers = parent.clone();
         simulation.set_interceptor(Some(Box::new(move |from, _, message| match message {
-            Message::AtHeight(height, HeightMessage::WitnessPart { part, should_relay: false }) => {
+            Message::AtHeight(height, HeightMessage::WitnessPart { part, .. }) => {
                 let mut messages = vec![(Duration::from_millis(20), message.clone())];
                 if from == FORGER.into()
                     && producers.predict_chunk_producer(part.manifest.shard, *height) != FORGER
                 {
                     let part = build_false_parts(&spec, from, part)[false_part_index].clone();
-                    let false_message = HeightMessage::WitnessPart { part, should_relay: false };
+                    let false_message =
+                        HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
                     messages.push((Duration::ZERO, Message::AtHeight(*height, false_message)));
                 }
                 messages
@@ -180,8 +182,16 @@ fn endorsers_supply_bodies_and_receipts_that_no_source_replica_sends() -> TestRe
     simulation.submit_transaction(replicas[0], transfer);
     let sources = replicas.clone();
     simulation.set_interceptor(build_filter(move |from, _, message| {
-        let is_withheld =
-            sources.contains(&from) && matches!(message, Message::Chunks(_) | Message::Receipts(_));
+        let is_withheld = sources.contains(&from)
+            && matches!(
+                message,
+                Message::Chunks(_)
+                    | Message::Multicast {
+                        multicast: Multicast { content: MulticastContent::Chunk { .. }, .. },
+                        ..
+                    }
+                    | Message::Receipts(_)
+            );
         (!is_withheld).then_some(Duration::ZERO)
     }));
     finalize_blocks(&mut simulation, 10)?;

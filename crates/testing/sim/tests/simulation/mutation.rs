@@ -29,10 +29,7 @@ fn is_kind_selected(seed: u64, message: &Message) -> bool {
 }
 
 fn find_part_signature(message: &Message) -> Option<Signature> {
-    match message {
-        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => Some(part.signature),
-        _ => None,
-    }
+    message.find_part().map(|part| part.signature)
 }
 
 /// Returns the number of mutated messages that the target received.

@@ -72,14 +72,14 @@ fn manifest_with_a_padded_bitmap_is_not_relayed() -> TestResult {
     };
     simulation.set_interceptor(Some(Box::new(move |from, _, message| {
         let mut message = message.clone();
-        if let Message::AtHeight(_, HeightMessage::WitnessPart { part, should_relay }) =
-            &mut message
-        {
+        if let Some(part) = message.find_part() {
             assert!(count_encoded_bytes(&part.manifest) < 100, "node {from} relayed the padding");
-            if from == PRODUCER.into() && *should_relay {
-                *part = pad_part(part);
-            } else if from == PRODUCER.into() {
-                return Vec::new();
+            match &mut message {
+                _ if from != PRODUCER.into() => {}
+                Message::AtHeight(_, HeightMessage::RelayPart { part, .. }) => {
+                    *part = pad_part(part)
+                }
+                _ => return Vec::new(),
             }
         }
         vec![(Duration::ZERO, message)]

@@ -6,8 +6,8 @@ use basalt_types::PeerId;
 
 use crate::support::*;
 
-/// Returns the producer and the first relay of each chunk of 20 blocks, while `silent_relay`
-/// answers no ping.
+/// Returns the producer and the first relay with its region label, for each chunk of 20 blocks,
+/// while `silent_relay` answers no ping.
 fn list_first_relays(
     mut scenario: Scenario,
     route_by_round_trip: bool,
@@ -15,12 +15,12 @@ fn list_first_relays(
 ) -> Result<Vec<(PeerId, PeerId)>, Violation> {
     (scenario.config.max_direct_bytes, scenario.config.route_by_round_trip) =
         (0, route_by_round_trip);
-    let mut simulation = start_simulation(scenario)?;
+    let mut simulation = start_simulation(scenario.clone())?;
     let first_relays = Rc::new(RefCell::new(BTreeMap::new()));
     let recorded_relays = first_relays.clone();
     simulation.set_interceptor(build_filter(move |from, to, message| {
-        if let Message::AtHeight(height, HeightMessage::WitnessPart { part, should_relay: true }) =
-            message
+        if let Message::AtHeight(height, HeightMessage::RelayPart { part, .. }) = message
+            && scenario.get_region_label(from) == scenario.get_region_label(to)
         {
             recorded_relays
                 .borrow_mut()

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Manifest, Message, VotingState};
+use basalt_protocol::{Manifest, Message, VotingState};
 use basalt_sim::{BlockRecord, FaultKind, Interceptor, Scenario, Simulation, Violation};
 use basalt_types::{
     AccountId, Amount, CurrencyId, IncludedChunk, Nonce, Operation, PeerId, Reference, ShardId,
@@ -68,12 +68,7 @@ pub fn build_transfer(
 }
 
 pub fn find_manifest(message: &Message) -> Option<Manifest> {
-    match message {
-        Message::AtHeight(_, HeightMessage::WitnessPart { part, .. }) => {
-            Some(part.manifest.clone())
-        }
-        _ => None,
-    }
+    message.find_part().map(|part| part.manifest.clone())
 }
 
 /// Delays each message by `find_delay(from, to, message)`, and drops it if that is `None`.

@@ -11,7 +11,7 @@
 
 use basalt_types::ShardId;
 
-use super::coding::MAX_DATA_PART_COUNT;
+use crate::chunk::coding::MAX_DATA_PART_COUNT;
 use crate::{PartLayout, driver::height_context::HeightContext};
 
 /// The base allowances of all shards together give each validator this much to receive.
@@ -37,7 +37,7 @@ struct Demand {
 
 /// The layouts that relays forward.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct RelayAllowance {
+pub(in crate::chunk) struct RelayAllowance {
     max_data_part_count: usize,
     max_part_bytes: usize,
 }

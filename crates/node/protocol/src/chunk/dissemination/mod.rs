@@ -1,0 +1,147 @@
+//! Carries a producer's signed payloads to the committee of its chunk.
+//!
+//! Each part goes to one relay in every region, which copies it to the members there. A few
+//! recovery parts go to *standby* relays, which only hold them. A member that lacks parts pulls them
+//! from its region's standbys, so a failed relay or a lost packet costs no wide-area round trip,
+//! and a healthy region copies no byte twice. The producer is the last source.
+//!
+//! Relays are not trusted: every part has a proof, and only the first manifest of a payload counts.
+
+mod allowance;
+mod assembly;
+mod queue;
+mod relay;
+mod reserve;
+mod routes;
+
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::sync::Arc;
+
+use basalt_types::{Bitmap, Hash, ValidatorId};
+use bytes::Bytes;
+
+pub(super) use self::allowance::RelayAllowance;
+pub use self::routes::Route;
+pub(super) use self::routes::{choose_layout, ping_relays};
+use self::{assembly::Assembly, queue::RelayQueue, relay::RelayState, reserve::Reserve};
+use super::recipients::Recipients;
+use crate::driver::context::Context;
+use crate::{HeightMessage, HeightStep, Manifest, PayloadId, WitnessPart};
+
+/// The first payload with its id that the producer signed.
+struct Slot {
+    manifest: Manifest,
+    parts_root: Hash,
+    /// The members that get the payload.
+    recipients: Vec<ValidatorId>,
+    /// `None` until this node is asked to relay a part.
+    relay_state: Option<RelayState>,
+    /// `None` if this node is no recipient or has all parts.
+    assembly: Option<Assembly>,
+}
+
+impl Slot {
+    fn new(context: &Context, part: &WitnessPart) -> Option<Self> {
+        let (manifest, chain) = (part.manifest.clone(), &context.chain);
+        let recipients = manifest.find_recipients(chain.head.duties())?;
+        let producer = chain.head.duties().get_chunk_producer(manifest.shard);
+        let is_valid = manifest.height == chain.height()
+            && chain.head.state().check_replication(&chain.spec, manifest.shard).is_ok()
+            && part.verify_manifest(&chain.spec, producer);
+        let assembly = recipients.contains(&chain.identity().id).then(Assembly::default);
+        let parts_root = part.parts_root;
+        is_valid.then_some(Self { manifest, parts_root, recipients, relay_state: None, assembly })
+    }
+}
+
+/// Returns the slot of `part`, unless the part is expired, unsigned or belongs to a rival payload.
+fn find_slot<'a>(
+    slots: &'a mut BTreeMap<PayloadId, Slot>,
+    context: &mut Context,
+    from: ValidatorId,
+    part: &WitnessPart,
+) -> Option<&'a mut Slot> {
+    if context.timers.has_passed(context.get_witness_expiry()) {
+        return None;
+    }
+    let slot = match slots.entry(part.manifest.get_payload_id()) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            let Some(slot) = Slot::new(context, part) else {
+                context.ban_peer(from, "invalid witness manifest");
+                return None;
+            };
+            if slot.assembly.is_some() {
+                context.report_step(HeightStep::FirstPartReceived);
+            }
+            entry.insert(slot)
+        }
+    };
+    ((&slot.manifest, slot.parts_root) == (&part.manifest, part.parts_root)).then_some(slot)
+}
+
+/// This node's share in the dissemination of one height, as producer, relay and member.
+#[derive(Default)]
+pub(crate) struct Dissemination {
+    slots: BTreeMap<PayloadId, Slot>,
+    reserves: BTreeMap<PayloadId, Reserve>,
+    relay_queue: RelayQueue<(Vec<ValidatorId>, HeightMessage)>,
+}
+
+impl Dissemination {
+    /// Sends a payload of this node's chunk, whose manifest must name `recipients`.
+    pub(super) fn send_payload(
+        &mut self,
+        context: &mut Context,
+        parts: Vec<Arc<WitnessPart>>,
+        recipients: &Recipients,
+    ) {
+        routes::send_parts(context, &parts, recipients);
+        let payload_id = parts[0].manifest.get_payload_id();
+        self.reserves.insert(payload_id, Reserve::from_payload(parts, recipients.members.clone()));
+    }
+
+    /// Adds a part for this node as a member. Returns the parts by index, once, if they now decode.
+    pub fn handle_part(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        part: &WitnessPart,
+        standby_indexes: &Bitmap,
+    ) -> Option<BTreeMap<u16, Bytes>> {
+        let slot = find_slot(&mut self.slots, context, from, part)?;
+        let assembly = slot.assembly.as_mut().filter(|assembly| assembly.lacks_part(part.index))?;
+        if !part.verify_bytes() {
+            context.ban_peer(from, "invalid witness part");
+            return None;
+        }
+        let parts = assembly.add_part(&context.timers, part, standby_indexes)?;
+        slot.assembly = None;
+        context.report_step(HeightStep::WitnessReceived);
+        Some(parts)
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        payload_id: PayloadId,
+        indexes: &Bitmap,
+    ) {
+        if let Some(reserve) = self.reserves.get_mut(&payload_id) {
+            reserve.serve_request(context, from, indexes);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        while let Some((recipients, message)) = self.relay_queue.poll_part(&mut context.timers) {
+            context.send_at_height(recipients, message);
+            context.report_step(HeightStep::PartRelayed);
+        }
+        for slot in self.slots.values_mut() {
+            if let Some(assembly) = &mut slot.assembly {
+                assembly.pull_missing_parts(context, &slot.manifest, &slot.recipients);
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The producer's choice of a layout, and of the parts that each region's relays copy or hold.
+//!
+//! The duties fix one relay for each region and part. Any `data_part_count` parts decode, so the
+//! producer chooses relays by choosing parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use basalt_types::{Bitmap, ShardId, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::chunk::recipients::Recipients;
+use crate::driver::{context::Context, height_context::HeightContext};
+use crate::{HeightMessage, PartLayout, ProtocolConfig, WitnessPart};
+
+/// Fewer members are served by the relays of the producer's region, which costs few more copies.
+const MIN_REGION_MEMBERS: usize = 4;
+/// With fewer parts, the standbys would add too many bytes.
+const PREFERRED_MIN_PART_COUNT: usize = 4;
+/// Parts below `part_bytes` divided by this cost more in messages than they save in bytes.
+const MIN_PART_DIVISOR: usize = 10;
+/// A member pulls only after its first part, so even a small payload needs several relays.
+const MIN_ACTIVE_COUNT: usize = 3;
+const MIN_STANDBY_COUNT: usize = 2;
+const MAX_PINGED_RELAYS_PER_REGION: usize = 32;
+
+/// An instruction to the relay of one part in one region.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    /// The region.
+    pub region_index: u16,
+    /// The parts that relays of that region hold until members request them.
+    pub standby_indexes: Bitmap,
+}
+
+pub(super) fn get_home_region(chain: &HeightContext, shard: ShardId) -> u16 {
+    chain.head.topology().get_region_index(chain.head.duties().get_chunk_producer(shard)) as u16
+}
+
+/// Returns `members`, in their order, by the index of the region whose relays serve them.
+pub(super) fn group_by_region(
+    chain: &HeightContext,
+    shard: ShardId,
+    members: &[ValidatorId],
+) -> BTreeMap<u16, Vec<ValidatorId>> {
+    let mut regions: BTreeMap<u16, Vec<ValidatorId>> = BTreeMap::new();
+    for &member in members {
+        regions
+            .entry(chain.head.topology().get_region_index(member) as u16)
+            .or_default()
+            .push(member);
+    }
+    let small_regions = regions.extract_if(.., |_, members| members.len() < MIN_REGION_MEMBERS);
+    for (_, members) in Vec::from_iter(small_regions) {
+        regions.entry(get_home_region(chain, shard)).or_default().extend(members);
+    }
+    regions
+}
+
+fn is_direct(config: &ProtocolConfig, payload_bytes: usize, member_count: usize) -> bool {
+    payload_bytes * member_count <= config.max_direct_bytes
+}
+
+/// Returns the layout of a payload for `member_count` members, before the allowance applies.
+pub(in crate::chunk) fn choose_layout(
+    config: &ProtocolConfig,
+    payload_bytes: usize,
+    member_count: usize,
+) -> PartLayout {
+    let min_part_count =
+        if is_direct(config, payload_bytes, member_count) { 1 } else { PREFERRED_MIN_PART_COUNT };
+    let part_bytes = payload_bytes.div_ceil(min_part_count);
+    PartLayout::new(
+        payload_bytes,
+        part_bytes.clamp(config.part_bytes / MIN_PART_DIVISOR, config.part_bytes),
+    )
+}
+
+/// Measures the relays that a payload of about `payload_bytes` may use, before they are needed.
+pub(in crate::chunk) fn ping_relays(
+    context: &mut Context,
+    shard: ShardId,
+    payload_bytes: usize,
+    members: &[ValidatorId],
+) {
+    let chain = &context.chain;
+    if !chain.config.route_by_round_trip
+        || context.timers.has_passed(chain.height_start)
+        || is_direct(&chain.config, payload_bytes, members.len())
+    {
+        return;
+    }
+    let part_count = choose_layout(&chain.config, payload_bytes, members.len()).count_parts();
+    let mut relays = BTreeSet::new();
+    for region_index in group_by_region(chain, shard, members).into_keys() {
+        relays.extend(list_relays(
+            chain,
+            shard,
+            region_index,
+            part_count.min(MAX_PINGED_RELAYS_PER_REGION),
+        ));
+    }
+    relays.remove(&chain.identity().id);
+    relays.into_iter().for_each(|relay| context.send_ping(relay));
+}
+
+fn list_relays(
+    chain: &HeightContext,
+    shard: ShardId,
+    region_index: u16,
+    part_count: usize,
+) -> Vec<ValidatorId> {
+    let get_relay = |index| chain.head.duties().get_relay(shard, region_index.into(), index);
+    (0..part_count as u16).map(get_relay).collect()
+}
+
+/// The relays of one region, indexed by part.
+struct RegionRelays {
+    relays: Vec<ValidatorId>,
+    /// The shortest round trip to any of them.
+    round_trip: Duration,
+}
+
+impl RegionRelays {
+    fn new(context: &Context, shard: ShardId, region_index: u16, part_count: usize) -> Self {
+        let relays = list_relays(&context.chain, shard, region_index, part_count);
+        let round_trip = relays.iter().filter_map(|&relay| context.get_round_trip(relay)).min();
+        Self { relays, round_trip: round_trip.unwrap_or_default() }
+    }
+
+    /// Returns a sort key that is lower for a part whose relay is more likely to be fast.
+    fn rank_part(&self, context: &Context, recipients: &Recipients, index: usize) -> (bool, u32) {
+        let relay = self.relays[index];
+        (recipients.uncounted.contains(&relay), context.get_latency_class(relay, self.round_trip))
+    }
+}
+
+/// Returns the number of parts that each region copies at once, and the number that it holds.
+fn count_routed_parts(config: &ProtocolConfig, layout: PartLayout) -> (usize, usize) {
+    let data_part_count = usize::from(layout.data_part_count);
+    let count_parts = |percent: usize| (data_part_count * percent.min(100)).div_ceil(100);
+    let active_count =
+        MIN_ACTIVE_COUNT.max(data_part_count + count_parts(config.spare_part_percent));
+    let standby_count = count_parts(config.standby_part_percent);
+    let total_count =
+        data_part_count + if standby_count > 0 { standby_count.max(MIN_STANDBY_COUNT) } else { 0 };
+    (active_count, total_count.saturating_sub(active_count))
+}
+
+/// Sends the initial copies of `parts`.
+pub(super) fn send_parts(
+    context: &mut Context,
+    parts: &[Arc<WitnessPart>],
+    recipients: &Recipients,
+) {
+    let layout = parts[0].manifest.layout;
+    if is_direct(&context.chain.config, layout.witness_bytes as usize, recipients.members.len()) {
+        for part in parts[..layout.data_part_count.into()].iter().cloned() {
+            let message = HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
+            context.send_at_height(recipients.members.clone(), message);
+        }
+        return;
+    }
+    for (relay, index, routes) in plan_uploads(context, &parts[0], recipients) {
+        context.send_at_height(
+            [relay],
+            HeightMessage::RelayPart { part: parts[index].clone(), routes },
+        );
+    }
+}
+
+/// Returns the relay, part index and routes of each message that the producer sends, in order.
+fn plan_uploads(
+    context: &Context,
+    first_part: &WitnessPart,
+    recipients: &Recipients,
+) -> Vec<(ValidatorId, usize, Vec<Route>)> {
+    let (chain, shard, layout) =
+        (&context.chain, first_part.manifest.shard, first_part.manifest.layout);
+    let part_count = layout.count_parts();
+    let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
+    let regions = group_by_region(chain, shard, &recipients.members);
+    // A large payload is uploaded once, and the home region's relays send it to the other regions.
+    let first_layer = (layout.witness_bytes as usize * regions.len()
+        > chain.config.max_upload_bytes)
+        .then(|| RegionRelays::new(context, shard, get_home_region(chain, shard), part_count));
+    let mut hops = Vec::new();
+    for region_index in regions.into_keys() {
+        let region = RegionRelays::new(context, shard, region_index, part_count);
+        let first_hop = first_layer.as_ref().unwrap_or(&region);
+        let mut indexes = Vec::from_iter(0..part_count);
+        indexes.sort_by_cached_key(|&index| {
+            [&region, first_hop]
+                .map(|hop| hop.rank_part(context, recipients, index))
+                .into_iter()
+                .max()
+        });
+        indexes.truncate(active_count + standby_count);
+        let standby_indexes =
+            Bitmap::from_indexes(part_count, indexes[active_count..].iter().copied());
+        for index in indexes {
+            // The last arrival determines the latency, and standbys are needed only later.
+            let order = (standby_indexes.contains(index), Reverse(region.round_trip));
+            let route = Route { region_index, standby_indexes: standby_indexes.clone() };
+            hops.push((order, first_hop.relays[index], index, route));
+        }
+    }
+    hops.sort_by_key(|hop| hop.0);
+    let mut uploads: Vec<(ValidatorId, usize, Vec<Route>)> = Vec::new();
+    for (_, relay, index, route) in hops {
+        match uploads.iter_mut().find(|upload| (upload.0, upload.1) == (relay, index)) {
+            Some((.., routes)) => routes.push(route),
+            None => uploads.push((relay, index, vec![route])),
+        }
+    }
+    uploads
+}
