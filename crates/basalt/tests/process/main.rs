@@ -3,6 +3,7 @@
 //! They form one test binary so that [`harness`] can bound the number of concurrent networks.
 
 mod audit;
+mod back_ends;
 mod duplicate;
 mod faults;
 mod forgery;
