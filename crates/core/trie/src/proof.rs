@@ -77,7 +77,7 @@ pub fn compute_update(
     Ok(TrieUpdate { root, levels })
 }
 
-fn evaluate_proof<Sibling>(
+pub(crate) fn evaluate_proof<Sibling>(
     leaf_count: u32,
     sorted_leaves: &[(u32, Hash)],
     proof: &[Sibling],

@@ -1,8 +1,8 @@
 //! Roots, proofs and updates, compared with a plain BLAKE3 implementation.
 
 use basalt_trie::{
-    NODE_KEY, ProofError, ProofSizeCounter, Trie, compute_path_roots, compute_root, compute_update,
-    count_max_proof_hashes, count_path_hashes,
+    NODE_KEY, PartialTrie, ProofError, ProofSizeCounter, Trie, compute_path_roots, compute_root,
+    compute_update, count_max_proof_hashes, count_path_hashes,
 };
 use basalt_types::Hash;
 use proptest::{collection::btree_set, prelude::*};
@@ -106,6 +106,26 @@ proptest! {
         let mut expected: Vec<Hash> = (0..new_count).map(build_leaf).collect();
         changes.iter().for_each(|&(index, hash)| expected[index as usize] = hash);
         prop_assert_eq!(trie, Trie::from_leaves(expected));
+    }
+
+    #[test]
+    fn completes_a_second_proof_from_only_the_nodes_that_the_first_lacks(
+        (leaf_count, indexes) in generate_selection(),
+        fractions in btree_set(any::<u32>(), 1..20),
+    ) {
+        let trie = build_trie(leaf_count);
+        let prove = |indexes: &[u32]| Vec::from_iter(trie.prove(indexes).iter().map(|hash| hash.0));
+        let (root, partial) =
+            PartialTrie::from_proof(leaf_count, &select_leaves(&indexes), &prove(&indexes))?;
+        prop_assert_eq!(root, trie.root());
+
+        let second = std::collections::BTreeSet::from_iter(fractions.iter().map(|n| n % leaf_count));
+        let second = Vec::from_iter(second);
+        let proof = partial.complete_proof(leaf_count, second.clone(), |level, index| {
+            let is_held = indexes.iter().any(|leaf| leaf >> (level + 1) == index / 2);
+            if is_held { Err((level, index)) } else { Ok(trie.get_level(level)[index as usize].0) }
+        });
+        prop_assert_eq!(proof, Ok(prove(&second)));
     }
 
     #[test]
