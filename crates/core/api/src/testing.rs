@@ -28,6 +28,7 @@ pub fn finalize_chunks<'a>(
         },
         witness_bytes: 700,
         certified_after_ms: 250,
+        dropped_credits: None,
     });
     let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
     let body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };

@@ -40,6 +40,10 @@ pub enum BlockError {
         "shard {shard} is suspended: too few replicas confirmed chunks above durable_height {durable_height}"
     )]
     UnderReplicated { shard: ShardId, durable_height: Height },
+    #[error(
+        "chunk of shard {shard} must have dropped_credits exactly if the block lacks a credited source"
+    )]
+    ChunkForm { shard: ShardId },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]

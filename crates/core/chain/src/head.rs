@@ -132,7 +132,7 @@ impl ChainHead {
         }
     }
 
-    /// Builds the next block around `body`, whose `seed` it sets.
+    /// Builds the next block around `body`, in which it sets the `seed` and the form of each chunk.
     pub fn build_block(
         &self,
         proposer: ValidatorId,
@@ -140,6 +140,7 @@ impl ChainHead {
         mut body: BlockBody,
     ) -> Result<Block, BlockError> {
         body.seed = self.get_recorded_seed(body.version);
+        body.choose_chunk_forms();
         let (header, _) = self.execute_body(proposer, timestamp_ms, &body)?;
         Ok(Block { header, body })
     }
@@ -211,8 +212,12 @@ impl ChainHead {
         Ok(())
     }
 
-    /// Checks that the next block may include `chunk`, provided the returned claim holds.
+    /// Checks that the next block may include `chunk`, which must have its endorsed form, provided
+    /// the returned claim holds. The result does not depend on the block's other chunks.
     pub fn validate_chunk(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
+        if chunk.dropped_credits.is_some() {
+            return Err(BlockError::ChunkForm { shard: chunk.header.shard });
+        }
         self.ledger().validate_header(self.spec(), &chunk.header)?;
         self.check_chunk_position(chunk)?;
         self.build_chunk_claim(chunk)
@@ -238,7 +243,7 @@ impl ChainHead {
         if endorsed_seats < quorum {
             return Err(BlockError::InsufficientSeats { shard, endorsed_seats, quorum });
         }
-        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
         Ok(AggregateClaim {
             digest: payload.compute_digest(self.spec().chain_id()),
             signers: signers.iter().map(|member| member.validator).collect(),
@@ -265,6 +270,9 @@ impl ChainHead {
         }
         let state = self.state.apply_body(self.spec(), proposer, body)?;
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
+        if let Some(shard) = body.find_wrong_chunk_form() {
+            return Err(BlockError::ChunkForm { shard });
+        }
         let header = BlockHeader {
             version: body.version,
             epoch: self.validators().epoch(),

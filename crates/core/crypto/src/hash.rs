@@ -39,6 +39,8 @@ pub enum HashDomain {
     PaymentLeaf = 41,
     PaymentBranch = 42,
     Multicast = 34,
+    CreditedSources = 48,
+    ReceiptsRoot = 49,
 }
 
 impl Hash {

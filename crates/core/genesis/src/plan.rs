@@ -1,9 +1,9 @@
 //! The inputs of a genesis and its assembly.
 
-use basalt_runtime::ShardState;
+use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
-    BlsPublicKey, BlsSignature, Genesis, GenesisShard, GenesisValidator, Hash, MAX_VALIDATOR_COUNT,
-    Parameters, PublicKey, ShardId,
+    BlsPublicKey, BlsSignature, DEFAULT_CREDIT_LIMIT, Genesis, GenesisShard, GenesisValidator,
+    Hash, MAX_VALIDATOR_COUNT, Parameters, PublicKey, ShardId,
 };
 
 use crate::{CommitteePolicy, Host, OpeningState, PlanError, error::check_count, placement};
@@ -71,6 +71,7 @@ impl GenesisPlan {
         };
         self.committee.apply_to(&mut genesis)?;
         genesis.validate()?;
+        lower_default_credit_limits(&mut genesis);
         basalt_runtime::validate_witness_limit(&genesis)?;
         Ok(genesis)
     }
@@ -88,5 +89,17 @@ impl GenesisPlan {
             shards,
         };
         self.validators.iter().zip(shards).map(create_validator).collect()
+    }
+}
+
+/// Lowers the credit limits, unless they were chosen, until mandatory credits always fit a witness.
+fn lower_default_credit_limits(genesis: &mut Genesis) {
+    let Parameters { min_applied_credits, max_batch_credits, .. } = genesis.parameters;
+    if (min_applied_credits, max_batch_credits)
+        == (DEFAULT_CREDIT_LIMIT.into(), DEFAULT_CREDIT_LIMIT)
+        && let Some(limits) = CreditLimits::fit_defaults(genesis)
+    {
+        genesis.parameters.min_applied_credits = limits.min_applied_credits;
+        genesis.parameters.max_batch_credits = limits.max_batch_credits;
     }
 }

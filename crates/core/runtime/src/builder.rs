@@ -6,22 +6,21 @@
 use std::collections::{BTreeMap, hash_map::Entry};
 use std::sync::Arc;
 
-use basalt_trie::compute_root_from_bytes;
 use basalt_types::{
     AccountId, BatchId, Chunk, ChunkBody, Credit, CurrencyId, Hash, ReceiptBatch, ReceiptDelivery,
     SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 
-use crate::execution::{ChunkInput, apply_chunk};
+use crate::execution::ChunkInput;
 use crate::header_rules::validate_previous;
 use crate::payments::{ChunkPayments, PathCounter, PaymentView, RecordKey, is_pruning_due};
 use crate::signatures::compute_signature_hints;
-use crate::witness::{prepend_hints, validate_witness_bytes, write_witness};
-use crate::witness_size::WitnessSizeCounter;
+use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, write_witness};
+use crate::witness_size::{WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
-    Authority, ChunkContext, ExecutionError, HeaderError, InboxEntry, NonceError, ShardState,
-    TransactionError, VerifiedBatch, VerifiedTransaction,
+    Authority, ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError,
+    ShardState, TransactionError, TransferState, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -38,8 +37,12 @@ const MAX_UNPACKED_PAGES: usize = 256;
 pub struct BuiltChunk {
     /// The chunk, for the shard's replicas.
     pub chunk: Chunk,
-    /// The encoded witness, for the committee.
+    /// The transfer witness, for the committee.
     pub witness: Vec<u8>,
+    /// The result of [`Self::apply_same_block_batches`], for the committee.
+    pub credit_witness: Option<Vec<u8>>,
+    /// What the credit witness builds on.
+    pub transfer_state: TransferState,
     /// The outgoing batches, for their destinations.
     pub deliveries: Vec<ReceiptDelivery>,
     /// Hashes of the candidates that cannot execute whether or not the chunk is included: they are
@@ -95,6 +98,7 @@ pub fn build_chunk(
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
+    selector.declare_credit_window(byte_budget - reserved_bytes);
 
     let incoming: Vec<ReceiptBatch> = batches.iter().map(|batch| batch.batch().clone()).collect();
     let proofs: Vec<&[Hash]> = batches.iter().map(|batch| &batch.delivery().proof[..]).collect();
@@ -109,9 +113,8 @@ pub fn build_chunk(
     state
         .trie
         .visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
-    let execution = apply_chunk(&input, partial_state, &mut payments, |leaf_count, leaves| {
-        compute_root_from_bytes(leaf_count, leaves, witness[proof_start..].as_chunks().0)
-    })?;
+    let proof = witness[proof_start..].as_chunks().0;
+    let (execution, trie) = apply_proved_chunk(&input, partial_state, &mut payments, proof)?;
     witness.extend(execution.header.compute_hash().0);
     if has_hints {
         witness = prepend_hints(&witness, &compute_signature_hints(&execution.signature_claims));
@@ -121,7 +124,10 @@ pub fn build_chunk(
 
     let deliveries = execution.outgoing.build_deliveries(&transactions);
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
-    Ok(BuiltChunk { chunk: Chunk { header: execution.header, body }, witness, deliveries, invalid })
+    let chunk = Chunk { header: execution.header, body };
+    let transfer_state =
+        TransferState { accounts: execution.state, trie, witness_bytes: witness.len() };
+    Ok(BuiltChunk { chunk, witness, credit_witness: None, transfer_state, deliveries, invalid })
 }
 
 /// Transfers with the same recipient and currency share one credit.
@@ -144,6 +150,7 @@ struct Selector<'a> {
     senders: HashMap<u32, Authority>,
     /// Every credit that counts toward `demands`, and whether it occupies a grant.
     credits: HashMap<CreditKey, bool>,
+    credit_limits: CreditLimits,
     remaining_grants: Vec<u16>,
     /// The distinct credits of all candidates, which predict those of the next chunk.
     demands: Vec<u16>,
@@ -167,6 +174,7 @@ impl<'a> Selector<'a> {
             balance_changes: HashMap::with_capacity(2 * candidate_count),
             senders: HashMap::with_capacity(candidate_count),
             credits: HashMap::with_capacity(candidate_count),
+            credit_limits: context.ledger.get_credit_limits(&context.spec),
             remaining_grants: context.ledger.get_grants(&context.spec, state.shard),
             demands: vec![0; context.spec.shard_count().into()],
         }
@@ -221,6 +229,13 @@ impl<'a> Selector<'a> {
             self.payment_paths.include_path();
         }
         Ok(is_pruning)
+    }
+
+    /// Offers to receive as many credits per block as fit `max_bytes`.
+    fn declare_credit_window(&mut self, max_bytes: usize) {
+        let max_window = usize::from(self.credit_limits.get_max_declared_window());
+        let credit_bytes = estimate_credit_bytes(self.state.trie.leaf_count(), max_window);
+        self.demands[self.state.shard.as_index()] = max_window.min(max_bytes / credit_bytes) as u16;
     }
 
     fn change_balance(&mut self, key: CreditKey, amount: i128) {
@@ -298,7 +313,7 @@ impl<'a> Selector<'a> {
             let destination = spec.get_shard(account).as_index();
             let is_granted = self.credits.entry((account, currency)).or_insert_with(|| {
                 let demand = &mut self.demands[destination];
-                *demand = (*demand + 1).min(parameters.max_batch_credits);
+                *demand = (*demand + 1).min(self.credit_limits.max_batch_credits);
                 false
             });
             if !*is_granted {

@@ -1,8 +1,9 @@
 //! `apply_chunk`: the state transition of one shard at one height.
 //!
-//! Incoming credits apply first, then transactions in order. An account exists for a chunk if it
-//! existed at the parent block, on every shard alike, so an opened account is usable from the next
-//! height. A key rotation applies to the later transactions of the same chunk.
+//! Batches from the inbox apply first, then transactions in order, then batches of the same height.
+//! An account exists for a chunk if it existed at the parent block, on every shard alike, so an
+//! opened account is usable from the next height. A key rotation applies to the later transactions
+//! of the same chunk.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash, HashDomain,
     Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, ProtocolVersion, PublicKey, ReceiptBatch,
-    ShardId, ShardSummary, SignedTransaction, Transaction,
+    SameBlockCredits, ShardId, ShardSummary, SignedTransaction, Transaction,
 };
 use foldhash::HashMap;
 
@@ -79,6 +80,8 @@ pub(crate) struct ChunkInput<'a> {
     pub credit_demands: &'a [u16],
     pub incoming: &'a [ReceiptBatch],
     pub transactions: &'a [SignedTransaction],
+    /// Names the sources of the last batches of `incoming`. Its hashes are trusted.
+    pub same_block_credits: Option<&'a SameBlockCredits>,
 }
 
 /// Decides whether a recipient on another shard exists.
@@ -112,6 +115,7 @@ impl<'a> ChunkInput<'a> {
             credit_demands,
             incoming,
             transactions,
+            same_block_credits: None,
         }
     }
 
@@ -204,13 +208,16 @@ pub(crate) fn apply_chunk(
         account_count: input.before.account_count,
         signature_claims: Vec::with_capacity(input.transactions.len()),
     };
-    let applied_ages = executor.apply_incoming()?;
+    let (inbox_batches, same_block_batches) =
+        SameBlockCredits::split_incoming(input.same_block_credits, input.incoming);
+    let applied_ages = executor.apply_inbox_batches(inbox_batches)?;
     let transactions = input.transactions.iter().map(|signed| &signed.transaction);
     let transaction_hashes = hash_transactions(input.spec, transactions);
     let mut outcomes = Vec::with_capacity(transaction_hashes.len());
     for (index, &digest) in transaction_hashes.iter().enumerate() {
         outcomes.push(executor.apply_transaction(index, digest)?);
     }
+    executor.apply_same_block_batches(same_block_batches)?;
     let Executor { account_count, signature_claims, .. } = executor;
 
     let state_root = if state.leaves.is_empty() {
@@ -247,6 +254,7 @@ pub(crate) fn apply_chunk(
         credit_demands: input.credit_demands.to_vec(),
         applied_ages,
         payments: payments.apply_chunk(input, &transaction_hashes, &outcomes)?,
+        same_block_credits: input.same_block_credits.cloned(),
     };
     Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, state })
 }
@@ -267,12 +275,15 @@ impl Executor<'_> {
         Some(*position.expect("the partial state has every existing account of the input") as usize)
     }
 
-    /// Applies all incoming batches and returns the header's `applied_ages`.
-    fn apply_incoming(&mut self) -> Result<Vec<u64>, ExecutionError> {
-        let ChunkInput { spec, height, shard, incoming, .. } = *self.input;
+    /// Returns the header's `applied_ages`.
+    fn apply_inbox_batches(
+        &mut self,
+        batches: &[ReceiptBatch],
+    ) -> Result<Vec<u64>, ExecutionError> {
+        let ChunkInput { spec, height, shard, .. } = *self.input;
         let mut applied_ages = vec![0; spec.shard_count().into()];
         let mut previous_id = None;
-        for &ReceiptBatch { id, ref credits, .. } in incoming {
+        for &ReceiptBatch { id, ref credits, .. } in batches {
             let is_valid = previous_id < Some(id) && id.destination == shard && id.height < height;
             let age = applied_ages.get_mut(id.source.as_index()).filter(|_| is_valid);
             *age.ok_or(ExecutionError::IncomingBatch { id })? =
@@ -283,13 +294,20 @@ impl Executor<'_> {
         Ok(applied_ages)
     }
 
+    fn apply_same_block_batches(&mut self, batches: &[ReceiptBatch]) -> Result<(), ExecutionError> {
+        let ChunkInput { height, shard: destination, same_block_credits, .. } = *self.input;
+        let sources = same_block_credits.iter().flat_map(|credits| credits.sources.iter_shards());
+        for (&ReceiptBatch { id, ref credits, .. }, source) in batches.iter().zip(sources) {
+            if id != (BatchId { height, source, destination }) {
+                return Err(ExecutionError::IncomingBatch { id });
+            }
+            credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
+        }
+        Ok(())
+    }
+
     fn apply_credit(&mut self, credit: Credit) -> Result<(), ExecutionError> {
-        let mut add_amount = || {
-            self.input.spec.genesis().currencies.get(credit.currency.as_index())?;
-            let position = self.find_position(credit.account)?;
-            self.state.leaves[position].balances.add_amount(credit.currency, credit.amount)
-        };
-        add_amount().ok_or(ExecutionError::Credit { credit })
+        self.state.apply_credit(self.input.spec, self.find_position(credit.account), credit)
     }
 
     fn apply_transaction(&mut self, index: usize, digest: Hash) -> Result<Outcome, ExecutionError> {

@@ -1,29 +1,29 @@
 //! Division of one destination's free inbox space among its sources.
 //!
-//! An inbox holds `2 * min_applied_credits`. The credits sent at one height still occupy it when
+//! An inbox holds twice its credit window. The credits sent at one height still occupy it when
 //! the grants of the next height are computed, so granting all free space to sources that use it
 //! would alternate between a full inbox and no grants. Demands therefore share at most half of the
 //! inbox. A further quarter is headroom, only for sources whose demand is met.
 
-use basalt_types::Parameters;
+use crate::CreditLimits;
 
 /// Returns the grant of each source, given its entry in `demands`. The grants sum to at most
 /// `free_credits`. `rotation` selects the sources that receive indivisible remainders.
 pub(crate) fn allocate_grants(
-    parameters: &Parameters,
+    limits: CreditLimits,
+    window_credits: u32,
     free_credits: u32,
     demands: &[u16],
     rotation: u64,
 ) -> Vec<u16> {
-    let drain_credits = parameters.min_applied_credits;
-    let max_grant = u32::from(parameters.max_batch_credits);
+    let max_grant = u32::from(limits.max_batch_credits);
     // A source that declared no demand can still send a few credits to a congested destination.
-    let base_demand = (drain_credits / (4 * demands.len() as u32)).max(1);
+    let base_demand = (limits.clamp_window(0) / (4 * demands.len() as u32)).max(1);
     let targets: Vec<u32> =
         demands.iter().map(|&demand| u32::from(demand).max(base_demand).min(max_grant)).collect();
-    let shares = divide_max_min(free_credits.min(drain_credits), &targets, rotation);
+    let shares = divide_max_min(free_credits.min(window_credits), &targets, rotation);
 
-    let headroom = free_credits.min(drain_credits * 3 / 2) - shares.iter().sum::<u32>();
+    let headroom = free_credits.min(window_credits * 3 / 2) - shares.iter().sum::<u32>();
     let compute_limit = |(share, target)| if share == target { max_grant - share } else { 0 };
     let limits: Vec<u32> = shares.iter().zip(&targets).map(compute_limit).collect();
     let extras = divide_max_min(headroom, &limits, rotation);
@@ -58,10 +58,15 @@ mod tests {
 
     use super::*;
 
+    const LIMITS: CreditLimits = CreditLimits {
+        version: basalt_types::ProtocolVersion::LATEST,
+        min_applied_credits: 4096,
+        max_batch_credits: 2048,
+    };
+
     #[test]
     fn rotates_space_that_is_smaller_than_the_source_count() {
-        let allocate =
-            |rotation| allocate_grants(&Parameters::default(), 1, &[2048, 0, 9], rotation);
+        let allocate = |rotation| allocate_grants(LIMITS, 4096, 1, &[2048, 0, 9], rotation);
         assert_eq!([0, 1, 2].map(allocate), [[1, 0, 0], [0, 1, 0], [0, 0, 1]]);
     }
 
@@ -72,7 +77,7 @@ mod tests {
             demands in vec(prop_oneof![0..50_u16, 0..=2048_u16], 1..70),
             rotation: u64,
         ) {
-            let grants = allocate_grants(&Parameters::default(), free_credits, &demands, rotation);
+            let grants = allocate_grants(LIMITS, 4096, free_credits, &demands, rotation);
             prop_assert!(grants.iter().copied().map(u32::from).sum::<u32>() <= free_credits);
             let equal_share = (free_credits.min(4096) / demands.len() as u32) as u16;
             for (grant, demand) in grants.into_iter().zip(demands) {

@@ -37,6 +37,12 @@ pub enum HeaderError {
     AppliedAge { source_shard: ShardId, age: u64 },
     #[error("the chunk must apply the overdue batch {id:?}")]
     MandatoryBatch { id: BatchId },
+    #[error(
+        "the credited sources of shard {shard} must be a nonempty bitmap of {shard_count} bits, without its own"
+    )]
+    CreditedSources { shard: ShardId, shard_count: u16 },
+    #[error("the chunk applies a batch of its own height before the older batch {id:?}")]
+    OvertakenBatch { id: BatchId },
 }
 
 /// Checks that `previous` is the latest chunk of `summary`.
@@ -78,7 +84,28 @@ impl LedgerState {
             return Err(HeaderError::AccountCount { actual, minimum });
         }
         self.validate_outgoing_credits(spec, header)?;
-        self.validate_applied_ages(spec, header)
+        self.validate_applied_ages(spec, header)?;
+        self.validate_credited_sources(spec, header)
+    }
+
+    /// Checks the only rules that the credited form of a chunk has beyond its fallback form.
+    pub(crate) fn validate_credited_sources(
+        &self,
+        spec: &ChainSpec,
+        header: &ChunkHeader,
+    ) -> Result<(), HeaderError> {
+        let Some(credits) = &header.same_block_credits else { return Ok(()) };
+        let (sources, shard, shard_count) =
+            (&credits.sources.shards, header.shard, spec.shard_count());
+        if sources.check_bit_count(shard_count.into()).is_err()
+            || sources.contains(shard.as_index())
+            || sources.iter().next().is_none()
+        {
+            return Err(HeaderError::CreditedSources { shard, shard_count });
+        }
+        let mut ids = self.get_inbox(shard).into_iter().map(|entry| entry.id);
+        ids.find(|&id| sources.contains(id.source.as_index()) && !header.covers_inbox_batch(id))
+            .map_or(Ok(()), |id| Err(HeaderError::OvertakenBatch { id }))
     }
 
     pub(crate) fn find_summary(&self, shard: ShardId) -> Result<&ShardSummary, HeaderError> {
@@ -91,14 +118,18 @@ impl LedgerState {
         spec: &ChainSpec,
         header: &ChunkHeader,
     ) -> Result<(), HeaderError> {
+        let limits = self.get_credit_limits(spec);
         for (destination, grant) in spec.iter_shards().zip(self.get_grants(spec, header.shard)) {
             let credit_count = header.credit_counts[destination.as_index()];
             if credit_count > grant {
                 return Err(HeaderError::GrantExceeded { destination, credit_count, grant });
             }
             let demand = header.credit_demands[destination.as_index()];
-            let max_demand =
-                if destination == header.shard { 0 } else { spec.parameters().max_batch_credits };
+            let max_demand = if destination == header.shard {
+                limits.get_max_declared_window()
+            } else {
+                limits.max_batch_credits
+            };
             if demand > max_demand {
                 return Err(HeaderError::DemandTooHigh { destination, demand, max_demand });
             }
@@ -124,7 +155,7 @@ impl LedgerState {
             return Err(HeaderError::AppliedAge { source_shard, age });
         }
         let mandatory = &inbox[..self.count_mandatory_batches(spec, header.shard)];
-        match mandatory.iter().find(|entry| !header.covers_batch(entry.id)) {
+        match mandatory.iter().find(|entry| !header.covers_inbox_batch(entry.id)) {
             Some(entry) => Err(HeaderError::MandatoryBatch { id: entry.id }),
             None => Ok(()),
         }

@@ -7,11 +7,11 @@ use basalt_trie::Trie;
 use basalt_types::encoding::{read_varints, write_varints};
 use basalt_types::{
     AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Hash, Height, ProtocolRules,
-    ShardId, ShardSummary,
+    ProtocolVersion, ShardId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{HeaderError, grants::allocate_grants};
+use crate::{CreditLimits, HeaderError, grants::allocate_grants};
 
 /// A shard is stalled once this many consecutive blocks lack its chunk.
 pub const STALL_BLOCKS: u64 = 4;
@@ -162,16 +162,27 @@ impl LedgerState {
         self.pending_chunks.iter().map(|chunk| (chunk.height, chunk.source))
     }
 
+    /// Returns the limits of the next height.
+    pub fn get_credit_limits(&self, spec: &ChainSpec) -> CreditLimits {
+        CreditLimits::new(spec.genesis(), self.rules().version)
+    }
+
     /// Returns how many leading entries of its inbox the next chunk of `shard` must apply.
     pub fn count_mandatory_batches(&self, spec: &ChainSpec, shard: ShardId) -> usize {
-        let mut remaining_credits =
-            if self.is_stalled(shard) { 1 } else { spec.parameters().min_applied_credits };
+        let (limits, is_stalled) = (self.get_credit_limits(spec), self.is_stalled(shard));
+        let mut credit_count = 0;
         let is_mandatory = |entry: &InboxEntry| {
-            let is_needed = remaining_credits > 0;
-            remaining_credits = remaining_credits.saturating_sub(entry.credit_count.into());
+            let age = self.height().next().count_blocks_since(entry.id.height);
+            let is_last_chance = age + STALL_BLOCKS > MAX_CREDIT_DELAY_BLOCKS;
+            let is_needed = match limits.version {
+                _ if is_stalled => credit_count == 0,
+                ProtocolVersion::V2 if is_last_chance => true,
+                _ => credit_count < limits.min_applied_credits,
+            };
+            credit_count += u32::from(entry.credit_count);
             is_needed
-                && self.position.height.next().count_blocks_since(entry.id.height)
-                    >= OVERDUE_AGE_BLOCKS
+                && age >= OVERDUE_AGE_BLOCKS
+                && credit_count <= limits.get_max_mandatory_credits()
         };
         self.iter_inbox(shard).take_while(is_mandatory).count()
     }
@@ -183,17 +194,22 @@ impl LedgerState {
     }
 
     fn compute_grants(&self, spec: &ChainSpec) -> Vec<Vec<u16>> {
-        let parameters = spec.parameters();
+        let limits = self.get_credit_limits(spec);
+        let max_batch_count = limits.get_max_granting_batches(self.shards.len());
+        let is_granting = |&shard: &ShardId| {
+            !self.is_stalled(shard) && self.iter_inbox(shard).count() <= max_batch_count
+        };
         let mut grants = vec![vec![0; self.shards.len()]; self.shards.len()];
-        for destination in spec.iter_shards().filter(|&shard| !self.is_stalled(shard)) {
+        for destination in spec.iter_shards().filter(is_granting) {
             let sources = spec.iter_shards().filter(|&source| source != destination);
             let demands: Vec<u16> =
                 sources.clone().map(|source| self.get_demand(source, destination)).collect();
             let inbox_credits: u32 =
                 self.iter_inbox(destination).map(|entry| u32::from(entry.credit_count)).sum();
-            let free_credits = (2 * parameters.min_applied_credits).strict_sub(inbox_credits);
+            let window_credits = limits.clamp_window(self.get_demand(destination, destination));
+            let free_credits = (2 * window_credits).saturating_sub(inbox_credits);
             let shares =
-                allocate_grants(parameters, free_credits, &demands, self.position.height.0);
+                allocate_grants(limits, window_credits, free_credits, &demands, self.height().0);
             for (source, share) in sources.zip(shares) {
                 grants[source.as_index()][destination.as_index()] = share;
             }
@@ -209,6 +225,7 @@ impl LedgerState {
     }
 
     /// Returns the ledger after the next block, which includes `headers` in ascending shard order.
+    /// The caller checks [`basalt_types::BlockBody::find_wrong_chunk_form`].
     pub fn apply_headers(
         &self,
         spec: &ChainSpec,
@@ -220,6 +237,12 @@ impl LedgerState {
         headers.iter().try_for_each(|header| self.validate_header(spec, header))?;
         let position = ChainPosition { height: self.height().next(), ..self.position };
         let mut next = Self { position, grants: GrantCache::default(), ..self.clone() };
+        next.pending_chunks.extend(headers.iter().map(|header| PendingChunk {
+            height: header.height,
+            source: header.shard,
+            receipts_root: header.receipts_root,
+            unapplied: CreditCounts(header.credit_counts.clone()),
+        }));
         headers.iter().for_each(|header| next.record_header(header));
         next.pending_chunks.retain(|chunk| chunk.unapplied.0.iter().any(|&count| count > 0));
         Ok(next)
@@ -235,12 +258,6 @@ impl LedgerState {
                 chunk.unapplied.0[shard.as_index()] = 0;
             }
         }
-        self.pending_chunks.push(PendingChunk {
-            height: header.height,
-            source: shard,
-            receipts_root: header.receipts_root,
-            unapplied: CreditCounts(header.credit_counts.clone()),
-        });
     }
 }
 

@@ -5,9 +5,12 @@
 //! | Role | Entry point | Reads |
 //! |---|---|---|
 //! | Producer | [`build_chunk`] | full state |
-//! | Committee member | [`validate_witness`] | witness |
+//! | Committee member | [`validate_transfer_witness`] | witness |
 //! | Replica | [`ShardState::execute_certified`] | full state |
 //! | Auditor | [`ShardState::audit_chunk`] | full state |
+//!
+//! Producers and members then add the batches of the same height, with
+//! [`BuiltChunk::apply_same_block_batches`] and [`TransferState::validate_credit_witness`].
 //!
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
@@ -15,6 +18,8 @@ mod account;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;
 mod builder;
+mod credit_limits;
+mod credit_witness;
 mod execution;
 mod grants;
 mod hashing;
@@ -32,10 +37,13 @@ mod state;
 pub mod testing;
 mod transaction_rules;
 mod witness;
+mod witness_reader;
 mod witness_size;
 
 pub use account::{Account, AccountProof, AccountProofError, Authority, Balances};
 pub use builder::{BuildError, BuiltChunk, build_chunk};
+pub use credit_limits::CreditLimits;
+pub use credit_witness::TransferState;
 pub use execution::{ChunkContext, ExecutionError};
 pub use header_rules::HeaderError;
 pub use ledger::{
@@ -60,7 +68,7 @@ pub use state::{ShardState, StateUpdate};
 pub use transaction_rules::{
     TransactionError, VerifiedTransaction, validate_expiry, validate_transaction,
 };
-pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};
+pub use witness::{WITNESS_VERSION, WitnessError, validate_transfer_witness, validate_witness};
 pub use witness_size::{
     WitnessLimitError, compute_max_mandatory_witness_bytes, validate_witness_limit,
 };

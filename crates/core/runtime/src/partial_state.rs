@@ -1,11 +1,11 @@
 //! The leaves that a chunk touches. Execution reads no other account.
 
-use basalt_types::{AccountAccess, AccountId, ChainSpec, Hash, ShardId};
+use basalt_types::{AccountAccess, AccountId, ChainSpec, Credit, Hash, ShardId};
 
 use crate::account::{hash_authorities, hash_leaves};
 use crate::execution::ChunkInput;
 use crate::nonces::InlineRanges;
-use crate::{Authority, Balances};
+use crate::{Authority, Balances, ExecutionError};
 
 /// Returns the leaf index of `account` if it is among the first `account_count` of `shard`.
 #[inline]
@@ -49,7 +49,7 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
 }
 
 /// A touched account.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Leaf {
     pub index: u32,
     /// The position of the account in [`PartialState::authorities`].
@@ -60,7 +60,7 @@ pub(crate) struct Leaf {
 }
 
 /// The touched leaves. Two lists keep unpredictable branches out of the loops that hash them.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct PartialState {
     /// In index order.
     pub leaves: Vec<Leaf>,
@@ -107,6 +107,26 @@ impl PartialState {
     /// Returns the key and nonces of `leaf`, unless it only receives credits.
     pub fn get_authority(&self, leaf: &Leaf) -> Option<&Authority<InlineRanges>> {
         Some(&self.authorities[leaf.authority_position? as usize].1)
+    }
+
+    /// Returns the position in `leaves` of the leaf with `index`.
+    pub fn find_position(&self, index: u32) -> Option<usize> {
+        self.leaves.binary_search_by_key(&index, |leaf| leaf.index).ok()
+    }
+
+    /// Adds `credit` to the leaf at `position`, which is `None` for an unknown account.
+    #[inline]
+    pub fn apply_credit(
+        &mut self,
+        spec: &ChainSpec,
+        position: Option<usize>,
+        credit: Credit,
+    ) -> Result<(), ExecutionError> {
+        let mut add_amount = || {
+            spec.genesis().currencies.get(credit.currency.as_index())?;
+            self.leaves[position?].balances.add_amount(credit.currency, credit.amount)
+        };
+        add_amount().ok_or(ExecutionError::Credit { credit })
     }
 
     /// Returns the index of each leaf.

@@ -69,6 +69,7 @@ impl SubtreeReplay {
         if header.previous != self.summary.last_chunk {
             return None;
         }
+        // The outcomes are given, so same-block credits may apply early.
         for &Credit { account, currency, amount } in
             body.incoming.iter().flat_map(|batch| &batch.credits)
         {

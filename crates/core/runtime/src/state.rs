@@ -11,7 +11,7 @@ use basalt_types::{
 use crate::account::{hash_accounts, hash_authorities};
 use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
 use crate::header_rules::validate_previous;
-use crate::partial_state::{PartialState, find_leaf_index, list_leaf_accesses};
+use crate::partial_state::{LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
@@ -150,7 +150,10 @@ impl ShardState {
 
     /// Copies the leaves that `input` touches.
     pub(crate) fn extract_partial_state(&self, input: &ChunkInput) -> PartialState {
-        let accesses = list_leaf_accesses(input);
+        self.extract_leaves(list_leaf_accesses(input))
+    }
+
+    pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
         let recipients = accesses.iter().filter(|access| !access.is_sender);
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
@@ -206,6 +209,12 @@ impl ShardState {
         chunk: &Chunk,
     ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
         context.ledger.validate_header(&context.spec, &chunk.header)?;
+        if chunk.header.same_block_credits.is_some() {
+            let mut fallback = chunk.clone();
+            fallback.drop_same_block_credits();
+            let (_, signature_claims) = self.audit_execution(context, &fallback)?;
+            return Ok((self.execute_certified(&context.spec, chunk)?, signature_claims));
+        }
         let input = ChunkInput {
             parent_hash: context.parent_hash,
             parent_timestamp_ms: context.parent_timestamp_ms,
@@ -267,6 +276,7 @@ impl ShardState {
             credit_demands: &header.credit_demands,
             incoming: &body.incoming,
             transactions: &body.transactions,
+            same_block_credits: header.same_block_credits.as_ref(),
         })
     }
 

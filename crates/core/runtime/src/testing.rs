@@ -6,14 +6,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_types::{
-    AccountId, Amount, BatchId, BlsSecretKey, ChainSpec, CommitteeSize, Currency, CurrencyId,
-    GENESIS_VERSION, Genesis, GenesisShard, GenesisValidator, Hash, HashDomain, Nonce, Operation,
-    Parameters, PaymentId, Reference, SecretKey, ShardId, Transaction, ValidatorId,
+    AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
+    ChainSpec, Chunk, CommitteeSize, Currency, CurrencyId, GENESIS_VERSION, Genesis, GenesisShard,
+    GenesisValidator, Hash, HashDomain, IncludedChunk, Nonce, Operation, Parameters, PaymentId,
+    Reference, SecretKey, ShardId, Transaction, ValidatorId,
 };
 
 use crate::{
     Account, BuiltChunk, ChunkContext, LedgerState, ShardState, VerifiedBatch, VerifiedTransaction,
-    build_chunk, validate_witness,
+    build_chunk, validate_transfer_witness,
 };
 
 /// The genesis balance of every account in every currency.
@@ -42,6 +43,22 @@ pub fn derive_network_key(validator: ValidatorId) -> SecretKey {
 pub fn build_transfer(to: AccountId, amount: u64) -> Operation {
     let (currency, reference) = (CurrencyId(0), Reference::default());
     Operation::Transfer { to, currency, amount: Amount(amount), reference }
+}
+
+/// Returns a body with the endorsed forms of `chunks`, and empty certificates.
+pub fn build_block_body(chunks: &[BuiltChunk]) -> BlockBody {
+    let chunks = chunks.iter().map(|built| IncludedChunk {
+        header: built.chunk.header.clone(),
+        seat_count: 0,
+        endorsements: AggregateSignature {
+            signers: Bitmap::default(),
+            signature: BlsSignature([0; 48]),
+        },
+        witness_bytes: 0,
+        certified_after_ms: 0,
+        dropped_credits: None,
+    });
+    BlockBody { chunks: chunks.collect(), ..BlockBody::default() }
 }
 
 /// The dimensions of a [`TestLedger`].
@@ -130,6 +147,8 @@ pub struct TestLedger {
     pub states: Vec<ShardState>,
     /// The batches that are debited and not yet applied.
     pub batches: BTreeMap<BatchId, Arc<VerifiedBatch>>,
+    /// Whether [`Self::build_all_chunks`] and [`Self::advance`] exchange the batches of a height.
+    pub has_same_block_credits: bool,
 }
 
 impl Default for TestLedger {
@@ -152,7 +171,7 @@ impl TestLedger {
         let ledger = Arc::new(LedgerState::from_genesis(&spec));
         let context =
             ChunkContext { parent_hash: *spec.chain_id(), parent_timestamp_ms: 0, spec, ledger };
-        Self { context, states, batches: BTreeMap::new() }
+        Self { context, states, batches: BTreeMap::new(), has_same_block_credits: false }
     }
 
     /// The chain.
@@ -253,27 +272,71 @@ impl TestLedger {
             .expect("every pending batch is available")
     }
 
-    /// Advances by one height that includes `chunks`, after validating their witnesses.
-    pub fn include_chunks(&mut self, chunks: &[BuiltChunk]) {
-        let spec = self.spec().clone();
-        for BuiltChunk { chunk, witness, deliveries, .. } in chunks {
-            assert_eq!(validate_witness(&self.context, witness).as_ref(), Ok(chunk));
+    /// Returns the batches that `chunks` emit.
+    pub fn list_batches<'a>(
+        &self,
+        chunks: impl IntoIterator<Item = &'a BuiltChunk>,
+    ) -> Vec<Arc<VerifiedBatch>> {
+        let batches = chunks.into_iter().flat_map(|BuiltChunk { chunk, deliveries, .. }| {
+            deliveries.iter().map(|delivery| {
+                VerifiedBatch::new(self.spec(), delivery.clone(), &chunk.header.receipts_root)
+            })
+        });
+        batches.map(|batch| Arc::new(batch.expect("the proof must hold"))).collect()
+    }
+
+    /// Gives each of `chunks` the same-block credits that it can take from `batches`.
+    pub fn offer_batches(&self, chunks: &mut [BuiltChunk], batches: &[Arc<VerifiedBatch>]) {
+        for built in chunks {
+            let state = &self.states[built.chunk.header.shard.as_index()];
+            built.apply_same_block_batches(&self.context, state, batches, usize::MAX);
+        }
+    }
+
+    /// Builds the next chunk of every shard, in the form that a committee would endorse.
+    pub fn build_all_chunks(&self, candidates: &[Arc<VerifiedTransaction>]) -> Vec<BuiltChunk> {
+        let build = |shard| self.build_chunk(shard, candidates, usize::MAX);
+        let mut chunks = Vec::from_iter(self.spec().iter_shards().map(build));
+        if self.has_same_block_credits {
+            let batches = self.list_batches(&chunks);
+            self.offer_batches(&mut chunks, &batches);
+        }
+        chunks
+    }
+
+    fn validate_witnesses(&self, built: &BuiltChunk) -> Result<Chunk, crate::WitnessError> {
+        let (chunk, state) = validate_transfer_witness(&self.context, &built.witness)?;
+        match &built.credit_witness {
+            Some(witness) => state.validate_credit_witness(&self.context, chunk, witness),
+            None => Ok(chunk),
+        }
+    }
+
+    /// Advances by one height that includes `built_chunks`, after validating their witnesses.
+    /// Returns the form of each that took effect.
+    pub fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) -> Vec<Chunk> {
+        let (spec, mut body) = (self.spec().clone(), build_block_body(built_chunks));
+        body.choose_chunk_forms();
+        let emitted = self.list_batches(built_chunks);
+        self.batches.extend(emitted.into_iter().map(|batch| (batch.batch().id, batch)));
+        let mut chunks = Vec::new();
+        for (built, included) in built_chunks.iter().zip(&body.chunks) {
+            assert_eq!(self.validate_witnesses(built).as_ref(), Ok(&built.chunk));
+            let chunk = built.chunk.clone().into_form(included.header.compute_hash());
+            let chunk = chunks.push_mut(chunk.expect("a block holds one of the two forms"));
             let state = &mut self.states[chunk.header.shard.as_index()];
             state.commit(state.execute_certified(&spec, chunk).expect("the chunk must execute"));
             for batch in &chunk.body.incoming {
-                self.batches.remove(&batch.id).expect("an applied batch must be pending");
-            }
-            for delivery in deliveries {
-                let batch =
-                    VerifiedBatch::new(&spec, delivery.clone(), &chunk.header.receipts_root);
-                self.batches.insert(delivery.id, Arc::new(batch.expect("the proof must hold")));
+                let pending = self.batches.remove(&batch.id);
+                assert_eq!(pending.expect("an applied batch must be pending").batch(), batch);
             }
         }
-        let headers: Vec<_> = chunks.iter().map(|built| &built.chunk.header).collect();
+        let headers: Vec<_> = chunks.iter().map(|chunk| &chunk.header).collect();
         let ledger = self.ledger().apply_headers(&spec, &headers).expect("headers must be valid");
         self.context.parent_hash = Hash::from_value(HashDomain::ChainState, &ledger);
         self.context.ledger = Arc::new(ledger);
         self.context.parent_timestamp_ms += 1000;
+        chunks
     }
 
     /// Advances by one height with a chunk of every shard, and returns the chunks in shard order.
@@ -281,16 +344,18 @@ impl TestLedger {
         self.advance_without(&[], candidates)
     }
 
-    /// Like [`Self::advance`], without chunks of `omitted_shards`.
+    /// Like [`Self::advance`], without chunks of `omitted_shards`. Those still offer their batches,
+    /// so a returned `chunk` may be a fallback form.
     pub fn advance_without(
         &mut self,
         omitted_shards: &[ShardId],
         candidates: &[Arc<VerifiedTransaction>],
     ) -> Vec<BuiltChunk> {
-        let shards = self.spec().iter_shards().filter(|shard| !omitted_shards.contains(shard));
-        let chunks: Vec<_> =
-            shards.map(|shard| self.build_chunk(shard, candidates, usize::MAX)).collect();
-        self.include_chunks(&chunks);
+        let mut chunks = self.build_all_chunks(candidates);
+        chunks.retain(|built| !omitted_shards.contains(&built.chunk.header.shard));
+        for (chunk, built) in self.include_chunks(&chunks).into_iter().zip(&mut chunks) {
+            built.chunk = chunk;
+        }
         chunks
     }
 }

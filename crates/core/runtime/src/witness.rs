@@ -1,4 +1,4 @@
-//! Encoding and validation of witnesses.
+//! Encoding and validation of transfer witnesses, which prove a chunk without same-block credits.
 //!
 //! A witness holds the producer's choices, the touched leaves and proofs, and nothing that follows
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
@@ -7,32 +7,29 @@
 
 use std::{convert::identity, io};
 
-use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes, count_path_hashes};
+use basalt_trie::{PartialTrie, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkBody, Credit, Hash, HashDomain, Height, ReceiptBatch,
-    ShardId, SignedTransaction,
+    ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId, SignedTransaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::account::validate_state_root;
-use crate::execution::{ChunkInput, apply_chunk};
-use crate::hashing::hash_values;
+use crate::execution::{ChunkInput, Execution, apply_chunk};
 use crate::partial_state::{PartialState, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
-use crate::receipts::validate_receipts_root;
 use crate::signatures::verify_signatures;
+use crate::witness_reader::WitnessReader;
 use crate::witness_size::HASH_BYTES;
 use crate::{
     AccountProofError, BatchError, ChunkContext, ExecutionError, HeaderError, InboxEntry,
-    append_encoded,
+    TransferState, append_encoded,
 };
 
 /// The first byte of a witness.
 pub const WITNESS_VERSION: u8 = 1;
 /// The first byte of the prefix of hints. Their count and the hints follow.
-const HINTS_TAG: u8 = 0xff;
+pub(crate) const HINTS_TAG: u8 = 0xff;
 
 /// A witness that does not prove a valid chunk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,7 +61,9 @@ impl From<io::Error> for WitnessError {
 
 /// A count or an index.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Varint(#[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] u32);
+pub(crate) struct Varint(
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] pub u32,
+);
 
 /// Returns the witness form of `credit`, which names the account by its leaf index.
 pub(crate) fn pack_credit(spec: &ChainSpec, credit: &Credit) -> impl BorshSerialize {
@@ -74,7 +73,7 @@ pub(crate) fn pack_credit(spec: &ChainSpec, credit: &Credit) -> impl BorshSerial
 
 /// Returns the index in `inbox` of each batch of `incoming`. Checks the order, the credit counts
 /// and that no batch precedes an older one from its source.
-fn find_inbox_indexes(
+pub(crate) fn find_inbox_indexes(
     spec: &ChainSpec,
     inbox: &[InboxEntry],
     incoming: &[ReceiptBatch],
@@ -116,11 +115,7 @@ pub(crate) fn write_witness(
         input.incoming.iter().zip(inbox_indexes).zip(receipt_proofs)
     {
         append_encoded(buffer, &Varint(inbox_index));
-        for credit in &batch.credits {
-            append_encoded(buffer, &pack_credit(input.spec, credit));
-        }
-        write_hashes(buffer, &[batch.details_hash]);
-        write_hashes(buffer, proof);
+        write_batch(buffer, input.spec, batch, proof);
     }
     append_encoded(buffer, &Varint(input.transactions.len() as u32));
     input.transactions.iter().for_each(|transaction| append_encoded(buffer, transaction));
@@ -128,6 +123,25 @@ pub(crate) fn write_witness(
         append_encoded(buffer, &input.is_pruning);
     }
     buffer.extend_from_slice(payment_proof);
+    write_leaves(buffer, state);
+    Ok(())
+}
+
+/// Appends the credits of `batch`, its `details_hash` and its `proof`.
+pub(crate) fn write_batch(
+    buffer: &mut Vec<u8>,
+    spec: &ChainSpec,
+    batch: &ReceiptBatch,
+    proof: &[Hash],
+) {
+    for credit in &batch.credits {
+        append_encoded(buffer, &pack_credit(spec, credit));
+    }
+    write_hashes(buffer, &[batch.details_hash]);
+    write_hashes(buffer, proof);
+}
+
+pub(crate) fn write_leaves(buffer: &mut Vec<u8>, state: &PartialState) {
     for leaf in &state.leaves {
         match state.get_authority(leaf) {
             Some(authority) => append_encoded(buffer, authority),
@@ -135,7 +149,22 @@ pub(crate) fn write_witness(
         }
         append_encoded(buffer, &leaf.balances);
     }
-    Ok(())
+}
+
+/// Runs [`apply_chunk`] with the state `proof` of a witness, and keeps the nodes of the new state.
+pub(crate) fn apply_proved_chunk(
+    input: &ChunkInput,
+    state: PartialState,
+    payments: &mut ChunkPayments,
+    proof: &[[u8; HASH_BYTES]],
+) -> Result<(Execution, PartialTrie), ExecutionError> {
+    let mut trie = PartialTrie::default();
+    let execution = apply_chunk(input, state, payments, |leaf_count, leaves| {
+        let root;
+        (root, trie) = PartialTrie::from_proof(leaf_count, leaves, proof)?;
+        Ok(root)
+    })?;
+    Ok((execution, trie))
 }
 
 fn write_hashes(buffer: &mut Vec<u8>, hashes: &[Hash]) {
@@ -180,9 +209,17 @@ pub(crate) fn validate_witness_bytes(
     Ok(())
 }
 
+/// Like [`validate_transfer_witness`], for a chunk without a credit witness.
+pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
+    validate_transfer_witness(context, witness).map(|(chunk, _)| chunk)
+}
+
 /// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
 /// The witness names its shard, so the caller compares `header.shard` with the expected one.
-pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
+pub fn validate_transfer_witness(
+    context: &ChunkContext,
+    witness: &[u8],
+) -> Result<(Chunk, TransferState), WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(spec, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
@@ -210,131 +247,14 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     input.is_pruning = is_pruning_due(spec, &input.before.payments) && reader.read()?;
     let mut payments =
         ChunkPayments::read_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;
-    let mut state = reader.read_partial_state(&input)?;
+    let mut state = reader.read_leaves(list_leaf_accesses(&input))?;
     let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let execution = apply_chunk(&input, state, &mut payments, |leaf_count, leaves| {
-        compute_root_from_bytes(leaf_count, leaves, proof)
-    })?;
+    let (execution, trie) = apply_proved_chunk(&input, state, &mut payments, proof)?;
     ledger.validate_header(spec, &execution.header)?;
     verify_signatures(&execution.signature_claims, hints)?;
     execution.validate_chunk_hash(chunk_hash)?;
     let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
-    Ok(Chunk { header: execution.header, body })
-}
-
-struct WitnessReader<'a> {
-    spec: &'a ChainSpec,
-    remaining: &'a [u8],
-}
-
-impl<'a> WitnessReader<'a> {
-    #[inline]
-    fn read<T: BorshDeserialize>(&mut self) -> io::Result<T> {
-        T::deserialize(&mut self.remaining)
-    }
-
-    fn read_list<Packed: BorshDeserialize, T>(
-        &mut self,
-        element_count: usize,
-        unpack: impl Fn(Packed) -> T,
-    ) -> io::Result<Vec<T>> {
-        // `element_count` is untrusted, so the input length limits the initial allocation.
-        let capacity = element_count.min(self.remaining.len() / size_of::<T>());
-        let mut elements = Vec::with_capacity(capacity);
-        for _ in 0..element_count {
-            elements.push(unpack(self.read()?));
-        }
-        Ok(elements)
-    }
-
-    /// Borrows the next `hash_count` hashes.
-    fn read_hashes(&mut self, hash_count: usize) -> io::Result<&'a [[u8; HASH_BYTES]]> {
-        let bytes = self.remaining.split_off(..hash_count * HASH_BYTES);
-        Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.as_chunks().0)
-    }
-
-    /// Borrows the prefix of hints, which may be absent.
-    fn read_hints(&mut self) -> io::Result<&'a [SignatureHint]> {
-        let Some(remaining) = self.remaining.strip_prefix(&[HINTS_TAG]) else { return Ok(&[]) };
-        self.remaining = remaining;
-        let Varint(hint_count) = self.read()?;
-        Ok(self.read_hashes(2 * hint_count as usize)?.as_chunks().0)
-    }
-
-    /// Reads the incoming batches and verifies them against `inbox`.
-    fn read_incoming(
-        &mut self,
-        shard: ShardId,
-        inbox: &[InboxEntry],
-    ) -> Result<Vec<ReceiptBatch>, WitnessError> {
-        let Varint(batch_count) = self.read()?;
-        let mut incoming = Vec::with_capacity(inbox.len());
-        let (mut paths, mut entries) = (Vec::new(), Vec::new());
-        let path_hash_count = count_receipt_proof_hashes(self.spec, shard);
-        let mut min_index = 0;
-        for _ in 0..batch_count {
-            let Varint(index) = self.read()?;
-            let entry = inbox.get(index as usize).filter(|_| index >= min_index);
-            let entry =
-                entry.ok_or(WitnessError::InboxIndex { index, batch_count: inbox.len() })?;
-            incoming.push(self.read_batch(entry)?);
-            paths.push(self.read_hashes(path_hash_count)?);
-            entries.push(entry);
-            min_index = index + 1;
-        }
-        let leaves = hash_values(HashDomain::ReceiptBatch, incoming.iter());
-        let roots =
-            compute_path_roots(self.spec.shard_count().into(), shard.0.into(), &leaves, &paths);
-        for (entry, root) in entries.into_iter().zip(roots) {
-            validate_receipts_root(entry.id, root, entry.receipts_root)?;
-        }
-        find_inbox_indexes(self.spec, inbox, &incoming)?;
-        Ok(incoming)
-    }
-
-    fn read_batch(&mut self, entry: &InboxEntry) -> Result<ReceiptBatch, WitnessError> {
-        let (shard, shard_count) = (entry.id.destination, self.spec.shard_count());
-        let credits =
-            self.read_list(entry.credit_count.into(), |(Varint(index), currency, amount)| {
-                let account = AccountId::from_leaf_index(shard, index, shard_count);
-                Credit { account, currency, amount }
-            })?;
-        Ok(ReceiptBatch { id: entry.id, credits, details_hash: self.read()? })
-    }
-
-    /// Reads the leaves that `input` touches.
-    fn read_partial_state(&mut self, input: &ChunkInput) -> io::Result<PartialState> {
-        let accesses = list_leaf_accesses(input);
-        let mut state = PartialState::with_capacity(&accesses);
-        for access in accesses {
-            let balances = if access.is_sender {
-                state.push_account(access.index, self.read()?)
-            } else {
-                state.push_recipient(access.index, Hash(self.read_hashes(1)?[0]))
-            };
-            balances.read_in_place(&mut self.remaining)?;
-        }
-        Ok(state)
-    }
-
-    /// Borrows all remaining hashes but the last, and verifies that they prove `state` against the
-    /// state root before the chunk.
-    fn read_state_proof(
-        &mut self,
-        input: &ChunkInput,
-        state: &mut PartialState,
-    ) -> Result<&'a [[u8; HASH_BYTES]], WitnessError> {
-        let hash_count = (self.remaining.len() / HASH_BYTES).saturating_sub(1);
-        let proof = self.read_hashes(hash_count)?;
-        if !state.leaves.is_empty() {
-            let leaves = state.compute_leaf_hashes();
-            let root = compute_root_from_bytes(input.before.account_count, &leaves, proof);
-            validate_state_root(&input.before, root.map_err(AccountProofError::from)?)?;
-        } else if hash_count > 0 {
-            let error = ProofError::SurplusHashes { hash_count, expected_count: 0 };
-            return Err(WitnessError::StateProof(error.into()));
-        }
-        Ok(proof)
-    }
+    let state = TransferState { accounts: execution.state, trie, witness_bytes: witness.len() };
+    Ok((Chunk { header: execution.header, body }, state))
 }

@@ -7,8 +7,8 @@ use basalt_types::{
     AccountAccess, ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, ReceiptBatch, SignedTransaction,
 };
 
-use crate::ShardState;
 use crate::witness::{count_receipt_proof_hashes, pack_credit};
+use crate::{CreditLimits, ShardState};
 
 pub(crate) const HASH_BYTES: usize = 32;
 /// Maximum size of the varint of a demand or of an inbox index.
@@ -19,6 +19,14 @@ const MAX_CREDIT_KEY_BYTES: usize = 5;
 const MAX_PREAMBLE_BYTES: usize = 1 + 9 + 2 + 3 + 3 + 1;
 /// Maximum size of the tag and the count of the signature hints.
 const MAX_HINTS_PREAMBLE_BYTES: usize = 1 + 5;
+
+/// Returns the usual size of one of `credit_count` credits to random leaves among `leaf_count`.
+pub(crate) fn estimate_credit_bytes(leaf_count: u32, credit_count: usize) -> usize {
+    /// The credit itself, and the recipient's authority hash and balances.
+    const CREDIT_AND_LEAF_BYTES: usize = 2 * HASH_BYTES;
+    let unshared_levels = (leaf_count as usize / credit_count.max(1)).max(1).ilog2();
+    CREDIT_AND_LEAF_BYTES + unshared_levels as usize * HASH_BYTES
+}
 
 fn count_max_empty_witness_bytes(shard_count: usize) -> usize {
     MAX_PREAMBLE_BYTES + shard_count * MAX_U16_VARINT_BYTES + HASH_BYTES
@@ -140,8 +148,13 @@ pub struct WitnessLimitError {
 /// The bound assumes a full shard, the most batches and credits that can be mandatory, and distinct
 /// recipients that each hold the whole supply of every currency.
 pub fn compute_max_mandatory_witness_bytes(genesis: &Genesis) -> usize {
-    let batch_count = genesis.parameters.min_applied_credits as usize;
-    let credit_count = (batch_count + usize::from(genesis.parameters.max_batch_credits)).max(1) - 1;
+    count_max_mandatory_witness_bytes(genesis, CreditLimits::new(genesis, genesis.version))
+}
+
+/// Like [`compute_max_mandatory_witness_bytes`], with `limits` in place of those of `genesis`.
+pub(crate) fn count_max_mandatory_witness_bytes(genesis: &Genesis, limits: CreditLimits) -> usize {
+    let batch_count = limits.get_max_mandatory_batches(genesis.shards.len());
+    let credit_count = limits.get_max_mandatory_credits() as usize;
     let amount_sizes = genesis.currencies.iter().map(|entry| count_encoded_bytes(&entry.supply));
     let credit_bytes = MAX_CREDIT_KEY_BYTES + amount_sizes.clone().max().unwrap_or(0);
     let leaf_bytes = HASH_BYTES + 1 + amount_sizes.sum::<usize>();

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::read_value;
 use crate::{
-    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, Hash, HashDomain, Height,
-    ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
+    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
+    Height, ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet, Vote, VoteCertificate,
+    VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -45,18 +47,42 @@ impl BlockHeader {
 }
 
 /// A chunk header with its certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IncludedChunk {
-    /// The endorsed header.
+    /// The header of the form that takes effect.
     pub header: ChunkHeader,
     /// Length of the prefix of the drawn seats that certifies the chunk.
     pub seat_count: u16,
-    /// Endorsements by a quorum of that committee.
+    /// Endorsements of [`Self::compute_endorsed_hash`] by a quorum of that committee.
     pub endorsements: AggregateSignature,
     /// Size of the witness according to its producer. Advisory: no validity rule reads it.
     pub witness_bytes: u32,
     /// Time from the start of the height until the proposer had the certificate. Advisory.
     pub certified_after_ms: u16,
+    /// Present if `header` is the fallback form of the endorsed one. Absent in version 1.
+    pub dropped_credits: Option<DroppedCredits>,
+}
+
+impl BorshSerialize for IncludedChunk {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.header, self.seat_count, &self.endorsements).serialize(writer)?;
+        (self.witness_bytes, self.certified_after_ms).serialize(writer)?;
+        self.header.version.write_field(ProtocolVersion::V2, &self.dropped_credits, writer)
+    }
+}
+
+impl BorshDeserialize for IncludedChunk {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let header: ChunkHeader = read_value(reader)?;
+        Ok(Self {
+            seat_count: read_value(reader)?,
+            endorsements: read_value(reader)?,
+            witness_bytes: read_value(reader)?,
+            certified_after_ms: read_value(reader)?,
+            dropped_credits: header.version.read_field(ProtocolVersion::V2, reader)?,
+            header,
+        })
+    }
 }
 
 /// Signatures of the validators that have stored the parent block and are ready for duties.

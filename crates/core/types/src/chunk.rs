@@ -9,7 +9,7 @@ use crate::encoding::{
 };
 use crate::{
     BatchId, GenesisShard, Hash, HashDomain, Height, Outcome, PaymentSetSummary, ProtocolVersion,
-    ReceiptBatch, ShardId, SignedTransaction,
+    ReceiptBatch, SameBlockCredits, ShardId, SignedTransaction,
 };
 
 /// Precedes the version of a header. A version-1 header starts with its height, which is above 0.
@@ -57,12 +57,15 @@ pub struct ChunkHeader {
     pub receipts_root: Hash,
     /// Number of credits sent to each destination.
     pub credit_counts: Vec<u16>,
-    /// Number of credits that the shard asks to send to each destination in its next chunk.
+    /// Number of credits that the shard asks to send to each destination in its next chunk. Its
+    /// own element is its credit window: the number of credits per block that it offers to receive.
     pub credit_demands: Vec<u16>,
-    /// For each source, the age in blocks of the newest batch that this chunk applied, or 0.
+    /// For each source, the age in blocks of the newest inbox batch that this chunk applied, or 0.
     pub applied_ages: Vec<u64>,
     /// The payment set after the chunk. Absent in version 1.
     pub payments: PaymentSetSummary,
+    /// Present if the chunk applies batches of its own height. Absent in version 1.
+    pub same_block_credits: Option<SameBlockCredits>,
 }
 
 impl BorshSerialize for ChunkHeader {
@@ -77,7 +80,8 @@ impl BorshSerialize for ChunkHeader {
         write_varints(&self.credit_counts, writer)?;
         write_varints(&self.credit_demands, writer)?;
         write_varints(&self.applied_ages, writer)?;
-        self.version.write_field(ProtocolVersion::V2, &self.payments, writer)
+        let added_fields = (self.payments, &self.same_block_credits);
+        self.version.write_field(ProtocolVersion::V2, &added_fields, writer)
     }
 }
 
@@ -113,6 +117,7 @@ impl BorshDeserialize for ChunkHeader {
             credit_demands: read_varints(reader)?,
             applied_ages: read_varints(reader)?,
             payments: version.read_field(ProtocolVersion::V2, reader)?,
+            same_block_credits: version.read_field(ProtocolVersion::V2, reader)?,
         })
     }
 }
@@ -140,7 +145,18 @@ impl ChunkHeader {
 
     /// Returns whether the header shows that this chunk or an earlier one applied `batch`.
     /// Batches of one source apply in order, so the first such chunk is the one that applied it.
+    /// The header must be a finalized one, because a block may drop endorsed same-block credits.
     pub fn covers_batch(&self, batch: BatchId) -> bool {
+        let has_source =
+            |credits: &SameBlockCredits| credits.sources.shards.contains(batch.source.as_index());
+        self.covers_inbox_batch(batch)
+            || (self.shard == batch.destination
+                && self.height >= batch.height
+                && self.same_block_credits.as_ref().is_some_and(has_source))
+    }
+
+    /// Like [`Self::covers_batch`], without the same-block credits.
+    pub fn covers_inbox_batch(&self, batch: BatchId) -> bool {
         let age = self.applied_ages.get(batch.source.as_index()).copied().unwrap_or(0);
         self.shard == batch.destination
             && age > 0
@@ -151,7 +167,7 @@ impl ChunkHeader {
 /// Everything that a replica needs to re-execute a chunk on the full state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkBody {
-    /// Receipt batches applied before the transactions, in [`BatchId`] order.
+    /// The applied receipt batches, in [`BatchId`] order. See [`Chunk::split_incoming`].
     pub incoming: Vec<ReceiptBatch>,
     /// Transactions in execution order.
     pub transactions: Vec<SignedTransaction>,

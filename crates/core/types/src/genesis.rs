@@ -17,6 +17,8 @@ pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
 const MIN_PAYMENT_ID_WINDOW_MS: u64 = 1000;
 const MAX_PAYMENT_ID_WINDOW_MS: u64 = 24 * 3_600_000;
+/// The default `min_applied_credits` and `max_batch_credits`.
+pub const DEFAULT_CREDIT_LIMIT: u16 = 12_288;
 /// Maximum number of shards.
 pub const MAX_SHARD_COUNT: usize = 1024;
 /// Maximum number of validators.
@@ -72,8 +74,8 @@ impl Default for Parameters {
             endorsement_timeout_ms: 600,
             max_expiry_blocks: 128,
             max_witness_bytes: 8 << 20,
-            min_applied_credits: 4096,
-            max_batch_credits: 2048,
+            min_applied_credits: DEFAULT_CREDIT_LIMIT.into(),
+            max_batch_credits: DEFAULT_CREDIT_LIMIT,
             payment_id_window_ms: Some(DEFAULT_PAYMENT_ID_WINDOW_MS),
         }
     }

@@ -18,6 +18,7 @@ mod payment_id;
 mod posting;
 mod receipt;
 mod rules;
+mod same_block;
 mod transaction;
 mod validator_set;
 mod vote;
@@ -35,10 +36,10 @@ pub use bls::AggregateSignature;
 pub use chain_spec::ChainSpec;
 pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
 pub use genesis::{
-    CommitteeSize, Currency, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION, Genesis, GenesisError,
-    GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT,
-    MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters, SeatDraw,
-    TOTAL_STAKE_SEATS, compute_max_seat_count, count_stake_seats,
+    CommitteeSize, Currency, DEFAULT_CREDIT_LIMIT, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION,
+    Genesis, GenesisError, GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD,
+    MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters,
+    SeatDraw, TOTAL_STAKE_SEATS, compute_max_seat_count, count_stake_seats,
 };
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
@@ -47,6 +48,7 @@ pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
+pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
 pub use transaction::{
     DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,
     Transaction, TransactionId,

@@ -24,7 +24,8 @@ pub(crate) struct Limits {
     pub is_stalled: Vec<bool>,
     /// Indexed by destination.
     pub grants: Vec<u16>,
-    /// The grant when every source floods the destination.
+    pub max_batch_credits: u16,
+    /// The grant when every source floods a destination with the smallest credit window.
     equal_grant: usize,
     pub byte_budget: usize,
     /// The estimated size of one leaf's Merkle path in a witness that fills `byte_budget`.
@@ -36,8 +37,8 @@ impl Limits {
         let account_counts =
             Vec::from_iter(ledger.shards().iter().map(|shard| shard.account_count));
         let byte_budget = clamp_byte_budget(spec, byte_budget);
-        let parameters = spec.parameters();
-        let equal_grant = parameters.min_applied_credits / u32::from(spec.shard_count() - 1);
+        let credit_limits = ledger.get_credit_limits(spec);
+        let equal_grant = credit_limits.clamp_window(0) / u32::from(spec.shard_count() - 1);
         let leaf_count = byte_budget / TYPICAL_BYTES_PER_LEAF + 1;
         let unshared_levels =
             (account_counts[shard.as_index()] as usize / leaf_count).max(1).ilog2();
@@ -47,7 +48,8 @@ impl Limits {
             account_counts,
             is_stalled: spec.iter_shards().map(|shard| ledger.is_stalled(shard)).collect(),
             grants: ledger.get_grants(spec, shard),
-            equal_grant: equal_grant.min(parameters.max_batch_credits.into()).max(1) as usize,
+            max_batch_credits: credit_limits.max_batch_credits,
+            equal_grant: equal_grant.min(credit_limits.max_batch_credits.into()).max(1) as usize,
             byte_budget,
             path_bytes: unshared_levels as usize * size_of::<basalt_types::Hash>(),
         }

@@ -111,7 +111,7 @@ impl Selection {
             let quota = DestinationQuota {
                 granted_credits: grant,
                 age_credits: grant.div_ceil(2),
-                ungranted_transfers: spec.parameters().max_batch_credits,
+                ungranted_transfers: limits.max_batch_credits,
             };
             (backlog.get_destination(destination).credit_count > grant.into()).then_some(quota)
         });

@@ -178,3 +178,36 @@ fn switches_to_version_2_once_and_only_in_a_block_without_chunks() {
         BlockError::Downgrade { version: V1, parent_version: V2 }
     );
 }
+
+#[test]
+fn a_block_has_the_credited_form_of_a_chunk_exactly_if_it_has_its_source() {
+    let (genesis, states) = build_genesis(4, 4);
+    let chain = TestChain::new((genesis.clone(), states.clone()));
+    let mut ledger = basalt_runtime::testing::TestLedger::from_genesis(genesis, states);
+    ledger.has_same_block_credits = true;
+    let built = ledger.build_all_chunks(&[ledger.sign_transfer(AccountId(1), AccountId(0), 5, 0)]);
+    let [destination, source] =
+        [0, 1].map(|index| chain.certify_header(built[index].chunk.header.clone(), usize::MAX));
+    let [mut kept, mut dropped] = [vec![destination.clone(), source], vec![destination.clone()]]
+        .map(|chunks| {
+            let block =
+                chain.propose_block(ValidatorId(0), BlockBody { chunks, ..BlockBody::default() });
+            assert_eq!(chain.head.verify_signatures(&block), Ok(()));
+            assert_eq!(encoding::decode(&encode(&block)).as_ref(), Ok(&block));
+            block
+        });
+    let compute_root = |block: &Block| {
+        chain.head.apply_block(block).map(|head| head.ledger().shards()[0].state_root)
+    };
+    assert_eq!(compute_root(&kept), Ok(destination.header.state_root));
+    assert_eq!(compute_root(&dropped), Ok(ledger.states[0].summary().state_root));
+
+    let expected = BlockError::ChunkForm { shard: ShardId(0) };
+    assert_eq!(chain.head.validate_chunk(&dropped.body.chunks[0]).err(), Some(expected.clone()));
+    let mut both = kept.clone();
+    both.body.chunks[0].dropped_credits.clone_from(&dropped.body.chunks[0].dropped_credits);
+    std::mem::swap(&mut kept.body.chunks[0], &mut dropped.body.chunks[0]);
+    for block in [kept, dropped, both] {
+        assert_eq!(compute_root(&block), Err(expected.clone()));
+    }
+}

@@ -53,8 +53,11 @@ impl TestChain {
             1 << 20,
             false,
         );
-        let header = built.unwrap().chunk.header;
-        let committee = self.head.duties().draw_committee(shard, COMMITTEE_SIZE.seat_count);
+        self.certify_header(built.unwrap().chunk.header, member_count)
+    }
+
+    pub fn certify_header(&self, header: ChunkHeader, member_count: usize) -> IncludedChunk {
+        let committee = self.head.duties().draw_committee(header.shard, COMMITTEE_SIZE.seat_count);
         let seat_count = committee.size.seat_count;
         let mut signers: Vec<_> = committee.iter_validators().take(member_count).collect();
         signers.sort();
@@ -64,7 +67,14 @@ impl TestChain {
         );
         let endorsements =
             AggregateSignature { signers: committee.build_bitmap(&signers), signature };
-        IncludedChunk { header, seat_count, endorsements, witness_bytes: 0, certified_after_ms: 0 }
+        IncludedChunk {
+            header,
+            seat_count,
+            endorsements,
+            witness_bytes: 0,
+            certified_after_ms: 0,
+            dropped_credits: None,
+        }
     }
 
     pub fn acknowledge_without(&self, silent: &[ValidatorId]) -> Option<Acknowledgements> {

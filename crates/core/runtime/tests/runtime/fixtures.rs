@@ -3,7 +3,9 @@
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_runtime::{Account, Balances, NonceSet, ShardState};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Nonce, PublicKey, ShardId};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Hash, Height, Nonce, ProtocolVersion, PublicKey, ShardId,
+};
 
 #[test]
 fn encodes_and_hashes_an_account() {
@@ -37,14 +39,22 @@ fn rejects_noncanonical_account_fields() {
 }
 
 #[test]
-fn encodes_a_witness_with_one_credit_and_one_transfer() {
+fn encodes_a_version_1_witness_with_one_credit_and_one_transfer() {
     let config = TestConfig {
         shard_count: 2,
         accounts_per_shard: 3,
         currency_count: 1,
+        parameters: basalt_types::Parameters {
+            min_applied_credits: 4096,
+            max_batch_credits: 2048,
+            ..Default::default()
+        },
         ..TestConfig::default()
     };
-    let mut fixture = TestLedger::new(&config);
+    let states = vec![config.build_state(ShardId(0)), config.build_state(ShardId(1))];
+    let mut genesis = config.build_genesis(&states);
+    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    let mut fixture = TestLedger::from_genesis(genesis, states);
     assert_eq!(
         fixture.spec().chain_id().to_string(),
         "20fe9991b8a4b14375a70ee3707ac9ec29c935f2078668e3694372b2393584db",

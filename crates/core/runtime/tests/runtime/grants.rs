@@ -1,7 +1,8 @@
 //! Grants under sustained traffic, simulated with headers alone. One height is one second.
 
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_types::{ChunkHeader, ShardId};
+use basalt_runtime::{CreditLimits, LedgerState};
+use basalt_types::{AccountId, ChunkHeader, Parameters, ProtocolVersion, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,10 +18,18 @@ struct HeightResult {
     delayed_count: u32,
 }
 
-/// Runs a chain whose shards apply their whole inbox and send all that they are granted.
-/// `add_traffic` adds the new credits of each height.
 fn simulate_traffic(
     shard_count: u16,
+    add_traffic: impl FnMut(&mut CreditMatrix),
+) -> Vec<HeightResult> {
+    simulate_window(shard_count, 4096, add_traffic)
+}
+
+/// Runs a chain whose shards apply their whole inbox, send all that they are granted and declare
+/// `credit_window`. `add_traffic` adds the new credits of each height.
+fn simulate_window(
+    shard_count: u16,
+    credit_window: u16,
     mut add_traffic: impl FnMut(&mut CreditMatrix),
 ) -> Vec<HeightResult> {
     let fixture = TestLedger::new(&TestConfig {
@@ -54,6 +63,7 @@ fn simulate_traffic(
                     header.credit_counts[index] = demand.min(grant);
                     waiting[index] -= u32::from(demand.min(grant));
                 }
+                header.credit_demands[shard.as_index()] = credit_window;
                 header
             }));
         ledger = ledger.apply_headers(spec, &Vec::from_iter(&headers)).unwrap();
@@ -129,4 +139,88 @@ fn a_hot_source_waits_only_until_it_has_declared_its_demand() {
             "shard_count={shard_count}, rate={rate}"
         );
     }
+}
+
+#[test]
+fn one_shard_receives_10000_credits_per_block_from_one_source_or_from_all() {
+    for (shard_count, source_count) in [(2, 1), (64, 1), (4, 3), (64, 63)] {
+        let results = simulate_window(shard_count, 12_288, |backlog| {
+            for source in &mut backlog[1..=source_count] {
+                source[0] += 10_000_u32.div_ceil(source_count as u32);
+            }
+        });
+        // A source's first chunk precedes the declaration of its demand, and leaves a backlog.
+        let delayed_count = results[10..].iter().map(|result| result.delayed_count).max();
+        assert_eq!(
+            delayed_count,
+            Some(0),
+            "shard_count={shard_count}, source_count={source_count}"
+        );
+    }
+}
+
+#[test]
+fn the_credit_window_follows_the_byte_budget_of_the_destination() {
+    let mut fixture = TestLedger::new(&TestConfig { shard_count: 2, ..TestConfig::default() });
+    for (byte_budget, expected) in [(4 << 20, 12_288), (384_000, 9000), (1000, 6144)] {
+        fixture.include_chunks(&[fixture.build_chunk(ShardId(0), &[], byte_budget)]);
+        assert_eq!(fixture.ledger().get_grants(fixture.spec(), ShardId(1))[0], expected);
+    }
+}
+
+#[test]
+fn an_upgrade_raises_only_the_default_credit_limits() {
+    let mut genesis = TestLedger::default().spec().genesis().clone();
+    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    for (stated, expected) in [((4096, 2048), (12_288, 12_288)), ((4096, 1000), (4096, 1000))] {
+        (genesis.parameters.min_applied_credits, genesis.parameters.max_batch_credits) = stated;
+        let spec = basalt_types::ChainSpec::new(genesis.clone()).unwrap();
+        let get_pair =
+            |limits: CreditLimits| (limits.min_applied_credits, limits.max_batch_credits);
+        let mut ledger = LedgerState::from_genesis(&spec);
+        assert_eq!(get_pair(ledger.get_credit_limits(&spec)), stated);
+        ledger.switch_to_version_2();
+        assert_eq!(get_pair(ledger.get_credit_limits(&spec)), expected);
+    }
+}
+
+/// The first chunk of shard 0 need not apply the batch of 8, because 13 credits exceed the most
+/// that can be mandatory. The second one must then apply more than `min_applied_credits`.
+#[test]
+fn two_chunks_drain_a_full_inbox_of_uneven_batches() {
+    let parameters =
+        Parameters { min_applied_credits: 8, max_batch_credits: 8, ..Parameters::default() };
+    let mut fixture =
+        TestLedger::new(&TestConfig { shard_count: 2, parameters, ..TestConfig::default() });
+    let (mut nonces, mut mandatory_counts) = (0.., Vec::new());
+    for (height, credit_count) in (1..).zip([5, 8, 3, 0, 0, 0, 0, 0, 0, 0]) {
+        let transfers = Vec::from_iter((0..credit_count).zip(&mut nonces).map(|(index, nonce)| {
+            fixture.sign_transfer(AccountId(1), AccountId(2 * index), 1, nonce)
+        }));
+        let mut chunks = vec![fixture.build_chunk(ShardId(1), &transfers, usize::MAX)];
+        if height % 4 == 2 {
+            let mandatory_count =
+                fixture.ledger().count_mandatory_batches(fixture.spec(), ShardId(0));
+            let mut producer = fixture.clone();
+            producer.batches = producer.batches.into_iter().take(mandatory_count).collect();
+            chunks.insert(0, producer.build_chunk(ShardId(0), &[], 0));
+            mandatory_counts.push(mandatory_count);
+        }
+        fixture.include_chunks(&chunks);
+    }
+    assert_eq!((mandatory_counts, fixture.batches.len()), (vec![0, 1, 2], 0));
+}
+
+#[test]
+fn a_shard_that_stalls_repeatedly_accumulates_a_bounded_number_of_batches() {
+    let mut fixture = TestLedger::new(&TestConfig { shard_count: 2, ..TestConfig::default() });
+    for nonce in 0..60 {
+        let transfers = [fixture.sign_transfer(AccountId(1), AccountId(0), 1, nonce)];
+        let chunks = [
+            fixture.build_chunk(ShardId(0), &[], 0),
+            fixture.build_chunk(ShardId(1), &transfers, usize::MAX),
+        ];
+        fixture.include_chunks(&chunks[usize::from(nonce % 5 != 0)..]);
+    }
+    assert_eq!(fixture.batches.len(), 21);
 }

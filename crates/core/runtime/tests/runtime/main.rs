@@ -7,5 +7,6 @@ mod inbox;
 mod nonces;
 mod payments;
 mod random_chains;
+mod same_block;
 mod snapshots;
 mod witnesses;

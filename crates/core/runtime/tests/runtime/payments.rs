@@ -115,7 +115,7 @@ fn keeps_an_expired_id_provable_after_a_halt_or_a_stall() {
         let retention_chunks = count_retention_chunks(ledger.spec());
         ledger.advance(&[sign_payment(&ledger, id, 1)]);
         (0..preceding_count).for_each(|_| drop(ledger.advance(&[])));
-        (0..stall_blocks).for_each(|_| ledger.include_chunks(&[]));
+        (0..stall_blocks).for_each(|_| _ = ledger.include_chunks(&[]));
         ledger.context.parent_timestamp_ms += 10 * WINDOW_MS;
         let mut chunk_count = 0;
         while !ledger.states[0].summary().payments.is_pruned(id) {

@@ -1,4 +1,5 @@
-//! Random chains with every kind of transaction, omitted chunks and small byte budgets.
+//! Random chains with every kind of transaction, omitted chunks, small byte budgets, and batches
+//! that reach their destinations within the height or later.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -80,10 +81,12 @@ impl RandomChain {
             // Shard 0 always applies as few batches as the builder allows.
             let max_index = if shard.0 == 0 { 0 } else { 3 };
             let byte_budget = [0, 1500, 4000, usize::MAX][self.random.random_range(0..=max_index)];
-            if self.random.random_bool(inclusion_probability) {
-                chunks.push(self.fixture.build_chunk(shard, &candidates, byte_budget));
-            }
+            chunks.push(self.fixture.build_chunk(shard, &candidates, byte_budget));
         }
+        let mut batches = self.fixture.list_batches(&chunks);
+        batches.retain(|_| self.random.random());
+        self.fixture.offer_batches(&mut chunks, &batches);
+        chunks.retain(|_| self.random.random_bool(inclusion_probability));
         chunks
     }
 }
@@ -110,25 +113,28 @@ proptest! {
             let chunks = chain.build_chunks(0.9);
             let fixture = &mut chain.fixture;
             let mut audited_states = fixture.states.clone();
-            for BuiltChunk { chunk, deliveries, .. } in &chunks {
+            let context = fixture.context.clone();
+            // This call compares the result of each witness with its chunk.
+            let included = fixture.include_chunks(&chunks);
+            for (chunk, BuiltChunk { deliveries, .. }) in included.iter().zip(&chunks) {
                 assert_eq!(chunk.header.body_hash, chunk.body.compute_hash());
 let results = chunk.body.transactions.iter().zip(&chunk.body.outcomes);
 let outcome_leaves = results.map(|(signed, outcome)| outcome.compute_leaf_hash(&signed.transaction.compute_hash(fixture.spec().chain_id())));
 assert_eq!(chunk.header.outcomes_root, Trie::from_leaves(outcome_leaves.collect()).root());
                 assert_eq!(&derive_deliveries(fixture.spec(), chunk), deliveries);
                 let state = &mut audited_states[chunk.header.shard.as_index()];
-                state.commit(state.audit_chunk(&fixture.context, chunk)?);
+                state.commit(state.audit_chunk(&context, chunk)?);
                 outcomes.extend(chunk.body.outcomes.iter().copied());
             }
-            // This call compares the result of each witness with its chunk.
-            fixture.include_chunks(&chunks);
             assert_eq!(audited_states, fixture.states);
             for (state, summary) in fixture.states.iter().zip(fixture.ledger().shards()) {
                 let rebuilt = ShardState::from_accounts(state.shard(), state.iter_accounts().cloned());
                 assert_eq!(rebuilt.summary().state_root, summary.state_root);
             }
             for batch in chunks.iter().flat_map(|built| derive_batches(fixture.spec(), &built.chunk)) {
-                assert_eq!(fixture.batches[&batch.id].batch(), &batch);
+                let applied = included.iter().flat_map(|chunk| &chunk.body.incoming);
+                let pending = fixture.batches.values().map(|pending| pending.batch());
+                assert_eq!(applied.chain(pending).filter(|other| **other == batch).count(), 1);
             }
         }
         assert!(outcomes.iter().any(|outcome| matches!(outcome, Outcome::Opened(_))));

@@ -2,7 +2,8 @@
 
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_runtime::{
-    AccountProofError, ShardState, SnapshotError, count_snapshot_parts, verify_snapshot_part,
+    AccountProofError, ShardState, SnapshotError, SubtreeReplay, count_snapshot_parts,
+    find_subtree_leaves, verify_snapshot_part,
 };
 use basalt_types::{AccountId, Amount, CurrencyId, ShardId};
 
@@ -74,4 +75,30 @@ fn an_account_proof_binds_the_id_and_the_balance() {
         proof.verify(id, 4, &state.summary()),
         Err(AccountProofError::StateRoot { .. })
     ));
+}
+
+#[test]
+fn snapshots_and_replay_follow_the_chosen_form_of_each_chunk() {
+    let mut fixture = TestLedger { has_same_block_credits: true, ..TestLedger::default() };
+    let (spec, recipient) = (fixture.spec().clone(), AccountId(4));
+    let export_part = |state: &ShardState| {
+        verify_snapshot_part(&state.summary(), 0, &state.freeze().encode_part(0).unwrap()).ok()
+    };
+    let (leaves, state) = (find_subtree_leaves(16, 1), &fixture.states[0]);
+    let mut replay =
+        SubtreeReplay::from_snapshot(leaves, state.summary(), |_| export_part(state)).unwrap();
+    let steps = [(vec![], 1_000_002), (vec![ShardId(1)], 1_000_002), (vec![], 1_000_005)];
+    for (nonce, (omitted_shards, expected)) in (0..).zip(steps) {
+        let transfers =
+            [1, 2].map(|from| fixture.sign_transfer(AccountId(from), recipient, 1, nonce));
+        let chunk = fixture.advance_without(&omitted_shards, &transfers).remove(0).chunk;
+        let (state, summary) = (&fixture.states[0], fixture.ledger().shards()[0]);
+        assert_eq!(
+            ShardState::from_parts(ShardId(0), summary, export_part(state)).as_ref(),
+            Ok(state)
+        );
+        replay = replay.apply_chunk(&spec, &chunk).unwrap();
+        let proof = replay.prove_account(&spec, recipient, state.get_subtree_roots()).unwrap();
+        assert_eq!(proof.account.get_balance(CurrencyId(0)), Amount(expected));
+    }
 }

@@ -143,7 +143,7 @@ fn rejects_a_skipped_repeated_or_missing_batch() {
     }
     let BuiltChunk { witness, chunk, .. } = fixture.build_chunk(ShardId(0), &[], usize::MAX);
     // A batch has an inbox index, a credit of 3 bytes, the details hash and 2 proof hashes.
-    let (count_offset, batch_bytes) = (DEMANDS_OFFSET + 4, 100);
+    let (count_offset, batch_bytes) = (DEMANDS_OFFSET + 5, 100);
     let batches: Vec<&[u8]> = witness[count_offset + 1..].chunks(batch_bytes).collect();
     let section = count_offset..count_offset + 1 + 3 * batch_bytes;
 
@@ -196,21 +196,26 @@ fn enforces_max_witness_bytes() {
 fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     let config = TestConfig { currency_count: 32, ..TestConfig::default() };
     let key = derive_account_key(AccountId(0)).get_public_key();
-    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 50))));
+    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 49))));
     // Evenly spaced recipients share the fewest proof hashes.
-    let (credit_count, spacing) = (4095 + 2048, 32);
+    let (credit_count, spacing) = (7167 + 7168 / 2, 16);
     let accounts = (0..credit_count * spacing)
         .map(|index| if index % spacing == 0 { recipient.clone() } else { Account::new(key, []) });
     let mut states = vec![ShardState::from_accounts(ShardId(0), accounts)];
     states.extend((1..4).map(|shard| config.build_state(ShardId(shard))));
     let mut genesis = config.build_genesis(&states);
+    let limits = basalt_runtime::CreditLimits::fit_defaults(&genesis).unwrap();
+    assert_eq!(limits.min_applied_credits, 7168);
+    genesis.parameters.min_applied_credits = limits.min_applied_credits;
+    genesis.parameters.max_batch_credits = limits.max_batch_credits;
     let mut fixture = TestLedger::from_genesis(genesis.clone(), states);
+    fixture.advance(&[]);
 
     let transfers = Vec::from_iter((0..credit_count).map(|index| {
         fixture.sign_transfer(
             AccountId(3 - index % 3),
             AccountId(4 * spacing * index),
-            400,
+            200,
             index / 3,
         )
     }));
@@ -219,11 +224,12 @@ fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     }
     let built = fixture.build_chunk(ShardId(0), &[], 0);
     let credit_counts = built.chunk.body.incoming.iter().map(|batch| batch.credits.len());
-    assert_eq!(Vec::from_iter(credit_counts), [2047, 2048, 2048]);
+    assert_eq!(Vec::from_iter(credit_counts), [3583, 3584, 3584]);
     assert!(built.witness.len() <= compute_max_mandatory_witness_bytes(&genesis));
     assert_eq!(validate_witness(&fixture.context, &built.witness), Ok(built.chunk));
 
-    genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
-    assert_eq!(compute_max_mandatory_witness_bytes(&genesis), 5_939_562);
     assert_eq!(validate_witness_limit(&genesis), Ok(()));
+    genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
+    let limits = basalt_runtime::CreditLimits::fit_defaults(&genesis);
+    assert_eq!(limits.map(|limits| limits.min_applied_credits), Some(4096));
 }

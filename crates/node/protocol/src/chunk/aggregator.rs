@@ -164,6 +164,7 @@ impl Aggregator {
                 endorsements: AggregateSignature { signers, signature: verified.signature },
                 witness_bytes: announced.witness_bytes,
                 certified_after_ms: 0,
+                dropped_credits: None,
             });
         }
     }

@@ -2,3 +2,4 @@
 
 mod locking;
 mod rejoining;
+mod root_choice;

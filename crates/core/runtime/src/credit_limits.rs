@@ -1,0 +1,96 @@
+//! How many credits a shard may be sent, and how many it must apply.
+
+use basalt_types::{Genesis, Parameters, ProtocolVersion};
+
+use crate::MAX_CREDIT_DELAY_BLOCKS;
+use crate::witness_size::count_max_mandatory_witness_bytes;
+
+/// The credits per block that every running shard accepts, unless `min_applied_credits` is lower.
+const MIN_CREDIT_WINDOW: u16 = 4096;
+/// The default `min_applied_credits` and `max_batch_credits` of a version-1 genesis.
+const VERSION_1_DEFAULTS: (u32, u16) = (4096, 2048);
+/// The step by which default limits are lowered until the mandatory credits fit a witness.
+const FITTING_STEP: usize = 1024;
+
+/// The limits in force under one protocol version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CreditLimits {
+    /// The version whose rules apply.
+    pub version: ProtocolVersion,
+    /// See [`Parameters::min_applied_credits`].
+    pub min_applied_credits: u32,
+    /// See [`Parameters::max_batch_credits`].
+    pub max_batch_credits: u16,
+}
+
+impl CreditLimits {
+    /// Returns the limits of the chain of `genesis` under `version`. A genesis cannot change, so a
+    /// chain with the defaults of version 1 gets those of version 2 by rule.
+    pub fn new(genesis: &Genesis, version: ProtocolVersion) -> Self {
+        let Parameters { min_applied_credits, max_batch_credits, .. } = genesis.parameters;
+        let is_raised = version > genesis.version
+            && (min_applied_credits, max_batch_credits) == VERSION_1_DEFAULTS;
+        let raised = is_raised.then(|| Self::fit_defaults(genesis)).flatten();
+        raised.unwrap_or(Self { version, min_applied_credits, max_batch_credits })
+    }
+
+    /// Returns the highest version-2 limits, up to the defaults, whose mandatory credits fit the
+    /// `max_witness_bytes` of `genesis`. Many currencies make leaves larger, and the limits lower.
+    pub fn fit_defaults(genesis: &Genesis) -> Option<Self> {
+        let credit_counts = (MIN_CREDIT_WINDOW..=basalt_types::DEFAULT_CREDIT_LIMIT).rev();
+        let mut candidates = credit_counts.step_by(FITTING_STEP).map(|credit_count| Self {
+            version: ProtocolVersion::V2,
+            min_applied_credits: credit_count.into(),
+            max_batch_credits: credit_count,
+        });
+        let max_bytes = genesis.parameters.max_witness_bytes as usize;
+        candidates.find(|&limits| count_max_mandatory_witness_bytes(genesis, limits) <= max_bytes)
+    }
+
+    /// Returns the credits per block that a shard accepts if its latest chunk declared
+    /// `declared_window`. Version 1 has no declarations.
+    pub fn clamp_window(self, declared_window: u16) -> u32 {
+        match self.version {
+            ProtocolVersion::V1 => self.min_applied_credits,
+            ProtocolVersion::V2 => {
+                self.min_applied_credits.min(declared_window.max(MIN_CREDIT_WINDOW).into())
+            }
+        }
+    }
+
+    /// Returns the highest credit window that a header may declare.
+    pub(crate) fn get_max_declared_window(self) -> u16 {
+        match self.version {
+            ProtocolVersion::V1 => 0,
+            ProtocolVersion::V2 => self.min_applied_credits as u16,
+        }
+    }
+
+    /// Returns the most credits that a chunk can be required to apply. In version 2 that is the
+    /// lowest number with which two chunks drain a full inbox of indivisible batches.
+    pub(crate) fn get_max_mandatory_credits(self) -> u32 {
+        let batch_credits = u32::from(self.max_batch_credits);
+        match self.version {
+            ProtocolVersion::V1 => (self.min_applied_credits + batch_credits).saturating_sub(1),
+            ProtocolVersion::V2 => self.min_applied_credits + batch_credits / 2,
+        }
+    }
+
+    /// Returns the most batches with which an inbox still grants credits. Only a shard that has
+    /// stalled can have more.
+    pub(crate) fn get_max_granting_batches(self, shard_count: usize) -> usize {
+        match self.version {
+            ProtocolVersion::V1 => usize::MAX,
+            ProtocolVersion::V2 => MAX_CREDIT_DELAY_BLOCKS as usize * shard_count,
+        }
+    }
+
+    /// Returns the most batches that a chunk can be required to apply.
+    pub(crate) fn get_max_mandatory_batches(self, shard_count: usize) -> usize {
+        match self.version {
+            ProtocolVersion::V1 => self.min_applied_credits as usize,
+            ProtocolVersion::V2 => (self.get_max_mandatory_credits() as usize)
+                .min(self.get_max_granting_batches(shard_count) + shard_count),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Credits that land in the block of their debit, and the two forms of a chunk that has them.
+//!
+//! After its transactions, a chunk may apply batches that other shards emit at the same height.
+//! Its committee endorses this *credited form*. If the block lacks one of those source chunks, it
+//! holds the *fallback form* instead: an ordinary chunk without any of these batches, with its own
+//! hash. Pointers, summaries, stored chunks and proofs therefore show only what took effect.
+//!
+//! Both forms have the same `receipts_root`, so the form of one chunk never affects another.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Bitmap, BlockBody, Chunk, ChunkHeader, Hash, HashDomain, IncludedChunk, ReceiptBatch, ShardId,
+};
+
+/// The chunks whose batches a chunk of the same height applies.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CreditedSources {
+    /// Has one bit per shard.
+    pub shards: Bitmap,
+    /// Commits to the `receipts_root` of each source.
+    pub roots_hash: Hash,
+}
+
+impl CreditedSources {
+    /// Commits to `sources`, each with its `receipts_root`, in ascending order of shards.
+    pub fn new(shard_count: u16, sources: impl Iterator<Item = (ShardId, Hash)>) -> Self {
+        let (indexes, roots): (Vec<_>, Vec<_>) =
+            sources.map(|(shard, root)| (shard.as_index(), root)).unzip();
+        Self {
+            shards: Bitmap::from_indexes(shard_count.into(), indexes),
+            roots_hash: hash_roots(&roots),
+        }
+    }
+
+    /// Iterates over the sources in ascending order.
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().map(|index| ShardId(index as u16))
+    }
+}
+
+fn hash_roots(roots: &[Hash]) -> Hash {
+    Hash::from_value(HashDomain::CreditedSources, roots)
+}
+
+/// What the header of a credited form has beyond that of its fallback form.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SameBlockCredits {
+    /// The chunks on which the credited form depends.
+    pub sources: CreditedSources,
+    /// The `state_root` of the fallback form.
+    pub transfer_root: Hash,
+    /// The `body_hash` of the fallback form.
+    pub transfer_body_hash: Hash,
+}
+
+impl SameBlockCredits {
+    /// Like [`Chunk::split_incoming`], given the `credits` and the `incoming` batches of a chunk.
+    pub fn split_incoming<'a>(
+        credits: Option<&Self>,
+        incoming: &'a [ReceiptBatch],
+    ) -> (&'a [ReceiptBatch], &'a [ReceiptBatch]) {
+        let source_count = credits.map_or(0, |credits| credits.sources.iter_shards().count());
+        incoming.split_at(incoming.len().saturating_sub(source_count))
+    }
+}
+
+/// What restores the endorsed header from a fallback form.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DroppedCredits {
+    /// The chunks of which the block lacks at least one.
+    pub sources: CreditedSources,
+    /// The `state_root` of the credited form.
+    pub credit_root: Hash,
+    /// The `body_hash` of the credited form.
+    pub credit_body_hash: Hash,
+}
+
+impl ChunkHeader {
+    /// Iterates in ascending order over the shards whose batch of this height the chunk applies.
+    pub fn iter_credited_sources(&self) -> impl Iterator<Item = ShardId> {
+        self.same_block_credits.iter().flat_map(|credits| credits.sources.iter_shards())
+    }
+
+    /// Converts a credited form to its fallback form. Returns `None` for any other header.
+    pub fn drop_same_block_credits(&mut self) -> Option<DroppedCredits> {
+        let credits = self.same_block_credits.take()?;
+        Some(DroppedCredits {
+            sources: credits.sources,
+            credit_root: std::mem::replace(&mut self.state_root, credits.transfer_root),
+            credit_body_hash: std::mem::replace(&mut self.body_hash, credits.transfer_body_hash),
+        })
+    }
+
+    /// Converts a fallback form to the credited form with `credits`.
+    pub fn add_same_block_credits(&mut self, credits: DroppedCredits) {
+        self.same_block_credits = Some(SameBlockCredits {
+            sources: credits.sources,
+            transfer_root: std::mem::replace(&mut self.state_root, credits.credit_root),
+            transfer_body_hash: std::mem::replace(&mut self.body_hash, credits.credit_body_hash),
+        });
+    }
+}
+
+impl Chunk {
+    /// Returns the batches from the inbox, which apply before the transactions, and those of the
+    /// chunk's own height, which apply after them.
+    pub fn split_incoming(&self) -> (&[ReceiptBatch], &[ReceiptBatch]) {
+        SameBlockCredits::split_incoming(
+            self.header.same_block_credits.as_ref(),
+            &self.body.incoming,
+        )
+    }
+
+    /// Converts a credited form to its fallback form, and leaves any other chunk unchanged.
+    pub fn drop_same_block_credits(&mut self) {
+        self.body.incoming.truncate(self.split_incoming().0.len());
+        self.header.drop_same_block_credits();
+    }
+
+    /// Returns the form of this chunk that has `chunk_hash`, if any has.
+    pub fn into_form(mut self, chunk_hash: Hash) -> Option<Self> {
+        if self.header.compute_hash() != chunk_hash {
+            self.drop_same_block_credits();
+        }
+        (self.header.compute_hash() == chunk_hash).then_some(self)
+    }
+}
+
+impl IncludedChunk {
+    /// Returns the header that the committee endorsed. After a fallback it proves no credit.
+    pub fn to_endorsed_header(&self) -> ChunkHeader {
+        let mut header = self.header.clone();
+        if let Some(credits) = self.dropped_credits.clone() {
+            header.add_same_block_credits(credits);
+        }
+        header
+    }
+
+    /// Returns the chunk hash that the certificate signs.
+    pub fn compute_endorsed_hash(&self) -> Hash {
+        self.to_endorsed_header().compute_hash()
+    }
+}
+
+impl BlockBody {
+    /// Returns whether the block has every chunk of `sources`, with the committed `receipts_root`.
+    fn includes_sources(&self, sources: &CreditedSources) -> bool {
+        let find_root = |shard| Some(self.find_chunk(shard)?.header.receipts_root);
+        let roots: Option<Vec<_>> = sources.iter_shards().map(find_root).collect();
+        roots.is_some_and(|roots| hash_roots(&roots) == sources.roots_hash)
+    }
+
+    /// Returns the first shard whose chunk differs from the result of [`Self::choose_chunk_forms`].
+    pub fn find_wrong_chunk_form(&self) -> Option<ShardId> {
+        let is_wrong = |chunk: &&IncludedChunk| match (
+            &chunk.header.same_block_credits,
+            &chunk.dropped_credits,
+        ) {
+            (None, None) => false,
+            (Some(kept), None) => !self.includes_sources(&kept.sources),
+            (None, Some(dropped)) => self.includes_sources(&dropped.sources),
+            (Some(_), Some(_)) => true,
+        };
+        self.chunks.iter().find(is_wrong).map(|chunk| chunk.header.shard)
+    }
+
+    /// Gives each chunk the only form that is valid among the block's other chunks.
+    pub fn choose_chunk_forms(&mut self) {
+        for index in 0..self.chunks.len() {
+            let mut header = self.chunks[index].to_endorsed_header();
+            self.chunks[index].dropped_credits = match &header.same_block_credits {
+                Some(credits) if !self.includes_sources(&credits.sources) => {
+                    header.drop_same_block_credits()
+                }
+                _ => None,
+            };
+            self.chunks[index].header = header;
+        }
+    }
+}
