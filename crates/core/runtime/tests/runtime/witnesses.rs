@@ -231,5 +231,5 @@ fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     assert_eq!(validate_witness_limit(&genesis), Ok(()));
     genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
     let limits = basalt_runtime::CreditLimits::fit_defaults(&genesis);
-    assert_eq!(limits.map(|limits| limits.min_applied_credits), Some(4096));
+    assert_eq!(limits.map(|limits| limits.min_applied_credits), Some(5120));
 }
