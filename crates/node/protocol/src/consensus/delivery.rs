@@ -1,4 +1,4 @@
-//! The path of a proposal from its proposer to the voters.
+//! The paths of proposals and vote certificates to the voters.
 //!
 //! Relays only save the proposer's bandwidth. A voter whose relays fail requests the proposal from
 //! the proposer before its round times out, so faulty validators cannot end an honest round.
@@ -114,6 +114,27 @@ impl Consensus {
     }
 }
 
+/// Returns whom this collector sends a vote certificate, in order. The first of `collectors` is the
+/// proposer, which sends to everyone. The others leave each other's regions to their collectors.
+pub(super) fn list_certificate_recipients(
+    context: &Context,
+    collectors: &[ValidatorId],
+) -> Vec<ValidatorId> {
+    let (own_id, head) = (context.chain.identity().id, &context.chain.head);
+    let get_region = |id| head.topology().get_region_index(id);
+    let is_covered = |id| {
+        get_region(id) != get_region(own_id)
+            && !collectors.contains(&id)
+            && collectors[1..].iter().any(|&collector| get_region(collector) == get_region(id))
+    };
+    let validators = head.validators().iter_validators();
+    let mut recipients = context
+        .sort_distant_first(validators.filter(|&id| own_id == collectors[0] || !is_covered(id)));
+    // Most voters get their first copy from their own region's collector.
+    recipients.sort_by_key(|&id| (!collectors.contains(&id), get_region(id) != get_region(own_id)));
+    recipients
+}
+
 /// Returns two relays of each group, among its members that have acknowledged the parent to this
 /// node: the fastest, and one drawn by stake, because faulty validators may be the fastest.
 fn choose_relays(
@@ -137,5 +158,8 @@ fn choose_relays(
         drawn_relays.extend(group.choose_weighted(&mut context.rng, get_stake).ok());
     }
     // Every group gets its first copy before any gets its second.
-    [fastest_relays, drawn_relays].concat()
+    let mut relays =
+        [fastest_relays, drawn_relays].map(|relays| context.sort_distant_first(relays.into_iter()));
+    relays[0].push(own_id);
+    relays.concat()
 }

@@ -50,7 +50,9 @@ pub(crate) use self::{
     monitor::{ProposerMonitor, can_spare_reveal},
 };
 use self::{
-    candidates::Candidates, collector::Collector, delivery::OwnProposal,
+    candidates::Candidates,
+    collector::Collector,
+    delivery::{OwnProposal, list_certificate_recipients},
     monitor::MONITORED_ROUND_COUNT,
 };
 use crate::consensus::tally::Aggregation;
@@ -269,9 +271,9 @@ impl Consensus {
         }
         // A collector also passes on another collector's certificate, which a faulty one may have
         // sent to only a few validators.
-        if get_collectors(&context.chain, vote).contains(&context.chain.identity().id) {
-            let recipients =
-                context.sort_distant_first(context.chain.head.validators().iter_validators());
+        let collectors = get_collectors(&context.chain, vote);
+        if collectors.contains(&context.chain.identity().id) {
+            let recipients = list_certificate_recipients(context, &collectors);
             context.send_at_height(recipients, HeightMessage::Certificate(certificate.clone()));
         }
         match vote.kind {
