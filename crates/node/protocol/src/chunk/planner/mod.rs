@@ -1,18 +1,26 @@
 //! Chooses the size, recipients and send time of a shard's next chunk from how recent ones fared.
 //!
-//! This module only collects observations; [`plan`] decides. The observations come from finalized
-//! blocks and from the reports of the shard's producers, so all replicas reach nearly the same plan.
+//! This module only collects observations, for the pure functions [`compute_plan`] and
+//! [`estimate_losses`]. They come from finalized blocks and from the reports of the shard's
+//! producers, so all replicas reach nearly the same plan.
 //! Either source can lie, and no validity rule depends on them.
 
+mod losses;
+mod observation;
 mod plan;
+#[cfg(test)]
+mod tests;
+mod throughput;
 mod units;
 
 use std::time::Duration;
 
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
-use self::plan::{Certified, Limits, Plan, compute_plan};
-pub(super) use self::plan::{Observation, estimate_losses};
+pub(super) use self::losses::estimate_losses;
+pub(super) use self::observation::Observation;
+use self::observation::{Certified, Limits};
+use self::plan::{Plan, compute_plan};
 pub(super) use self::units::Share;
 use self::units::Work;
 use super::dissemination::ping_relays;
@@ -22,9 +30,15 @@ use crate::{ChunkReport, driver::context::Context};
 const OBSERVATION_COUNT: usize = 16;
 const MIN_BYTES_PER_TRANSACTION: usize = 100;
 
+/// A chunk that uses this share of its budget has probably left transactions behind.
+const FULL_SHARE: f64 = 0.9;
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 /// Keeps a node that applies many blocks at once from pinging for each of them.
 const MIN_PING_INTERVAL_MS: u32 = 400;
+
+fn get_upper_quartile<T: Copy>(sorted_values: &[T]) -> Option<T> {
+    sorted_values.get(sorted_values.len().saturating_sub(1) * 3 / 4).copied()
+}
 
 pub(crate) struct Planner {
     shard: ShardId,
@@ -111,8 +125,12 @@ impl Planner {
     pub(super) fn update_plan(&mut self, context: &Context) -> Recipients {
         let recipients = Recipients::choose(context, self.shard, &self.observations);
         let (chain, parameters) = (&context.chain, context.chain.spec.parameters());
+        let mut round_trips =
+            Vec::from_iter(recipients.members.iter().filter_map(|&id| context.get_round_trip(id)));
+        round_trips.sort();
         let limits = Limits {
             endorsement_timeout: Duration::from_millis(parameters.endorsement_timeout_ms.into()),
+            round_trip: get_upper_quartile(&round_trips).unwrap_or_default(),
             max_lead_time: self.max_lead_time,
             max_chunk_bytes: chain.config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES),
             shard_count: chain.spec.shard_count().into(),
@@ -139,7 +157,7 @@ impl Planner {
         let mut chunks = Vec::from_iter(block.body.chunks.iter().map(measure_chunk));
         chunks.sort_by_key(|chunk| chunk.time);
         let work = chunks.iter().fold(Work(0), |sum, chunk| sum + chunk.work);
-        let slow_chunk = chunks.get(chunks.len().saturating_sub(1) * 3 / 4);
+
         let is_running = |&shard: &ShardId| !context.chain.head.ledger().is_stalled(shard);
         let own_chunk = block.body.find_chunk(self.shard);
 
@@ -148,8 +166,11 @@ impl Planner {
             included_count: chunks.len(),
             omitted_count: context.chain.spec.iter_shards().filter(is_running).count()
                 - chunks.len(),
-            block: slow_chunk.map(|chunk| Certified { work, time: chunk.time }),
+            block: get_upper_quartile(&chunks).map(|chunk| Certified { work, time: chunk.time }),
             chunk: own_chunk.map(measure_chunk),
+            is_full: own_chunk.is_some_and(|chunk| {
+                f64::from(chunk.witness_bytes) > FULL_SHARE * self.plan.byte_budget as f64
+            }),
             last_time: chunks.last().map_or(Duration::ZERO, |chunk| chunk.time),
             report: None,
         }

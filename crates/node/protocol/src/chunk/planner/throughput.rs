@@ -1,0 +1,131 @@
+//! Estimates how fast the network certifies work, and how fast one shard's chunks are certified.
+
+use std::time::Duration;
+
+use super::observation::{Certified, LEAD_TARGET_TIME, Limits, OUTLIER_TIME, Observation};
+use super::units::{Throughput, Work};
+use crate::chunk::report::MAX_LOAD_SPREAD;
+
+/// A height that uses less of its window gives only a lower bound on the throughput.
+const LOADED_UTILIZATION: f64 = 0.67;
+/// The share of failed work that is not exceeded while the limit shows.
+const RETRY_SHARE: f64 = 0.85;
+/// One height predicts at most this multiple of its own work.
+const MAX_GROWTH_FACTOR: u32 = 4;
+
+/// One measurement of a throughput.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    sent_work: Work,
+    certified_work: Work,
+    /// The time from sending to the certificates.
+    latency: Duration,
+    /// That without the fixed time, and what the target permitted.
+    pub(super) load_time: Duration,
+    window: Duration,
+}
+
+impl Sample {
+    pub(super) fn is_loaded(&self) -> bool {
+        self.load_time > self.window.mul_f64(LOADED_UTILIZATION)
+    }
+}
+
+impl Observation {
+    /// Returns the sample of `shard_count` chunks, of which `certified` are included. There is none
+    /// if the producer was silent or found that load does not explain the time.
+    fn build_sample(
+        &self,
+        limits: &Limits,
+        certified: Option<Certified>,
+        shard_count: usize,
+        lead_time: Duration,
+    ) -> Option<Sample> {
+        let (sent_work, certified_work, time) = match certified {
+            Some(Certified { work, time }) => (work, work, time.min(limits.endorsement_timeout)),
+            None => {
+                let sent_bytes = self.report?.witness_bytes as usize * shard_count;
+                (Work::new(sent_bytes, self.plan.copy_count), Work(0), limits.endorsement_timeout)
+            }
+        };
+        let mut latency = lead_time + time;
+        if let Some(majority_ms) = self.report.and_then(|report| report.majority_latency_ms) {
+            let majority_latency = Duration::from_millis(majority_ms.into());
+            if time.is_zero() {
+                latency = latency.min(MAX_LOAD_SPREAD * majority_latency);
+            }
+            if latency
+                > (MAX_LOAD_SPREAD * majority_latency).max(limits.convert_time(LEAD_TARGET_TIME))
+            {
+                return None;
+            }
+            // The proposer may also understate the times.
+            latency = latency
+                .max(majority_latency.min(lead_time + limits.convert_time(LEAD_TARGET_TIME)));
+        }
+        let load_time = latency.saturating_sub(limits.get_fixed_time());
+        let window = limits.compute_window(lead_time);
+        Some(Sample { sent_work, certified_work, latency, load_time, window })
+    }
+
+    pub(super) fn build_network_sample(&self, limits: &Limits) -> Option<Sample> {
+        self.build_sample(limits, self.block, limits.shard_count, self.plan.common_lead_time)
+    }
+
+    fn build_shard_sample(&self, limits: &Limits) -> Option<Sample> {
+        self.build_sample(limits, self.chunk, 1, self.plan.lead_time)
+    }
+}
+
+/// Estimates a throughput from `samples`, oldest first, each with whether it shows a limit. The
+/// others are lower bounds. Less than `min_work` cannot have been late because of its size.
+pub(super) fn estimate_throughput(
+    initial: Throughput,
+    min_work: Work,
+    samples: impl Iterator<Item = (Sample, bool)>,
+) -> Throughput {
+    let (mut throughput, mut peak_work, mut ceiling) = (initial, Work(0), None);
+    for (sample, shows_limit) in samples {
+        peak_work = peak_work.max(sample.sent_work);
+        let measured =
+            sample.certified_work / sample.load_time.max(sample.window / MAX_GROWTH_FACTOR);
+        if !shows_limit || peak_work < min_work {
+            (throughput, ceiling) = (throughput.max(measured), None);
+            continue;
+        }
+        // An estimate above anything that was tried would take several heights to fall.
+        let tried = throughput.min(measured.max(peak_work / sample.window));
+        throughput = tried.blend_measurement(measured).min(ceiling.unwrap_or(Throughput::MAX));
+        if sample.certified_work == Work(0) {
+            // Times give no warning of some limits, such as the queue of a link.
+            ceiling = Some(throughput.max(sample.sent_work * RETRY_SHARE / sample.window));
+        }
+    }
+    throughput
+}
+
+/// Returns the samples of the shard's own chunks. They show a limit from the second one in a row that
+/// trails the other shards, because a single one is usually due to its producer.
+pub(super) fn iter_shard_samples<'a>(
+    observations: &'a [Observation],
+    limits: &'a Limits,
+) -> impl Iterator<Item = (Sample, bool)> + 'a {
+    let mut previous_outlier_work = None;
+    observations.iter().filter_map(move |observation| {
+        let mut sample = observation.build_shard_sample(limits)?;
+        // A time of 0 stands for any latency up to the lead.
+        let usual_time = observation.block?.time;
+        let usual_latency =
+            usual_time + observation.plan.common_lead_time * u32::from(!usual_time.is_zero());
+        let had_limit = previous_outlier_work.is_some()
+            || observation.plan.lead_time > observation.plan.common_lead_time;
+        let is_outlier = (sample.is_loaded() || had_limit)
+            && sample.latency > usual_latency + limits.convert_time(OUTLIER_TIME);
+        let previous_work =
+            std::mem::replace(&mut previous_outlier_work, is_outlier.then_some(sample.sent_work));
+        // The second chunk also holds the backlog of the first.
+        sample.sent_work =
+            previous_work.map_or(sample.sent_work, |work| work.min(sample.sent_work));
+        Some((sample, is_outlier && previous_work.is_some()))
+    })
+}

@@ -1,0 +1,44 @@
+//! The scaled reference network, whose hosts are short of CPU time.
+
+use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
+
+use crate::support::*;
+
+const HOST_COUNT: usize = 12;
+const MEASURED_SECONDS: u32 = 12;
+
+fn measure_case(
+    case: LoadCase,
+    rate: f64,
+    fixed_seat_count: Option<u16>,
+) -> Result<LoadReport, Violation> {
+    let mut scenario = Scenario::from_reference_hosts(1, HOST_COUNT);
+    scenario.config.fixed_seat_count = fixed_seat_count;
+    case.limit_links(&mut scenario);
+    let mut generator = LoadGenerator::start(scenario, rate)?;
+    generator.run_for(4)?;
+    case.start_fault(&mut generator, MEASURED_SECONDS * SECOND);
+    let report = generator.run_for(MEASURED_SECONDS)?;
+    println!("{case:?} at {rate}/s: {report}");
+    Ok(report)
+}
+
+#[test]
+fn power_loss_keeps_the_rate_that_long_committees_lose() -> TestResult {
+    let [adaptive, fixed] =
+        [None, Some(153)].map(|seat_count| measure_case(LoadCase::PowerLoss, 22_000.0, seat_count));
+    let adaptive = adaptive?;
+    assert!(
+        adaptive.transfers_per_second > 21_000.0 && adaptive.get_debit_latency(100) < 5 * SECOND
+    );
+    assert!(fixed?.transfers_per_second < 20_000.0);
+    Ok(())
+}
+
+#[test]
+fn peak_fits_links_of_500_megabits_between_regions() -> TestResult {
+    let report = measure_case(LoadCase::SlowRegionLinks, 25_000.0, None)?;
+    assert!(report.transfers_per_second > 24_500.0 && report.compute_crossing_bytes() < 5000.0);
+    assert_eq!(report.compute_included_share(), 1.0);
+    Ok(())
+}

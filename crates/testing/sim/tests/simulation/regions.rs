@@ -1,0 +1,157 @@
+//! What crosses region boundaries, and the repairs that stay within a region.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Message, MulticastContent};
+use basalt_sim::{Recipients, Scenario, Simulation, Traffic, Violation, Workload};
+use basalt_types::{PeerId, ValidatorId};
+
+use crate::support::*;
+
+const BLOCK_COUNT: u32 = 6;
+const SHARD_COUNT: u16 = 2;
+
+/// Returns a network in which every region has enough members for relays of its own.
+fn start_network(max_upload_bytes: usize) -> Result<Simulation, Violation> {
+    let workload =
+        Workload { requests_per_second: 20, max_batch_length: 8, recipients: Recipients::Uniform };
+    let mut scenario =
+        Scenario { account_count: 1000, workload, ..Scenario::new(1, 48, SHARD_COUNT) };
+    let config = &mut scenario.config;
+    (config.max_direct_bytes, config.part_bytes) = (0, 4000);
+    (config.max_upload_bytes, config.fixed_seat_count) = (max_upload_bytes, Some(100));
+    let mut simulation = start_simulation(scenario)?;
+    simulation.take_traffic();
+    Ok(simulation)
+}
+
+/// Requires every chunk of the next blocks, and returns their traffic and their witness bytes.
+fn measure_traffic(
+    simulation: &mut Simulation,
+) -> Result<(impl Fn(&'static str, bool) -> Traffic + use<>, u64), Violation> {
+    let blocks = finalize_blocks(simulation, BLOCK_COUNT)?;
+    assert_eq!(count_chunks(blocks), usize::from(SHARD_COUNT) * BLOCK_COUNT as usize);
+    let chunks = blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
+    let witness_bytes = chunks.map(|chunk| u64::from(chunk.witness_bytes)).sum();
+    let traffic = simulation.take_traffic();
+    Ok((
+        move |kind, is_crossing| traffic.get(&(kind, is_crossing)).copied().unwrap_or_default(),
+        witness_bytes,
+    ))
+}
+
+#[test]
+fn each_part_enters_each_region_once_with_one_or_two_relay_layers() -> TestResult {
+    for max_upload_bytes in [usize::MAX, 0] {
+        let mut simulation = start_network(max_upload_bytes)?;
+        let mut entries = BTreeSet::new();
+        simulation.set_interceptor(build_filter(move |from, to, message| {
+            if let Some(part) = message.find_part().filter(|_| from.0 % 4 != to.0 % 4) {
+                assert!(entries.insert((part.parts_root, part.index, to.0 % 4)));
+            }
+            Some(Duration::ZERO)
+        }));
+        let (get_traffic, witness_bytes) = measure_traffic(&mut simulation)?;
+        assert_eq!(get_traffic("witness_part", true).message_count, 0);
+        assert_eq!(get_traffic("part_request", false).message_count, 0);
+        // Three copies with their standby parts, proofs and packet headers.
+        assert!((3..6).contains(&(get_traffic("relay_part", true).byte_count / witness_bytes)));
+    }
+    Ok(())
+}
+
+/// Drops the messages of the parts with `is_dropped(index)` that `is_hop` selects.
+fn drop_parts(
+    simulation: &mut Simulation,
+    is_hop: fn(&HeightMessage) -> bool,
+    is_dropped: fn(u16) -> bool,
+) {
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        match (message, message.find_part()) {
+            (Message::AtHeight(_, hop), Some(part)) if is_hop(hop) && is_dropped(part.index) => {
+                None
+            }
+            _ => Some(Duration::ZERO),
+        }
+    }));
+}
+
+#[test]
+fn two_failed_relays_in_every_region_are_repaired_within_it() -> TestResult {
+    let hops: [fn(&HeightMessage) -> bool; 2] = [
+        |message| matches!(message, HeightMessage::RelayPart { .. }),
+        |message| matches!(message, HeightMessage::WitnessPart { .. }),
+    ];
+    for (max_upload_bytes, is_hop) in [(usize::MAX, hops[0]), (0, hops[0]), (usize::MAX, hops[1])] {
+        let mut simulation = start_network(max_upload_bytes)?;
+        drop_parts(&mut simulation, is_hop, |index| index < 2);
+        let (get_traffic, _) = measure_traffic(&mut simulation)?;
+        assert!(get_traffic("part_request", false).message_count > 0);
+        assert_eq!(get_traffic("part_request", true).message_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn producer_repairs_a_region_whose_standbys_fail_too() -> TestResult {
+    let mut simulation = start_network(usize::MAX)?;
+    simulation.set_interceptor(build_filter(|_, to, message| {
+        let Message::AtHeight(_, HeightMessage::RelayPart { part, .. }) = message else {
+            return Some(Duration::ZERO);
+        };
+        (to.0 % 4 > 1 || part.index + 1 < part.manifest.layout.data_part_count)
+            .then_some(Duration::ZERO)
+    }));
+    let (get_traffic, _) = measure_traffic(&mut simulation)?;
+    assert!(get_traffic("witness_part", true).message_count > 0);
+    Ok(())
+}
+
+#[test]
+fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
+    let mut simulation = start_network(usize::MAX)?;
+    let crossing_counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+    let shared_counts = crossing_counts.clone();
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        if let Message::Multicast { multicast, .. } = message
+            && matches!(multicast.content, MulticastContent::Chunk { .. })
+        {
+            *shared_counts.borrow_mut().entry((multicast.height, multicast.shard)).or_default() +=
+                usize::from(from.0 % 4 != to.0 % 4);
+        }
+        Some(Duration::ZERO)
+    }));
+    let (get_traffic, _) = measure_traffic(&mut simulation)?;
+    assert_eq!(BTreeSet::from_iter(crossing_counts.take().into_values()), BTreeSet::from([3]));
+    assert_eq!(
+        [false, true].map(|is_crossing| get_traffic("chunks", is_crossing).message_count),
+        [0, 0]
+    );
+    Ok(())
+}
+
+#[test]
+fn replica_that_changes_a_relayed_body_cannot_get_its_producer_banned() -> TestResult {
+    let mut scenario = Scenario::new(1, 16, SHARD_COUNT);
+    scenario.adversary.validators = (0..4).map(ValidatorId).collect();
+    let mut simulation = start_simulation(scenario)?;
+    simulation.set_interceptor(Some(Box::new(|from, _, message| {
+        let mut message = message.clone();
+        if let Message::Multicast { multicast, .. } = &mut message
+            && let MulticastContent::Chunk { chunk, .. } = &mut multicast.content
+            && from < PeerId(4)
+            && from != multicast.origin.into()
+        {
+            std::sync::Arc::make_mut(chunk).body.outcomes.push(basalt_types::Outcome::Applied);
+        }
+        vec![(Duration::ZERO, message)]
+    })));
+    simulation.take_traffic();
+    // A ban of an honest producer is a violation.
+    let (get_traffic, _) = measure_traffic(&mut simulation)?;
+    assert!(get_traffic("chunks", false).message_count > 0, "no replica had to fetch a body");
+    Ok(())
+}
