@@ -50,6 +50,8 @@ def print_report(report: dict[str, Any]) -> None:
     )
     names = ["debit_ms", "credit_ms", "certified_after_ms", "last_certificate_ms"]
     print("  p50/p99/max:", ", ".join(f"{n} {format_percentiles(report[n])}" for n in names))
+    for name in ("same_block_credit_rate", "incomplete_block_rate"):
+        print(f"  {name}:", "unknown" if report.get(name) is None else f"{report[name]:.3%}")
     print(f"  worst 10 s: {report['worst_10s_credit_p99_ms']} ms")
     if (report.get("hot") or {}).get("scheduled"):
         print("  unrelated credit_ms", format_percentiles(report["unrelated"]["credit_ms"]))

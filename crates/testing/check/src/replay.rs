@@ -171,11 +171,14 @@ pub fn replay_shard(
                 "chunk {height} of shard {shard} differs from its block"
             );
             model.check_reads_below(height);
-            chunk.applied_batches.iter().for_each(|batch| model.apply_batch(height, batch));
+            let (same_block_batches, inbox_batches): (Vec<_>, Vec<_>) =
+                chunk.applied_batches.iter().partition(|batch| batch.debit_height == height);
+            inbox_batches.into_iter().for_each(|batch| model.apply_batch(height, batch));
             chunk
                 .transactions
                 .iter()
                 .for_each(|executed| model.apply_transaction(height, executed));
+            same_block_batches.into_iter().for_each(|batch| model.apply_batch(height, batch));
         }
     }
     model.check_reads_below(chain.heights.end() + 1);
@@ -239,11 +242,19 @@ impl ShardModel<'_> {
         }
         let is_first = self.replay.applied_batches.insert(id, (height, totals)).is_none();
         require!(self.report, P4, is_first, "{id:?} was applied again at height {height}");
-        let deadline = self.context.chain.get_credit_deadline(destination, id.debit_height);
+        let chain = self.context.chain;
+        require!(
+            self.report,
+            P3,
+            id.debit_height < *chain.heights.start()
+                || chain.get_chunk_header(id.source, id.debit_height).is_some(),
+            "{id:?} was applied at height {height}, but the chunk of its debits was omitted"
+        );
+        let deadline = chain.get_credit_deadline(destination, id.debit_height);
         require!(
             self.report,
             P4,
-            id.debit_height < height && height <= deadline,
+            (id.debit_height..=deadline).contains(&height),
             "{id:?} was applied at height {height}; its deadline is {deadline}"
         );
         if batch.credits.iter().any(|credit| self.is_listed(credit.account)) {

@@ -130,7 +130,7 @@ impl Transfer {
         if let Some(credit_height) = self.reported_credit_height {
             let is_local = id.from.get_shard(shard_count) == payment.to.get_shard(shard_count);
             let is_ordered =
-                if is_local { credit_height == height } else { credit_height > height };
+                if is_local { credit_height == height } else { credit_height >= height };
             require!(
                 report,
                 P4,

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod payment_ids;
+mod same_block;
 
 use basalt_check::Promise::{self, Listings, P1, P2, P3, P4, P5, P6};
 use fixture::*;

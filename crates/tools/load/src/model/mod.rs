@@ -27,10 +27,12 @@ pub type BalanceKey = (AccountId, CurrencyId);
 #[derive(Clone, Copy, Default)]
 struct Movements {
     debits: u64,
-    /// Credits from other shards, which precede the chunk's transfers.
-    remote_credits: u64,
+    /// Credits of earlier debits, which precede the chunk's transfers.
+    inbox_credits: u64,
     /// Credits from the same shard, which are interleaved with the debits.
     local_credits: u64,
+    /// Credits from other shards at the height of their debits, which follow the transfers.
+    same_block_credits: u64,
     min_declined_amount: Option<u64>,
 }
 
@@ -94,10 +96,13 @@ impl Model {
         }
         if let Some(recipient) = self.balances.get_mut(&(to, currency)) {
             match result.progress {
-                Progress::Credited { credit, .. } => {
-                    let Movements { local_credits, remote_credits, .. } =
-                        recipient.movements.entry(credit.height).or_default();
-                    add_amount(if is_local { local_credits } else { remote_credits });
+                Progress::Credited { debit, credit } => {
+                    let movements = recipient.movements.entry(credit.height).or_default();
+                    add_amount(match (is_local, credit.height == debit.height) {
+                        (true, _) => &mut movements.local_credits,
+                        (false, true) => &mut movements.same_block_credits,
+                        (false, false) => &mut movements.inbox_credits,
+                    });
                 }
                 Progress::Unknown | Progress::Debited { .. } => {
                     recipient.unfinished_credits += i128::from(amount.0);
@@ -133,7 +138,7 @@ impl Model {
     fn check_outcome(&mut self, result: &TransferResult, is_local: bool) {
         let is_possible = match result.progress {
             Progress::Credited { debit, credit } if is_local => credit.height == debit.height,
-            Progress::Credited { debit, credit } => credit.height > debit.height,
+            Progress::Credited { debit, credit } => credit.height >= debit.height,
             Progress::Declined { reason: DeclineReason::UnknownRecipient, .. } => {
                 result.transfer.to.0 >= self.account_count
             }
@@ -155,7 +160,7 @@ impl Model {
         let opening = i128::from(tracked.opening.amount.0);
         let mut balance = opening;
         for (height, movements) in &tracked.movements {
-            balance += i128::from(movements.remote_credits) - i128::from(movements.debits);
+            balance += i128::from(movements.inbox_credits) - i128::from(movements.debits);
             let min_balance = (balance - tracked.unfinished_debits).max(0);
             if let Some(amount) = movements.min_declined_amount
                 && i128::from(amount) <= min_balance
@@ -172,6 +177,7 @@ impl Model {
                     "{account} was overdrawn to {max_balance} at height {height}"
                 ));
             }
+            balance += i128::from(movements.same_block_credits);
         }
         balance - opening
     }

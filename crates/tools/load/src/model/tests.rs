@@ -91,6 +91,20 @@ fn accepts_either_order_of_a_local_credit_and_a_debit() {
 }
 
 #[test]
+fn applies_a_same_block_credit_after_the_transfers_of_its_height() {
+    let credit = (2, 1, 20, build_credit(3, 3));
+    for (progress, closing_amount, expected_count) in [
+        (build_decline(3), 120, 0),
+        (build_credit(3, 3), 0, 1),
+        (build_decline(4), 120, 1),
+        (build_credit(4, 4), 0, 0),
+    ] {
+        let mismatches = find_mismatches(&[credit, (1, 2, 120, progress)], closing_amount);
+        assert_eq!(mismatches.len(), expected_count, "{progress:?}");
+    }
+}
+
+#[test]
 fn detects_an_overdraft_that_a_later_credit_covers() {
     let rows = [(1, 2, 101, build_credit(2, 3)), (2, 1, 50, build_credit(2, 3))];
     assert_eq!(find_mismatches(&rows, 49), ["BP95-1 was overdrawn to -1 at height 2"]);
@@ -101,7 +115,8 @@ fn detects_impossible_outcomes_of_untracked_accounts() {
     let reason = DeclineReason::UnknownRecipient;
     let unknown_recipient = Progress::Declined { decline: build_finality(2), reason };
     for (row, expected_count) in [
-        ((2, 3, 1, build_credit(2, 2)), 1),
+        ((2, 3, 1, build_credit(2, 1)), 1),
+        ((2, 3, 1, build_credit(2, 2)), 0),
         ((2, 4, 1, build_credit(2, 3)), 1),
         ((2, 9, 1, unknown_recipient), 1),
         ((2, 10, 1, unknown_recipient), 0),

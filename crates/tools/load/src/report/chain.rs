@@ -59,6 +59,7 @@ pub struct ChainSummary {
     pub block_count: usize,
     pub chain_transactions: u64,
     pub chunk_inclusion_rate: Option<f64>,
+    pub incomplete_block_rate: Option<f64>,
     pub max_consecutive_omitted_chunks: u64,
     pub mean_block_interval_ms: Option<f64>,
     pub witness_bytes_per_transfer: Option<f64>,
@@ -75,6 +76,7 @@ impl ChainSummary {
         let seat_counts = Histogram::merge_all(records().map(|block| &block.seat_counts));
         let included_count = seat_counts.count_values();
         let omitted_count: u64 = records().map(|block| block.omitted.len() as u64).sum();
+        let incomplete_count = records().filter(|block| !block.omitted.is_empty()).count();
         let chain_transactions = records().map(|block| block.transactions).sum();
         let witness_bytes = records().map(|block| block.witness_bytes).sum();
         let last_certificates: Histogram<1> =
@@ -83,6 +85,7 @@ impl ChainSummary {
             block_count: blocks.len(),
             chain_transactions,
             chunk_inclusion_rate: compute_ratio(included_count, included_count + omitted_count),
+            incomplete_block_rate: compute_ratio(incomplete_count as u64, blocks.len() as u64),
             max_consecutive_omitted_chunks: count_consecutive_omissions(blocks),
             mean_block_interval_ms: compute_mean_interval_ms(blocks),
             witness_bytes_per_transfer: compute_ratio(witness_bytes, chain_transactions),
@@ -94,7 +97,7 @@ impl ChainSummary {
     }
 }
 
-fn compute_ratio(numerator: u64, denominator: u64) -> Option<f64> {
+pub fn compute_ratio(numerator: u64, denominator: u64) -> Option<f64> {
     (denominator > 0).then(|| numerator as f64 / denominator as f64)
 }
 
@@ -144,5 +147,14 @@ mod tests {
         assert_eq!(summary.max_witness_bytes, 3_005);
         assert_eq!(summary.last_certificate_ms.percentiles.p50, Some(303));
         assert_eq!(summary.seat_counts.histogram, [(150, 14)]);
+    }
+
+    #[test]
+    fn counts_a_block_with_several_omissions_once() {
+        let blocks = (1..).map(Height).zip([0, 3, 0, 0]).map(|(height, omitted_count)| {
+            let omitted = (0..omitted_count).map(ShardId).collect();
+            (height, BlockRecord { omitted, ..BlockRecord::default() })
+        });
+        assert_eq!(ChainSummary::from_blocks(&blocks.collect()).incomplete_block_rate, Some(0.25));
     }
 }

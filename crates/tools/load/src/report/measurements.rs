@@ -93,6 +93,12 @@ pub struct Measurements {
     pub failovers: u64,
     /// Time from a transfer's scheduled time until its first submission.
     pub submit_delay_ms: Histogram<1>,
+    /// Number of debits. Reports of version 1 lack this counter and the next.
+    #[serde(default)]
+    pub debits: u64,
+    /// Number of credits at the height of their debit.
+    #[serde(default)]
+    pub same_block_credits: u64,
 }
 impl_merge!(Measurements {
     hot,
@@ -106,7 +112,9 @@ impl_merge!(Measurements {
     reads_with_min_height,
     reads_without_min_height,
     failovers,
-    submit_delay_ms
+    submit_delay_ms,
+    debits,
+    same_block_credits
 });
 
 impl Measurements {
@@ -124,7 +132,11 @@ impl Measurements {
         if let Some(finished) = finished {
             *get_or_extend(&mut self.finalized, finished.as_secs()) += 1;
         }
-        if matches!(result.progress, Progress::Credited { .. }) {
+        if let Progress::Debited { .. } | Progress::Credited { .. } = result.progress {
+            self.debits += 1;
+        }
+        if let Progress::Credited { debit, credit } = result.progress {
+            self.same_block_credits += u64::from(credit.height == debit.height);
             *get_or_extend(&mut self.received, to.get_shard(shard_count).0.into()) += 1;
         }
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     Merge, RunRecord,
-    chain::ChainSummary,
+    chain::{ChainSummary, compute_ratio},
     histogram::Percentiles,
     measurements::{Group, Latencies},
 };
@@ -88,6 +88,7 @@ pub struct Report<'a> {
     pub total: GroupSummary,
     pub worst_shard_credit_p99_ms: Option<u64>,
     pub worst_10s_credit_p99_ms: Option<u64>,
+    pub same_block_credit_rate: Option<f64>,
     pub max_credit_delay_blocks: u64,
     #[serde(flatten)]
     pub chain: ChainSummary,
@@ -123,6 +124,10 @@ impl<'a> Report<'a> {
             ),
             worst_10s_credit_p99_ms: find_worst_p99(
                 windows.map(|window| (window.scheduled, window.latency_ms)),
+            ),
+            same_block_credit_rate: compute_ratio(
+                measurements.same_block_credits,
+                measurements.debits,
             ),
             max_credit_delay_blocks: run.max_credit_delay_blocks,
             chain: ChainSummary::from_blocks(&run.blocks),
@@ -208,8 +213,10 @@ impl fmt::Display for Report<'_> {
             &format_optional(self.worst_shard_credit_p99_ms, 0),
         )?;
         write_row("worst_10s_credit_p99_ms", &format_optional(self.worst_10s_credit_p99_ms, 0))?;
+        write_row("same_block_credit_rate", &format_optional(self.same_block_credit_rate, 5))?;
         write_row("max_credit_delay_blocks", &self.max_credit_delay_blocks)?;
         write_row("chunk_inclusion_rate", &format_optional(chain.chunk_inclusion_rate, 5))?;
+        write_row("incomplete_block_rate", &format_optional(chain.incomplete_block_rate, 5))?;
         write_row("max_consecutive_omitted_chunks", &chain.max_consecutive_omitted_chunks)?;
         write_row("mean_block_interval_ms", &format_optional(chain.mean_block_interval_ms, 1))?;
         write_row("last_certificate_ms", &chain.last_certificate_ms.percentiles)?;

@@ -111,6 +111,26 @@ fn reports_null_for_the_worst_window_if_its_p99_is_unfinished() {
 }
 
 #[test]
+fn reports_the_share_of_debits_that_are_credited_in_their_block() {
+    let mut record = create_record(Partition { index: 0, count: 1 }, 1);
+    let delayed = build_credited_result(ScheduledTransfer::default(), 2_000);
+    let debit = delayed.progress.get_execution().unwrap();
+    let same_block = Progress::Credited { debit, credit: debit };
+    for progress in
+        [same_block, same_block, delayed.progress, Progress::Debited { debit }, Progress::Unknown]
+    {
+        record.record_result(&TransferResult { progress, ..delayed });
+    }
+    assert_eq!(Report::new(&record).same_block_credit_rate, Some(0.5));
+
+    let mut version_1 = json!(record);
+    let measurements = version_1["measurements"].as_object_mut().unwrap();
+    measurements.retain(|name, _| name != "debits" && name != "same_block_credits");
+    let record = serde_json::from_value(version_1).unwrap();
+    assert_eq!(Report::new(&record).same_block_credit_rate, None);
+}
+
+#[test]
 fn includes_the_drain_time_of_a_backlog_in_the_rate() {
     let mut record = create_record(Partition { index: 0, count: 1 }, 1);
     for latency_ms in [2_000, 6_000] {
