@@ -199,7 +199,7 @@ impl Auditor {
             }
             Ok(derive_batches(spec, chunk))
         });
-        // Execution has checked that each credit is at a greater height than its debit.
+        // Execution has checked that no credit is at a lower height than its debit.
         for batch in outgoing.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
             self.credits.record_debit(batch);
         }

@@ -1,7 +1,8 @@
 //! The events of a shard's chunks, in the order that statements and streams share.
 //!
-//! Within a chunk, the credits from other shards have the cursor indexes from 1, in the order of
-//! their batches. Transaction `i` has `2^31 + 2i`, and its credit within the shard the next index.
+//! That is the order of execution. Within a chunk, the credits from the inbox have the cursor indexes
+//! from 1, in the order of their batches. Transaction `i` has `2^31 + 2i`, and its credit within the
+//! shard the next index. Credits from other chunks of the same block follow, from `3 * 2^30`.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -15,6 +16,7 @@ use super::{CachedChunk, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error, index::Activity};
 
 const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
+const FIRST_SAME_BLOCK_INDEX: u32 = 3 << 30;
 /// Limits on the work of one reply.
 pub(super) const MAX_PAGE_CHUNKS: usize = 128;
 const MAX_PAGE_EVENTS: usize = 4096;
@@ -186,12 +188,12 @@ impl CachedChunk {
                 });
             }
         };
-        if let Some(details) = self.credit_details.get() {
-            for (index, transfer) in (1..).zip(details.batches.iter().flatten()) {
-                if let Some(credit) = transfer.operation.get_credit() {
-                    emit_event(index, credit.account, true, transfer, Outcome::Applied);
-                }
-            }
+        let (inbox_batches, same_block_batches) = match self.credit_details.get() {
+            Some(details) => details.batches.split_at(self.chunk.split_incoming().0.len()),
+            None => Default::default(),
+        };
+        for (index, (account, transfer)) in (1..).zip(iter_recipients(inbox_batches)) {
+            emit_event(index, account, true, transfer, Outcome::Applied);
         }
         let indexes = (FIRST_TRANSACTION_INDEX..).step_by(2);
         for (index, (signed, &outcome)) in indexes.zip(body.transactions.iter().zip(&body.outcomes))
@@ -206,5 +208,17 @@ impl CachedChunk {
                 }
             }
         }
+        let indexes = FIRST_SAME_BLOCK_INDEX..;
+        for (index, (account, transfer)) in indexes.zip(iter_recipients(same_block_batches)) {
+            emit_event(index, account, true, transfer, Outcome::Applied);
+        }
     }
+}
+
+/// Iterates over the transfers of `batches`, each with its recipient.
+fn iter_recipients(
+    batches: &[Vec<Transaction>],
+) -> impl Iterator<Item = (AccountId, &Transaction)> {
+    let transfers = batches.iter().flatten();
+    transfers.filter_map(|transfer| Some((transfer.operation.get_credit()?.account, transfer)))
 }

@@ -177,9 +177,7 @@ impl Gateway {
         if batch.source == batch.destination {
             return Ok(Some(batch.height));
         }
-        for height in
-            (batch.height.next().0..=view.get_chunk_height(batch.destination).0).map(Height)
-        {
+        for height in (batch.height.0..=view.get_chunk_height(batch.destination).0).map(Height) {
             let block = self.load_block(height).await?.block;
             if block
                 .body

@@ -238,19 +238,21 @@ impl Cluster {
         omitted_shards: &[ShardId],
     ) {
         let candidates = [transactions, &std::mem::take(&mut self.network.lock().mempool)].concat();
-        let (parent_hash, pending_batches) =
+        let (parent_hash, mut pending_batches) =
             (self.ledger.context.parent_hash, self.ledger.batches.clone());
-        let chunks =
-            self.ledger.advance_without(omitted_shards, &candidates).into_iter().map(|built| {
-                let batches = built
-                    .chunk
-                    .body
-                    .incoming
-                    .iter()
-                    .map(|batch| pending_batches[&batch.id].delivery().transfers.clone());
-                let details = CreditDetails { batches: batches.collect() };
-                (Arc::new(built.chunk), details)
-            });
+        let built_chunks = self.ledger.advance_without(omitted_shards, &candidates);
+        let emitted = self.ledger.list_batches(&built_chunks);
+        pending_batches.extend(emitted.into_iter().map(|batch| (batch.batch().id, batch)));
+        let chunks = built_chunks.into_iter().map(|built| {
+            let batches = built
+                .chunk
+                .body
+                .incoming
+                .iter()
+                .map(|batch| pending_batches[&batch.id].delivery().transfers.clone());
+            let details = CreditDetails { batches: batches.collect() };
+            (Arc::new(built.chunk), details)
+        });
         let chunks: Vec<_> = chunks.collect();
         let (included, signer_count) =
             (chunks.iter().map(|(chunk, _)| &**chunk), self.spec().validator_count());

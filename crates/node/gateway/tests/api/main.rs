@@ -10,6 +10,7 @@ mod reads;
 mod requests;
 mod retention;
 mod routing;
+mod same_block;
 mod transactions;
 
 use basalt_api::{ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse, routes};

@@ -4,6 +4,7 @@ mod batches;
 mod mock_chain;
 mod mock_node;
 mod reads;
+mod same_block;
 mod submissions;
 mod transport;
 mod vectors;

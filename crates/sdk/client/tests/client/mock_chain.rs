@@ -7,7 +7,7 @@ use basalt_api::{
     TransactionStatus, testing::finalize_chunks,
 };
 use basalt_runtime::{
-    VerifiedTransaction, build_shards_trie,
+    BuiltChunk, VerifiedTransaction, build_shards_trie,
     testing::{TestConfig, TestLedger},
 };
 use basalt_trie::Trie;
@@ -33,7 +33,7 @@ pub struct FinalizedHeight {
 }
 
 impl FinalizedHeight {
-    fn prove_chunk(&self, shard: ShardId) -> ChunkProof {
+    pub fn prove_chunk(&self, shard: ShardId) -> ChunkProof {
         let summaries: Vec<_> =
             self.chunks.iter().map(|chunk| chunk.header.compute_summary()).collect();
         let proof = ShardProof {
@@ -84,9 +84,23 @@ impl MockChain {
     }
 
     fn finalize_block(&mut self) {
+        self.include_chunks(&self.ledger.build_all_chunks(&self.mempool));
+    }
+
+    /// Finalizes a block in which shard 1 falls back, because the batch that shard 0 offered it had
+    /// one more credit. Returns the header that the committee of shard 1 endorsed.
+    pub fn finalize_fallback(&mut self) -> ChunkHeader {
+        let withheld = self.ledger.sign_transfer(AccountId(20), AccountId(21), 1, 0);
+        let mut chunks = self.ledger.build_all_chunks(&[&self.mempool[..], &[withheld]].concat());
+        chunks[0] = self.ledger.build_chunk(ShardId(0), &self.mempool, usize::MAX);
+        self.include_chunks(&chunks);
+        chunks.remove(1).chunk.header
+    }
+
+    fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) {
+        self.mempool.clear();
         let parent_hash = self.ledger.context.parent_hash;
-        let built_chunks = self.ledger.advance(&std::mem::take(&mut self.mempool));
-        let chunks: Vec<Chunk> = built_chunks.into_iter().map(|built| built.chunk).collect();
+        let chunks = self.ledger.include_chunks(built_chunks);
         let block = finalize_chunks(&mut self.ledger, parent_hash, &chunks, self.signer_count);
         self.heights.push(FinalizedHeight { block, chunks });
     }

@@ -6,7 +6,7 @@ use basalt_api::{Encoded, PaymentKey, TransactionJson};
 use basalt_types::*;
 use serde_json::{Value, json};
 
-use crate::mock_chain::MockChain;
+use crate::{mock_chain::MockChain, same_block::build_credit_vectors};
 
 const VECTORS_FILE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/test-vectors.json");
@@ -83,6 +83,7 @@ fn build_vectors() -> Value {
         "shard_0_chunks": chunks,
         "payments": payments,
         "payment_lookup": {"payments": keys, "response": chain.get_payments(&keys)},
+        "same_block_credits": build_credit_vectors(),
     })
 }
 

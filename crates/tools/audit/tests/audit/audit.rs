@@ -35,6 +35,38 @@ async fn reports_the_range_credits_and_supply_of_a_valid_chain() {
 }
 
 #[tokio::test]
+async fn counts_only_the_credits_that_a_block_did_not_keep_as_in_flight() {
+    let mut chain = TestChain::with_blocks(0);
+    chain.ledger.has_same_block_credits = true;
+    // Shard 2 is offered batches of shards 1 and 3, so it falls back if shard 1 is omitted.
+    for (nonce, (omitted, expected)) in
+        (0..).zip([(None, (0, 0)), (Some(ShardId(1)), (12, 0)), (None, (0, 1))])
+    {
+        let mut transfers = chain.sign_transfers();
+        transfers.push(chain.ledger.sign_transfer(AccountId(11), AccountId(6), 7, nonce));
+        chain.advance(omitted.as_slice(), &transfers);
+        let report = audit_chain(chain.clone()).await.unwrap();
+        assert_eq!((report.supply[0].in_flight.0, report.credits.max_delay_blocks), expected);
+    }
+}
+
+#[tokio::test]
+async fn detects_a_certified_same_block_credit_that_exceeds_its_debit() {
+    let mut chain = TestChain::with_blocks(0);
+    chain.ledger.has_same_block_credits = true;
+    let [mut chunks, mut inflated] = [5, 6].map(|amount| {
+        chain
+            .build_chunks(&[], &[chain.ledger.sign_transfer(AccountId(4), AccountId(5), amount, 0)])
+    });
+    let honest = std::mem::replace(&mut chunks[1], inflated.remove(1)).chunk.header;
+    chunks[1].chunk.header.same_block_credits.as_mut().unwrap().sources =
+        honest.same_block_credits.unwrap().sources;
+    chain.finalize_block(&chunks, |_| {});
+    let error = audit_chain(chain).await.unwrap_err();
+    assert!(matches!(error, AuditError::AlteredBatch { height: Height(1), .. }), "{error}");
+}
+
+#[tokio::test]
 async fn exempts_credits_to_a_stalled_shard_from_the_delay_bound() {
     let mut chain = TestChain::with_blocks(2);
     chain.add_blocks(11, &[ShardId(1)]);

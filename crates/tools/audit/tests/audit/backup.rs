@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use crate::support::*;
 
 /// A chain of 12 blocks with snapshots at heights 0 and 8, one honest node and a backup directory.
+/// From height 6, credits are in their debit's block unless an omission delays them.
 struct Setup {
     chain: SharedChain,
     spec: Arc<ChainSpec>,
@@ -27,7 +28,9 @@ struct Setup {
 
 impl Setup {
     async fn new() -> Self {
-        let mut chain = TestChain::with_blocks(8);
+        let mut chain = TestChain::with_blocks(5);
+        chain.ledger.has_same_block_credits = true;
+        chain.add_blocks(3, &[]);
         chain.take_snapshots();
         chain.add_blocks(2, &[ShardId(1)]);
         chain.add_blocks(2, &[ShardId(2)]);

@@ -1,0 +1,94 @@
+//! Proofs of credits in their debit's block, and of credits that fell back.
+
+use basalt_api::{
+    Encoded, PaymentKey, PaymentStatusResponse, ProofError, ProofVerifier, TransactionResponse,
+    TransactionState,
+};
+use basalt_runtime::testing::build_transfer;
+use basalt_types::{AccountId, Height, PaymentId, ShardId};
+use serde::Serialize;
+
+use crate::mock_chain::MockChain;
+
+/// The answers about one payment, by transaction id and by payment id.
+#[derive(Clone, Serialize)]
+struct Answers {
+    transaction: TransactionResponse,
+    payment: PaymentKey,
+    lookup: PaymentStatusResponse,
+}
+
+#[derive(Serialize)]
+pub struct CreditVectors {
+    /// A kept credit; one that fell back; and the latter after the next block.
+    valid: [Answers; 3],
+    /// Claims that the credit that fell back is in its debit's block: with the finalized header,
+    /// with the endorsed header, and with the summary of the endorsed header too.
+    forged: [Answers; 3],
+}
+
+fn add_payment(chain: &mut MockChain, byte: u8) -> PaymentKey {
+    let (from, payment_id) = (AccountId(2), PaymentId::new(1000, [byte; 10]));
+    chain.mempool.push(chain.ledger.sign_payment(
+        from,
+        payment_id,
+        build_transfer(AccountId(5), 9),
+    ));
+    PaymentKey { from, payment_id }
+}
+
+fn get_answers(chain: &MockChain, payment: PaymentKey) -> Answers {
+    let transaction = chain.get_transaction(chain.find_payment(payment).unwrap());
+    Answers { transaction, payment, lookup: chain.get_payments(&[payment]) }
+}
+
+pub fn build_credit_vectors() -> CreditVectors {
+    let mut chain = MockChain::new();
+    chain.ledger.has_same_block_credits = true;
+    let kept_key = add_payment(&mut chain, 1);
+    chain.finalize_blocks(1);
+    let kept = get_answers(&chain, kept_key);
+
+    let key = add_payment(&mut chain, 2);
+    let endorsed_header = chain.finalize_fallback();
+    assert!(endorsed_header.iter_credited_sources().eq([ShardId(0)]));
+    let debited = get_answers(&chain, key);
+    let mut credits = [(); 3].map(|()| chain.heights.last().unwrap().prove_chunk(ShardId(1)));
+    credits[2].shard.summary = Encoded(endorsed_header.compute_summary());
+    credits[2].chunk_header = Encoded(endorsed_header.clone());
+    credits[1].chunk_header = Encoded(endorsed_header);
+    let forged = credits.map(|credit| {
+        let Answers { mut transaction, payment, mut lookup } = debited.clone();
+        for status in [&mut transaction.status, &mut lookup.payments[0].status] {
+            (status.state, status.credit_height) =
+                (TransactionState::Credited, status.debit_height);
+        }
+        lookup.proof.as_mut().unwrap().credits.push(credit.clone());
+        transaction.proof.as_mut().unwrap().credit = Some(credit);
+        Answers { transaction, payment, lookup }
+    });
+    chain.finalize_blocks(1);
+    CreditVectors { valid: [kept, debited, get_answers(&chain, key)], forged }
+}
+
+#[test]
+fn accepts_a_kept_credit_and_refuses_one_that_fell_back() {
+    let verifier = ProofVerifier::new(MockChain::new().ledger.spec().clone());
+    let verify_answers = |Answers { transaction, payment, lookup }: Answers| {
+        let result = verifier.verify_transaction(&transaction.id, &transaction);
+        assert_eq!(verifier.verify_payments(&[payment], &lookup), result);
+        result.map(|()| (transaction.status.debit_height, transaction.status.credit_height))
+    };
+    let CreditVectors { valid, forged } = build_credit_vectors();
+    let expected = [(2, Some(2)), (3, None), (3, Some(4))];
+    assert_eq!(
+        valid.map(verify_answers),
+        expected.map(|(debit, credit)| Ok((Some(Height(debit)), credit.map(Height))))
+    );
+    let expected = [
+        ProofError::Mismatch { field: "status" },
+        ProofError::Mismatch { field: "chunk_header" },
+        ProofError::Path { root_name: "shards_root" },
+    ];
+    assert_eq!(forged.map(verify_answers), expected.map(Err));
+}
