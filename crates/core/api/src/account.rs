@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basalt_runtime::Account;
+use basalt_runtime::{Account, Balances};
 use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -46,19 +46,23 @@ impl AccountResponse {
         height: Height,
         account: &Account,
     ) -> Self {
-        let currencies = spec.genesis().currencies.iter().zip(0..);
-        let balances = currencies.map(|(currency, index)| {
-            (currency.code.clone(), account.get_balance(CurrencyId(index)))
-        });
         Self {
             id,
             height,
             shard: spec.get_shard(id),
             public_key: account.public_key(),
-            balances: balances.collect(),
+            balances: describe_balances(spec, &account.balances),
             next_nonce: account.authority.nonces.get_next_nonce(),
             nonce_floor: account.authority.nonces.floor(),
             proof: None,
         }
     }
+}
+
+/// Returns minor units by currency code, for every currency of the genesis.
+pub fn describe_balances(spec: &ChainSpec, balances: &Balances) -> BTreeMap<String, Amount> {
+    let currencies = spec.genesis().currencies.iter().zip(0..);
+    currencies
+        .map(|(currency, index)| (currency.code.clone(), balances.get(CurrencyId(index))))
+        .collect()
 }

@@ -1,6 +1,6 @@
 //! Statements and events.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use basalt_types::{AccountId, Amount, DeclineReason, Height, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -120,9 +120,20 @@ pub struct StatementResponse {
     /// The finalized height of the answer.
     #[schema(value_type = u64)]
     pub height: Height,
-    /// The pages together list every entry from this height through `height`.
+    /// The pages together list every entry from this height through `to_height`.
     #[schema(value_type = u64)]
     pub from_height: Height,
+    /// The end of the requested range, or `height` if that is lower.
+    #[schema(value_type = u64)]
+    pub to_height: Height,
+    /// On request, minor units by currency code before `from_height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
+    pub opening_balances: Option<BTreeMap<String, Amount>>,
+    /// On request, minor units by currency code after `to_height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
+    pub closing_balances: Option<BTreeMap<String, Amount>>,
     /// The entries. A page that is not the last may have fewer than `limit`.
     pub entries: Vec<StatementEntry>,
     /// The `cursor` of the next page. Absent on the last page.

@@ -24,7 +24,7 @@ pub mod testing;
 mod transaction;
 mod verifier;
 
-pub use account::AccountResponse;
+pub use account::{AccountResponse, describe_balances};
 pub use chain::{
     BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,
     CreditJson, ExecutedTransaction, HeadResponse, IncludedChunkJson, ReceiptBatchJson,

@@ -148,6 +148,19 @@ pub struct StatementQuery {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<u64>)]
     pub from_height: Option<Height>,
+    /// The highest height to list. The default is the latest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub to_height: Option<Height>,
+    /// List only blocks at or after this Unix time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_time_ms: Option<u64>,
+    /// List only blocks before this Unix time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_time_ms: Option<u64>,
+    /// Whether to include the opening and closing balances.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub balances: Option<bool>,
     /// Continue after this position: the `next_cursor` of the preceding page.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<schema::Cursor>)]

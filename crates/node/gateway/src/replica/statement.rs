@@ -24,6 +24,7 @@ pub(crate) struct StatementQuery {
     pub from_height: Height,
     pub cursor: Option<Cursor>,
     pub order: StatementOrder,
+    /// 0 asks only for the opening balances.
     pub limit: u32,
     /// Replaces the current state as the upper end of the history to read.
     pub anchor: Option<Anchor>,
@@ -46,6 +47,8 @@ pub(crate) struct StatementReply {
     pub next_cursor: Option<Cursor>,
     /// Present in place of a page that starts below the replica's history.
     pub lower_anchor: Option<Anchor>,
+    /// The balances before the query's first height, unless there is a `lower_anchor`.
+    pub opening_balances: Balances,
 }
 
 impl StatementQuery {
@@ -130,6 +133,7 @@ impl Replica {
             entries: Vec::new(),
             next_cursor: None,
             lower_anchor: None,
+            opening_balances: balances.clone(),
         };
         let first_height = query.get_first_height();
         if first_height > last_height {
@@ -151,11 +155,12 @@ impl Replica {
             reply.lower_anchor = Some(Anchor { height: start.saturating_sub(1), balances });
             return Ok(reply);
         }
+        reply.opening_balances = balances;
         if query.order == StatementOrder::Ascending {
             opening_balances.reverse();
         }
 
-        let limit = query.limit.clamp(1, MAX_STATEMENT_ENTRIES) as usize;
+        let limit = query.limit.min(MAX_STATEMENT_ENTRIES) as usize;
         for (chunk_count, (height, balances)) in opening_balances.into_iter().enumerate() {
             if chunk_count == MAX_PAGE_CHUNKS || reply.entries.len() == limit {
                 return Ok(reply);

@@ -8,6 +8,7 @@ mod events;
 mod lookup;
 mod payment_set;
 mod payments;
+mod period;
 mod refusal;
 mod remote_chunks;
 mod repeats;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use basalt_api::limits::{DEFAULT_STATEMENT_ENTRIES, MAX_STATEMENT_ENTRIES};
 use basalt_api::{
     Cursor, Direction, ErrorCode, Problem, StatementEntry, StatementOrder, StatementResponse,
-    get_currency_code,
+    describe_balances, get_currency_code,
 };
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
@@ -33,17 +33,65 @@ impl Gateway {
             Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
             None => view,
         };
-        let from_height = parameters.from_height.unwrap_or_default().max(Height(1));
+        let (from_height, to_height) = Box::pin(self.resolve_period(&parameters, &view)).await?;
+        let end = Cursor::from_height_end(to_height.unwrap_or(Height(u64::MAX)));
         let mut query = StatementQuery {
             account,
             min_chunk_height: view.get_chunk_height(shard),
             from_height,
             cursor: parameters.cursor,
             order: parameters.order.unwrap_or_default(),
-            limit: parameters.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES),
+            limit: parameters.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES).max(1),
             anchor: None,
         };
-        let mut height = view.height();
+        if let (StatementOrder::Descending, Some(to_height)) = (query.order, to_height) {
+            let start = Cursor::from_height_start(to_height.next());
+            query.cursor = query.cursor.filter(|cursor| *cursor < start).or(Some(start));
+        }
+        let reply = self.fetch_statement_page(query.clone(), view.height()).await?;
+        let mut response = StatementResponse {
+            account,
+            height: reply.last_height,
+            from_height,
+            to_height: to_height.unwrap_or(reply.last_height),
+            opening_balances: None,
+            closing_balances: None,
+            entries: Vec::with_capacity(reply.entries.len()),
+            next_cursor: reply.next_cursor.filter(|cursor| *cursor < end),
+        };
+        for (event, balance) in reply.entries.into_iter().filter(|(event, _)| event.cursor < end) {
+            let timestamp_ms = self.find_timestamp_ms(event.cursor.height).await?;
+            response.entries.extend(build_statement_entry(
+                &self.spec,
+                &event,
+                timestamp_ms,
+                balance,
+            ));
+        }
+        if parameters.balances == Some(true) {
+            let next_height = response.to_height.next();
+            for (balances, from_height) in [
+                (&mut response.opening_balances, from_height.min(next_height)),
+                (&mut response.closing_balances, next_height),
+            ] {
+                let (cursor, order) = (None, StatementOrder::Ascending);
+                let query =
+                    StatementQuery { from_height, cursor, order, limit: 0, ..query.clone() };
+                let reply = Box::pin(self.fetch_statement_page(query, view.height())).await?;
+                *balances = Some(describe_balances(&self.spec, &reply.opening_balances));
+            }
+        }
+        Ok(response)
+    }
+
+    /// Follows the anchors from the head down to the node that has the page. The result's
+    /// `last_height` is at least `height`.
+    async fn fetch_statement_page(
+        self: &Arc<Self>,
+        mut query: StatementQuery,
+        mut height: Height,
+    ) -> Result<StatementReply, Problem> {
+        let shard = self.spec.get_shard(query.account);
         for _ in 0..MAX_HISTORY_RANGES {
             let reply = match self.fetch_statement_reply(&query).await {
                 Ok(reply) => reply,
@@ -65,12 +113,7 @@ impl Gateway {
             let anchor = query.anchor.filter(|_| query.order == StatementOrder::Ascending);
             let next_cursor =
                 reply.next_cursor.or(anchor.map(|anchor| Cursor::from_height_end(anchor.height)));
-            let mut entries = Vec::with_capacity(reply.entries.len());
-            for (event, balance) in reply.entries {
-                let timestamp_ms = self.find_timestamp_ms(event.cursor.height).await?;
-                entries.extend(build_statement_entry(&self.spec, &event, timestamp_ms, balance));
-            }
-            return Ok(StatementResponse { account, height, from_height, entries, next_cursor });
+            return Ok(StatementReply { last_height: height, next_cursor, ..reply });
         }
         let detail = format!("the history of shard {shard} has over {MAX_HISTORY_RANGES} ranges");
         Err(Problem::new(ErrorCode::HistoryUnavailable, detail))

@@ -6,6 +6,7 @@ mod history;
 mod limits;
 mod past_reads;
 mod payments;
+mod periods;
 mod reads;
 mod requests;
 mod retention;

@@ -12,7 +12,7 @@ use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_
 use crate::{Cluster, OBSERVER, get_error_code, send_request, start_cluster};
 
 /// Finalizes each of `heights` with one debit of [`ACCOUNT`].
-fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
+pub fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
     for height in heights {
         cluster.finalize_block(
             &[cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), height, height)],

@@ -1,0 +1,76 @@
+//! The heights that a statement covers, from its parameters.
+
+use std::sync::Arc;
+
+use basalt_api::{ErrorCode, Problem, StatementQuery};
+use basalt_types::Height;
+
+use crate::{Gateway, chain_view::BlockView};
+
+impl Gateway {
+    /// Returns the first height of the statement, and the last one unless it has no upper limit.
+    /// The latter is at most that of `view`, and may be below the former.
+    pub(super) async fn resolve_period(
+        self: &Arc<Self>,
+        query: &StatementQuery,
+        view: &BlockView,
+    ) -> Result<(Height, Option<Height>), Problem> {
+        check_order(("from_height", query.from_height), ("to_height", query.to_height))?;
+        check_order(("from_time_ms", query.from_time_ms), ("until_time_ms", query.until_time_ms))?;
+        let mut from_height = query.from_height.unwrap_or_default().max(Height(1));
+        let mut to_height = query.to_height.unwrap_or(view.height()).min(view.height());
+        if let Some(time_ms) = query.from_time_ms {
+            from_height = from_height.max(self.find_height_before(time_ms, view).await?.next());
+        }
+        if let Some(time_ms) = query.until_time_ms {
+            to_height = to_height.min(self.find_height_before(time_ms, view).await?);
+        }
+        let has_limit = query.to_height.is_some()
+            || query.from_time_ms.or(query.until_time_ms).is_some()
+            || query.balances == Some(true);
+        Ok((from_height, has_limit.then_some(to_height)))
+    }
+
+    /// Returns the greatest height through `view` whose timestamp is below `time_ms`, or 0.
+    async fn find_height_before(
+        self: &Arc<Self>,
+        time_ms: u64,
+        view: &BlockView,
+    ) -> Result<Height, Problem> {
+        let (mut high, mut high_ms) = (view.height(), view.finalized.block.header.timestamp_ms);
+        if high_ms < time_ms {
+            return Ok(high);
+        }
+        let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
+        // A missing block is probably pruned, so the search continues above it. It is no result.
+        let (mut low, mut low_problem) = (Height(0), None);
+        loop {
+            // Timestamps are at least one block interval apart.
+            let min_height = high.saturating_sub((high_ms - time_ms) / interval_ms + 1);
+            if min_height >= low {
+                (low, low_problem) = (min_height, None);
+            }
+            if low.next() == high {
+                return low_problem.map_or(Ok(low), Err);
+            }
+            let middle = Height(low.0.midpoint(high.0));
+            match self.load_block(middle).await.map(|found| found.block.header.timestamp_ms) {
+                Ok(middle_ms) if middle_ms >= time_ms => (high, high_ms) = (middle, middle_ms),
+                result => (low, low_problem) = (middle, result.err()),
+            }
+        }
+    }
+}
+
+fn check_order<T: Ord + std::fmt::Display>(
+    (start_name, start): (&str, Option<T>),
+    (end_name, end): (&str, Option<T>),
+) -> Result<(), Problem> {
+    match start.zip(end) {
+        Some((start, end)) if start > end => {
+            let detail = format!("{start_name} {start} is above {end_name} {end}");
+            Err(Problem::new(ErrorCode::MalformedRequest, detail))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,72 @@
+//! Statements of a range of heights or times, with opening and closing balances.
+
+use basalt_api::ErrorCode;
+use basalt_runtime::testing::OPENING_BALANCE;
+
+use crate::history::{get_statement, list_entries};
+use crate::retention::{finalize_debits, prune_replicas};
+use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+
+/// Heights 2 to 8 each debit their number. Their times are 2, 3, 4, 65, 66, 67 and 68 seconds.
+fn start_cluster_with_halt() -> Cluster {
+    let mut cluster = start_cluster();
+    finalize_debits(&mut cluster, 2..=4);
+    cluster.ledger.context.parent_timestamp_ms += 60_000;
+    finalize_debits(&mut cluster, 5..=8);
+    cluster
+}
+
+async fn assert_period(cluster: &Cluster, period: &str, [first, last]: [u64; 2]) {
+    let get_balance = |height| OPENING_BALANCE.0 - (2..=height).sum::<u64>();
+    for (node, order) in
+        [(0, "ascending"), (0, "descending"), (OBSERVER, "ascending"), (OBSERVER, "descending")]
+    {
+        let query = format!("{period}&order={order}&limit=2&balances=true");
+        let page = get_statement(cluster, node, &query).await.unwrap();
+        assert_eq!([page.from_height.0, page.to_height.0], [first, last], "{query}");
+        let balances = [page.opening_balances, page.closing_balances];
+        let balances = balances.map(|balances| balances.unwrap()["USD"].0);
+        assert_eq!(balances, [first - 1, last].map(get_balance), "{query}");
+        let mut entries = list_entries(cluster, node, &query).await;
+        if order == "descending" {
+            entries.reverse();
+        }
+        assert!(entries.iter().map(|entry| entry.height.0).eq(first.max(2)..=last), "{query}");
+    }
+}
+
+#[tokio::test]
+async fn lists_a_period_between_its_opening_and_closing_balances() {
+    let cluster = start_cluster_with_halt();
+    for (period, expected) in [
+        ("from_time_ms=0", [1, 8]),
+        ("from_height=3&to_height=6", [3, 6]),
+        ("to_height=99", [1, 8]),
+        ("from_time_ms=3000&until_time_ms=66000", [3, 5]),
+        ("from_time_ms=3001&until_time_ms=66001", [4, 6]),
+        ("from_time_ms=9000&until_time_ms=60000", [5, 4]),
+        ("until_time_ms=1000", [1, 0]),
+        ("from_time_ms=68001&until_time_ms=18446744073709551615", [9, 8]),
+    ] {
+        assert_period(&cluster, period, expected).await;
+    }
+    for period in ["from_height=3&to_height=2", "from_time_ms=2&until_time_ms=1"] {
+        let result = get_statement(&cluster, 0, period).await;
+        assert_eq!(get_error_code(result), ErrorCode::MalformedRequest);
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_period_that_starts_in_pruned_history() {
+    let mut cluster = start_cluster_with_halt();
+    finalize_debits(&mut cluster, 9..=44);
+    prune_replicas(&cluster, 6);
+    for node in &cluster.nodes {
+        node.store.blocks().prune(|height| height.0 > 6).unwrap();
+    }
+    assert_period(&cluster, "from_time_ms=67000&until_time_ms=70000", [7, 9]).await;
+    for period in ["from_time_ms=66000", "from_height=6&balances=true&order=descending"] {
+        let result = get_statement(&cluster, 0, period).await;
+        assert_eq!(get_error_code(result), ErrorCode::NotRetained, "{period}");
+    }
+}
