@@ -13,6 +13,7 @@ mod error;
 mod file_system;
 mod format;
 mod memory_file_system;
+mod page_files;
 mod record_file;
 mod record_log;
 mod run_map;

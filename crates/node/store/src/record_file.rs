@@ -16,6 +16,9 @@ use crate::volume::{Volume, VolumeFile};
 /// [`crate::StoreError::RecordTooLarge`].
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
 
+/// A snapshot is synced in steps of this size, because one large fsync would delay the fsyncs of
+/// votes and endorsements on the same disk.
+const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 const RECORD_HEADER_BYTES: usize = 9;
 const MAX_PREFIX_BYTES: usize = RECORD_HEADER_BYTES + u8::MAX as usize + CHECKSUM_BYTES;
 
@@ -178,6 +181,15 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         file.write_bytes(offset, &record)?;
         let extent = Extent { offset, byte_count: record.len() as u32 };
         self.records.push((key, extent));
+        Ok(extent)
+    }
+
+    /// Like [`Self::append_record`], and syncs after every [`MAX_UNSYNCED_BYTES`].
+    pub fn append_bulk_record(&mut self, key: K, value: &[u8]) -> Result<Extent> {
+        let extent = self.append_record(key, value)?;
+        if self.count_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
+            self.sync()?;
+        }
         Ok(extent)
     }
 

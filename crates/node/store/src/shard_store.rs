@@ -4,7 +4,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use basalt_runtime::{
-    ShardState, SnapshotPart, SubtreeReplay, count_snapshot_parts, verify_snapshot_part,
+    ShardState, SnapshotPart, SubtreeReplay, count_account_parts, count_snapshot_parts,
+    verify_snapshot_part,
 };
 use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId, ShardSummary};
 use parking_lot::Mutex;
@@ -156,11 +157,15 @@ impl ShardStore {
 
     /// Loads the snapshot with `summary`, unless a part is missing or does not match `summary`.
     pub fn load_snapshot(&self, summary: ShardSummary) -> Result<Option<ShardState>> {
+        let Some(payments) = self.snapshots.load_payments(summary.last_chunk.height)? else {
+            return Ok(None);
+        };
         let mut read_result = Ok(());
-        let parts = (0..count_snapshot_parts(&summary)).map_while(|index| {
+        let parts = (0..count_account_parts(summary.account_count)).map_while(|index| {
             self.load_part(&summary, index).map_err(|error| read_result = Err(error)).ok()?
         });
-        let state = ShardState::from_parts(self.shard, summary, parts).ok();
+        let state =
+            ShardState::from_account_parts(self.shard, summary, parts.collect(), payments).ok();
         read_result.map(|()| state)
     }
 

@@ -3,17 +3,25 @@
 //! A snapshot is one record file with the shard summary and every part. It gets its final name only
 //! when it is complete and synced. This module checks only checksums: callers verify parts against
 //! the summary.
+//!
+//! A snapshot of the node's own state lists the pages of its payment set instead of that set's
+//! parts, which are derived on request. Consecutive snapshots share most of their pages.
 
-use std::collections::BTreeMap;
-use std::{num::NonZeroUsize, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
+use std::sync::{Arc, OnceLock};
 
-use basalt_runtime::{FrozenState, count_snapshot_parts};
+use basalt_runtime::{
+    FrozenState, PaymentPart, PaymentSet, count_account_parts, count_snapshot_parts,
+};
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
 use crate::format::Magic;
+use crate::page_files::PageFiles;
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::volume::Volume;
 use crate::{Result, StoreError};
@@ -22,9 +30,6 @@ const MAGIC: Magic = b"BSLTSNAP";
 const COMPLETE_EXTENSION: &str = ".snapshot";
 const DOWNLOAD_EXTENSION: &str = ".download";
 const TEMPORARY_EXTENSION: &str = ".temporary";
-/// A snapshot is synced in steps of this size, because one large fsync would delay the fsyncs of
-/// votes and endorsements on the same disk.
-const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 /// An archive has thousands of snapshots. A backup has fewer than this, so its reader opens all at
 /// once, and they stay readable after an export has deleted them.
 const MAX_OPEN_SNAPSHOTS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -34,6 +39,10 @@ enum RecordKey {
     /// The first record. Its value is empty.
     Summary(ShardSummary),
     Part(u32),
+    /// The numbers of the page files that the descriptors refer to.
+    PageFiles,
+    /// The result of [`PaymentSet::write_pages`].
+    PageDescriptors,
 }
 
 type SnapshotWriter = RecordWriter<RecordKey>;
@@ -41,6 +50,8 @@ type SnapshotWriter = RecordWriter<RecordKey>;
 struct SnapshotIndex {
     summary: ShardSummary,
     parts: BTreeMap<u32, Extent>,
+    page_files: Option<Extent>,
+    page_descriptors: Option<Extent>,
 }
 
 impl SnapshotIndex {
@@ -48,16 +59,54 @@ impl SnapshotIndex {
         let (&(RecordKey::Summary(summary), _), records) = records.split_first()? else {
             return None;
         };
-        let parts = records.iter().filter_map(|&(key, extent)| match key {
-            RecordKey::Part(index) => Some((index, extent)),
-            RecordKey::Summary(_) => None,
-        });
-        Some(Self { summary, parts: parts.collect() })
+        let mut index =
+            Self { summary, parts: BTreeMap::new(), page_files: None, page_descriptors: None };
+        for &(key, extent) in records {
+            match key {
+                RecordKey::Part(part_index) => _ = index.parts.insert(part_index, extent),
+                RecordKey::PageFiles => index.page_files = Some(extent),
+                RecordKey::PageDescriptors => index.page_descriptors = Some(extent),
+                RecordKey::Summary(_) => {}
+            }
+        }
+        Some(index)
     }
 
     fn iter_missing_parts(&self) -> impl Iterator<Item = u32> {
-        let indexes = 0..count_snapshot_parts(&self.summary);
-        indexes.filter(|index| !self.parts.contains_key(index))
+        let part_count = match self.page_descriptors {
+            Some(_) => count_account_parts(self.summary.account_count),
+            None => count_snapshot_parts(&self.summary),
+        };
+        (0..part_count).filter(|index| !self.parts.contains_key(index))
+    }
+}
+
+struct OpenSnapshot {
+    file: RecordFile,
+    index: SnapshotIndex,
+    /// Opened by the first request for a derived part.
+    payments: OnceLock<PaymentSet>,
+}
+
+impl OpenSnapshot {
+    fn new(file: RecordFile, index: SnapshotIndex) -> Arc<Self> {
+        Arc::new(Self { file, index, payments: OnceLock::new() })
+    }
+
+    /// Returns `None` if `file` lacks a record.
+    fn from_file(file: RecordFile) -> Result<Option<Arc<Self>>> {
+        let index = SnapshotIndex::from_records(&file.scan_keys(MAGIC)?);
+        let index = index.filter(|index| index.iter_missing_parts().next().is_none());
+        Ok(index.map(|index| Self::new(file, index)))
+    }
+
+    /// Returns the value at `extent`, the default without an extent, or `None` if it is corrupt.
+    fn read_value<T: BorshDeserialize + Default>(
+        &self,
+        extent: Option<Extent>,
+    ) -> Result<Option<T>> {
+        let Some(extent) = extent else { return Ok(Some(T::default())) };
+        Ok(self.file.read_value(extent)?.and_then(|bytes| decode(&bytes).ok()))
     }
 }
 
@@ -69,11 +118,7 @@ struct PartialSnapshot {
 
 impl PartialSnapshot {
     fn append_part(&mut self, index: u32, bytes: &[u8]) -> Result<()> {
-        self.writer.append_record(RecordKey::Part(index), bytes)?;
-        if self.writer.count_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
-            self.writer.sync()?;
-        }
-        Ok(())
+        self.writer.append_bulk_record(RecordKey::Part(index), bytes).map(drop)
     }
 
     fn build_index(&self) -> SnapshotIndex {
@@ -85,10 +130,11 @@ impl PartialSnapshot {
 pub struct SnapshotStore {
     volume: Arc<Volume>,
     directory: String,
-    /// Never held during I/O.
-    complete: RwLock<BTreeMap<Height, ShardSummary>>,
+    pages: PageFiles,
+    /// The summary and the page files of each complete snapshot. Never held during I/O.
+    complete: RwLock<BTreeMap<Height, (ShardSummary, BTreeSet<u32>)>>,
     /// The recently used complete snapshots. Never held during I/O.
-    open: Mutex<LruCache<Height, Arc<(RecordFile, SnapshotIndex)>>>,
+    open: Mutex<LruCache<Height, Arc<OpenSnapshot>>>,
     download: Mutex<Option<PartialSnapshot>>,
     /// Serializes the changes to complete snapshots.
     write_lock: Mutex<()>,
@@ -105,12 +151,12 @@ impl SnapshotStore {
             } else if path.ends_with(COMPLETE_EXTENSION)
                 && let Some(file) = RecordFile::open(volume, &path)?
             {
-                let index = SnapshotIndex::from_records(&file.scan_keys(MAGIC)?);
-                if let Some(index) =
-                    index.filter(|index| index.iter_missing_parts().next().is_none())
+                if let Some(snapshot) = OpenSnapshot::from_file(file)?
+                    && let Some(page_files) = snapshot.read_value(snapshot.index.page_files)?
                 {
-                    complete.insert(index.summary.last_chunk.height, index.summary);
-                    open.put(index.summary.last_chunk.height, Arc::new((file, index)));
+                    let summary = snapshot.index.summary;
+                    complete.insert(summary.last_chunk.height, (summary, page_files));
+                    open.put(summary.last_chunk.height, snapshot);
                 } else {
                     volume.report_corruption(&path, "the snapshot is deleted");
                     volume.remove_file(&path)?;
@@ -120,14 +166,23 @@ impl SnapshotStore {
         if !names.is_empty() {
             volume.sync_directory(directory)?;
         }
-        Ok(Self {
+        let store = Self {
             volume: volume.clone(),
             directory: directory.into(),
+            pages: PageFiles::open(volume, directory, &names)?,
             complete: complete.into(),
             open: open.into(),
             download: Mutex::default(),
             write_lock: Mutex::default(),
-        })
+        };
+        store.remove_unused_pages().map(|()| store)
+    }
+
+    /// The caller must exclude other changes to complete snapshots.
+    fn remove_unused_pages(&self) -> Result<()> {
+        let referenced =
+            self.complete.read().values().flat_map(|(_, files)| files).copied().collect();
+        self.pages.remove_unused_files(&referenced)
     }
 
     fn build_path(&self, height: Height, extension: &str) -> String {
@@ -142,30 +197,40 @@ impl SnapshotStore {
     }
 
     /// Makes `snapshot` durable and lists it. The caller must hold `write_lock`.
-    fn publish_snapshot(&self, snapshot: PartialSnapshot) -> Result<()> {
+    fn publish_snapshot(&self, snapshot: PartialSnapshot, page_files: BTreeSet<u32>) -> Result<()> {
         let (index, height) = (snapshot.build_index(), snapshot.summary.last_chunk.height);
         let mut reader = snapshot.writer.reader;
         reader.file.rename_synced(&self.build_path(height, COMPLETE_EXTENSION))?;
         let summary = index.summary;
         // A replaced file is closed after the lock is released, because that frees its blocks.
-        let _replaced = self.open.lock().push(height, Arc::new((reader, index)));
-        self.complete.write().insert(height, summary);
+        let _replaced = self.open.lock().push(height, OpenSnapshot::new(reader, index));
+        self.complete.write().insert(height, (summary, page_files));
         Ok(())
     }
 
     /// Returns the summaries of all complete snapshots, in ascending order of height.
     pub fn list_complete(&self) -> Vec<ShardSummary> {
-        self.complete.read().values().copied().collect()
+        self.complete.read().values().map(|&(summary, _)| summary).collect()
     }
 
-    /// Durably stores `state`, replacing a snapshot at the same height.
+    /// Durably stores `state`, replacing a snapshot at the same height. That also moves the
+    /// packed records of its payment set out of memory.
     pub fn write(&self, state: &FrozenState) -> Result<()> {
         let _guard = self.write_lock.lock();
         let mut snapshot = self.create_partial(state.summary(), TEMPORARY_EXTENSION)?;
-        for index in 0..count_snapshot_parts(&snapshot.summary) {
+        for index in 0..count_account_parts(snapshot.summary.account_count) {
             snapshot.append_part(index, &state.encode_part(index)?)?;
         }
-        self.publish_snapshot(snapshot)
+        let mut page_writer = self.pages.create_writer();
+        let descriptors = state.payments().write_pages(&mut page_writer);
+        // Later snapshots refer to the written pages even if this one fails.
+        let (page_files, descriptors) = (page_writer.sync_pages(), descriptors?);
+        let page_files = page_files?;
+        if !descriptors.is_empty() {
+            snapshot.writer.append_record(RecordKey::PageFiles, &encode(&page_files))?;
+            snapshot.writer.append_record(RecordKey::PageDescriptors, &encode(&descriptors))?;
+        }
+        self.publish_snapshot(snapshot, page_files)
     }
 
     /// Starts or resumes the download of the snapshot with `summary`, and discards any other
@@ -214,16 +279,64 @@ impl SnapshotStore {
             return Err(StoreError::IncompleteDownload { path, missing_part_count });
         }
         let _guard = self.write_lock.lock();
-        self.publish_snapshot(snapshot)
+        self.publish_snapshot(snapshot, BTreeSet::new())
     }
 
     /// Returns a part of the complete snapshot at `height`, unless it is missing or corrupt.
     pub fn read_part(&self, height: Height, index: u32) -> Result<Option<Vec<u8>>> {
         let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
-        snapshot.1.parts.get(&index).map_or(Ok(None), |&extent| snapshot.0.read_value(extent))
+        let SnapshotIndex { summary, parts, .. } = &snapshot.index;
+        if let Some(&extent) = parts.get(&index) {
+            return snapshot.file.read_value(extent);
+        }
+        if index >= count_snapshot_parts(summary) {
+            return Ok(None);
+        }
+        if snapshot.payments.get().is_none()
+            && let Some(payments) = self.open_pages(&snapshot, false)?
+        {
+            snapshot.payments.get_or_init(|| payments);
+        }
+        let payment_index = index - count_account_parts(summary.account_count);
+        Ok(snapshot.payments.get().and_then(|payments| payments.encode_part(payment_index).ok()))
     }
 
-    fn open_snapshot(&self, height: Height) -> Result<Option<Arc<(RecordFile, SnapshotIndex)>>> {
+    fn open_pages(
+        &self,
+        snapshot: &OpenSnapshot,
+        checks_pages: bool,
+    ) -> Result<Option<PaymentSet>> {
+        let Some(descriptors) = snapshot.read_value(snapshot.index.page_descriptors)? else {
+            return Ok(None);
+        };
+        self.pages.open_set(snapshot.index.summary.payments, descriptors, checks_pages)
+    }
+
+    /// Returns the payment set of the snapshot at `height`, unless some of it is missing or corrupt.
+    /// The parts of a downloaded snapshot become pages one at a time, which bounds the memory.
+    pub(crate) fn load_payments(&self, height: Height) -> Result<Option<PaymentSet>> {
+        let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
+        let SnapshotIndex { summary, parts, page_descriptors: None, .. } = &snapshot.index else {
+            return self.open_pages(&snapshot, true);
+        };
+        let (mut writer, mut loaded) = (self.pages.create_writer(), Vec::new());
+        let indexes = count_account_parts(summary.account_count)..count_snapshot_parts(summary);
+        for (payment_index, index) in (0..).zip(indexes) {
+            let bytes = snapshot.file.read_value(parts[&index])?.unwrap_or_default();
+            let Ok(part) = PaymentPart::verify_bytes(&summary.payments, payment_index, &bytes)
+            else {
+                return Ok(None);
+            };
+            if !self.volume.is_read_only() {
+                part.write_pages(&mut writer)?;
+            }
+            loaded.push(part);
+        }
+        writer.sync_pages()?;
+        Ok(PaymentSet::from_parts(summary.payments, loaded.iter()))
+    }
+
+    fn open_snapshot(&self, height: Height) -> Result<Option<Arc<OpenSnapshot>>> {
         if !self.complete.read().contains_key(&height) {
             return Ok(None);
         }
@@ -231,10 +344,9 @@ impl SnapshotStore {
         if snapshot.is_none()
             && let Some(file) =
                 RecordFile::open(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?
-            && let Some(index) = SnapshotIndex::from_records(&file.scan_keys(MAGIC)?)
+            && let Some(opened) = OpenSnapshot::from_file(file)?
         {
-            let _evicted =
-                self.open.lock().push(height, snapshot.insert(Arc::new((file, index))).clone());
+            let _evicted = self.open.lock().push(height, snapshot.insert(opened).clone());
         }
         Ok(snapshot)
     }
@@ -243,8 +355,10 @@ impl SnapshotStore {
     pub fn remove(&self, height: Height) -> Result<()> {
         let _guard = self.write_lock.lock();
         self.complete.write().remove(&height);
-        let _removed = self.open.lock().pop(&height);
+        let removed = self.open.lock().pop(&height);
         self.volume.remove_file(&self.build_path(height, COMPLETE_EXTENSION))?;
-        self.volume.sync_directory(&self.directory)
+        self.volume.sync_directory(&self.directory)?;
+        drop(removed);
+        self.remove_unused_pages()
     }
 }

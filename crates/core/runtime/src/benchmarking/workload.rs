@@ -1,4 +1,4 @@
-//! One shard of the reference network, with uniform outgoing transfers and incoming credits.
+//! One shard of the reference network, with outgoing transfers and incoming credits.
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use basalt_types::{
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
 
 use crate::testing::{TestConfig, TestLedger};
 use crate::{
@@ -24,7 +25,10 @@ const SHARD: ShardId = ShardId(0);
 
 /// Generates chunks of shard 0. The other shards have headers but no state.
 pub struct Workload {
-    fixture: TestLedger,
+    /// The ledger that samples start from.
+    pub fixture: TestLedger,
+    /// Whether senders follow Zipf 0.8 and recipients Zipf 1.0, instead of a uniform distribution.
+    pub is_skewed: bool,
     random: ChaCha8Rng,
 }
 
@@ -87,7 +91,7 @@ impl Default for Workload {
         state.commit(state.execute_certified(&spec, &chunk).unwrap());
         let ledger = fixture.ledger().apply_headers(&spec, &[&chunk.header]);
         fixture.context.ledger = Arc::new(ledger.unwrap());
-        Self { fixture, random: ChaCha8Rng::seed_from_u64(1) }
+        Self { fixture, is_skewed: false, random: ChaCha8Rng::seed_from_u64(1) }
     }
 }
 
@@ -97,17 +101,21 @@ impl Workload {
         &self.fixture.states[0]
     }
 
+    fn draw_leaf_index(&mut self, zipf_exponent: f64) -> u32 {
+        if !self.is_skewed {
+            return self.random.random_range(0..ACCOUNT_COUNT);
+        }
+        let rank = self.random.sample(Zipf::new(ACCOUNT_COUNT.into(), zipf_exponent).unwrap());
+        ChaCha8Rng::seed_from_u64(rank as u64).random_range(0..ACCOUNT_COUNT)
+    }
+
     fn generate_transfer(
         &mut self,
         source: ShardId,
         destination: ShardId,
     ) -> Arc<VerifiedTransaction> {
-        let [from, to] = [source, destination].map(|shard| {
-            AccountId::from_leaf_index(
-                shard,
-                self.random.random_range(0..ACCOUNT_COUNT),
-                SHARD_COUNT,
-            )
+        let [from, to] = [(source, 0.8), (destination, 1.0)].map(|(shard, exponent)| {
+            AccountId::from_leaf_index(shard, self.draw_leaf_index(exponent), SHARD_COUNT)
         });
         let amount = Amount(self.random.random_range(1..100_000));
         let reference = "order-123456".parse().unwrap();

@@ -160,7 +160,7 @@ pub struct SubtreeDescriptor<Location> {
     added: Arc<[u8]>,
 }
 
-fn write_subtree<W: PageWriter>(
+pub(super) fn write_subtree<W: PageWriter>(
     node: &Node,
     writer: &mut W,
     descriptors: &mut Vec<SubtreeDescriptor<W::Location>>,

@@ -9,7 +9,7 @@ use basalt_types::PaymentSetSummary;
 use basalt_types::encoding::{build_invalid_data, decode, read_value};
 
 use super::node::{Content, Prefix, Tree, build_leaves, join_subtrees};
-use super::packing::pack_all_subtrees;
+use super::packing::{PageWriter, pack_all_subtrees, write_subtree};
 use super::proof::{NodeHeader, read_node, read_omitted_node, validate_root};
 use super::{PaymentSet, PaymentSetError, PaymentView};
 use crate::append_encoded;
@@ -18,7 +18,7 @@ pub(crate) const PART_RECORDS: u64 = 4096;
 
 /// The verified records of one part, as packed subtrees.
 #[derive(Clone, Default)]
-pub(crate) struct PaymentPart(Vec<Tree>);
+pub struct PaymentPart(Vec<Tree>);
 
 fn get_part_ranks(summary: &PaymentSetSummary, index: u32) -> Range<u64> {
     let start = u64::from(index) * PART_RECORDS;
@@ -71,6 +71,11 @@ impl PaymentPart {
         part.0.iter().map(pack_all_subtrees).collect::<Result<_, _>>().map(Self)
     }
 
+    /// Moves the part's records from memory to `writer`.
+    pub fn write_pages<W: PageWriter>(&self, writer: &mut W) -> Result<(), W::Error> {
+        self.0.iter().try_for_each(|subtree| write_subtree(subtree, writer, &mut Vec::new()))
+    }
+
     fn read_ranks(
         &mut self,
         reader: &mut &[u8],
@@ -109,7 +114,7 @@ impl PaymentSet {
     }
 
     /// Rebuilds the set with `summary`, unless `parts` are not all of its parts in order.
-    pub(crate) fn from_parts<'a>(
+    pub fn from_parts<'a>(
         summary: PaymentSetSummary,
         parts: impl Iterator<Item = &'a PaymentPart>,
     ) -> Option<Self> {

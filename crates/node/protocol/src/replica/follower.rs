@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_runtime::{FrozenState, ShardState};
+use basalt_runtime::{ExecutionError, FrozenState, ShardState};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{
     ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, ShardId, ValidatorId,
@@ -35,6 +35,8 @@ enum FollowerState {
     Idle,
     /// A job is applying chunks.
     Applying,
+    /// A chunk needs a corrupt page of the payment set, so a snapshot must replace the state.
+    Corrupt,
     /// A finalized chunk did not execute. No further chunk is applied.
     Halted,
 }
@@ -60,7 +62,7 @@ pub(crate) struct AppliedChunks {
     pub chunks: Vec<(Arc<Chunk>, Arc<[Hash]>)>,
     pub snapshot: Option<FrozenState>,
     /// The height and error of a chunk that did not execute.
-    pub failure: Option<(Height, String)>,
+    pub failure: Option<(Height, ExecutionError)>,
 }
 
 pub(super) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
@@ -108,7 +110,8 @@ impl Follower {
         let target_height = self.headers.get_head_summary(chain).last_chunk.height;
         self.get_applied_height().is_none_or(|height| {
             let block_count = target_height.count_blocks_since(height);
-            block_count > chain.config.get_max_replay_blocks()
+            self.state == FollowerState::Corrupt
+                || block_count > chain.config.get_max_replay_blocks()
                 || (block_count > 0 && self.is_replay_failing())
         })
     }
@@ -190,6 +193,9 @@ impl Follower {
 
     pub(super) fn finish_install(&mut self, outbox: &mut Outbox, position: Position) {
         self.position = Some(position);
+        if self.state == FollowerState::Corrupt {
+            self.state = FollowerState::Idle;
+        }
         (self.retry, self.headers.retry) = Default::default();
         outbox.report_event(Event::SnapshotInstalled {
             shard: self.shard,
@@ -210,7 +216,7 @@ impl Follower {
             let stored = get_shard_store(store, shard);
             let applied =
                 apply_chunks(&spec, stored, &view, chunks, view_height, snapshot_interval)?;
-            Ok(ReplicaJobResult::ChunksApplied { view_height, applied })
+            Ok(ReplicaJobResult::ChunksApplied { view_height, applied: applied.into() })
         };
         spawn_replica_job(&mut context.outbox, shard, Lane::ShardDisk, "apply_chunks", work);
     }
@@ -230,8 +236,13 @@ impl Follower {
                 view_height: chunk.header.height,
             };
         }
-        if let Some((height, reason)) = applied.failure.clone() {
+        if let Some((_, ExecutionError::PaymentSet(_))) = applied.failure {
+            self.state = FollowerState::Corrupt;
+            return;
+        }
+        if let Some((height, ref error)) = applied.failure {
             self.state = FollowerState::Halted;
+            let reason = error.to_string();
             return outbox.report_event(Event::InvalidChunkFinalized { shard, height, reason });
         }
         position.view_height = position.view_height.max(view_height);
@@ -278,10 +289,7 @@ fn apply_chunks(
             match view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk) {
                 Ok(update) => update,
                 Err(error) => {
-                    return Ok(AppliedChunks {
-                        failure: Some((height, error.to_string())),
-                        ..applied
-                    });
+                    return Ok(AppliedChunks { failure: Some((height, error)), ..applied });
                 }
             };
         stored.chunks().put(height, &chunk)?;

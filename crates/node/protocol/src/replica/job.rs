@@ -16,7 +16,7 @@ pub(crate) enum ReplicaJobResult {
     TransactionsVerified(Verification),
     ChunksApplied {
         view_height: Height,
-        applied: AppliedChunks,
+        applied: Box<AppliedChunks>,
     },
     ChunksSynced {
         view_height: Height,
@@ -60,7 +60,7 @@ impl Replica {
                 self.ingress.finish_verification(context, output)
             }
             ReplicaJobResult::ChunksApplied { view_height, applied } => {
-                self.finish_applying(&mut context.outbox, view_height, applied)
+                self.finish_applying(&mut context.outbox, view_height, *applied)
             }
             ReplicaJobResult::ChunksSynced { view_height } => {
                 self.follower.durable_height = Some(view_height)

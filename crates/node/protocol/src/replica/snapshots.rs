@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use basalt_runtime::{FrozenState, verify_snapshot_part};
-use basalt_store::Store;
+use basalt_store::{Store, StoreError};
 use basalt_types::{Height, ShardId, ShardSummary, ValidatorId};
 
 use super::follower::{Follower, get_shard_store};
@@ -79,7 +79,11 @@ impl Snapshots {
         self.written_height = frozen.summary().last_chunk.height;
         let shard = self.shard;
         spawn_replica_job(outbox, shard, Lane::Maintenance, "write_snapshot", move |store| {
-            get_shard_store(store, shard).snapshots().write(&frozen)?;
+            match get_shard_store(store, shard).snapshots().write(&frozen) {
+                // The store has logged the corrupt page. The state is replaced once a chunk needs it.
+                Err(StoreError::PaymentSet(_)) => {}
+                result => result?,
+            }
             Ok(ReplicaJobResult::SnapshotWritten)
         });
     }

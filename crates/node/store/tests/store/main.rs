@@ -2,6 +2,7 @@
 
 mod disk;
 mod format;
+mod payment_pages;
 mod record_log;
 mod snapshots;
 mod support;
