@@ -2,13 +2,15 @@
 
 use std::sync::{Arc, LazyLock};
 
-use basalt_runtime::testing::{TestLedger, derive_account_key};
+use basalt_runtime::testing::{TestLedger, build_transfer, derive_account_key};
 use basalt_runtime::{
     BuiltChunk, ExecutionError, ShardState, VerifiedBatch, VerifiedTransaction, WitnessError,
     build_chunk, validate_witness, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
-use basalt_types::{AccountId, Amount, Chunk, CurrencyId, Operation, ReceiptDelivery, ShardId};
+use basalt_types::{
+    AccountId, Amount, Chunk, CurrencyId, Operation, PaymentId, ReceiptDelivery, ShardId,
+};
 
 use crate::round_trip::decode_canonical;
 use crate::target::Seeds;
@@ -19,6 +21,13 @@ pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| {
     ledger.advance_without(&[ShardId(1)], &sign_transactions(&ledger));
     ledger
 });
+
+/// The account of shard 0 that uses payment ids.
+pub const PAYER: AccountId = AccountId(12);
+
+pub fn build_payment_id(number: u64) -> PaymentId {
+    PaymentId::new(number / 2, [number as u8; 10])
+}
 
 /// Returns transactions for the next height: each operation, and transfers that are declined.
 pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
@@ -31,7 +40,13 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
         amount: Amount(300),
         reference: "café 7".parse().unwrap(),
     };
+    let sign_payment = |index| {
+        ledger.sign_payment(PAYER, build_payment_id(nonce + index), build_transfer(AccountId(8), 1))
+    };
     vec![
+        sign_payment(0),
+        sign_payment(1),
+        sign_payment(2),
         ledger.sign_operation(AccountId(4), nonce, transfer),
         ledger.sign_operation(AccountId(0), nonce, Operation::OpenAccount { public_key }),
         ledger.sign_operation(AccountId(5), nonce, Operation::RotateKey { public_key }),
@@ -113,7 +128,8 @@ pub fn build_snapshot_seeds() -> Seeds {
 pub fn check_snapshot_part(input: &[u8]) -> Option<()> {
     let summary = LEDGER.states[0].summary();
     let part = verify_snapshot_part(&summary, 0, input).ok()?;
-    let state = ShardState::from_parts(ShardId(0), summary, [part]).unwrap();
+    let payments = LEDGER.states[0].payments().clone();
+    let state = ShardState::from_account_parts(ShardId(0), summary, vec![part], payments).unwrap();
     assert_eq!(state.freeze().encode_part(0).unwrap(), input);
     Some(())
 }

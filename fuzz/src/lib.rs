@@ -6,6 +6,7 @@ mod gateway;
 mod gateway_fixture;
 mod ledger;
 mod messages;
+mod payments;
 mod proofs;
 mod round_trip;
 mod signatures;
@@ -33,6 +34,8 @@ pub const TARGETS: &[Target] = &[
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
     Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
     Target::new("snapshot-part", ledger::build_snapshot_seeds, ledger::check_snapshot_part),
+    Target::new("payment-proof", payments::build_proof_seeds, payments::check_proof),
+    Target::new("payment-part", payments::build_part_seeds, payments::check_part),
     Target::new("block", chain::build_block_seeds, chain::check_block),
     Target::new("checkpoint", chain::build_checkpoint_seeds, chain::check_checkpoint),
     Target::new("log-segment", store::build_segment_seeds, store::check_segment_file),

@@ -23,7 +23,7 @@ const SEGMENT_SUFFIXES: &[&str] = &[".log", ".index", "chain-id"];
 const VOTE_SUFFIXES: &[&str] = &["votes"];
 const SNAPSHOT_SUFFIXES: &[&str] = &[".snapshot", ".download"];
 
-/// Has a sealed and an active segment of each log, a snapshot and an unfinished download.
+/// Has a sealed and an active segment of each log, two snapshots and an unfinished download.
 static FILE_SYSTEM: LazyLock<MemoryFileSystem> = LazyLock::new(|| {
     let file_system = MemoryFileSystem::new();
     fill_store(&open_store(&file_system).unwrap()).unwrap();
@@ -58,7 +58,7 @@ fn fill_store(store: &Store) -> basalt_store::Result<()> {
         shard_store.chunks().put(height, &built.chunk)?;
         shard_store.credit_details().put(height, &CreditDetails { batches })?;
     }
-    Ok(())
+    shard_store.snapshots().write(&ledger.states[0].freeze())
 }
 
 fn count_readable_records<K, V>(log: &RecordLog<K, V>) -> usize
@@ -74,6 +74,8 @@ fn count_readable_items(store: &Store) -> usize {
     let missing_parts = shard_store.snapshots().begin(&LEDGER.states[0].summary()).unwrap();
     usize::from(missing_parts.is_empty())
         + usize::from(shard_store.load_state(LEDGER.spec(), Height(3)).unwrap().is_some())
+        + usize::from(shard_store.snapshots().read_part(Height(3), 1).unwrap().is_some())
+        + usize::from(shard_store.load_state(LEDGER.spec(), Height(2)).unwrap().is_some())
         + usize::from(store.votes().load().unwrap().is_some())
         + count_readable_records(store.blocks())
         + count_readable_records(store.checkpoints())

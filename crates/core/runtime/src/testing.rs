@@ -61,6 +61,14 @@ pub fn build_block_body(chunks: &[BuiltChunk]) -> BlockBody {
     BlockBody { chunks: chunks.collect(), ..BlockBody::default() }
 }
 
+impl ShardState {
+    /// Returns a state with `accounts`, and with the latest chunk and the payment set of this one.
+    pub fn replace_accounts(&self, accounts: Vec<Account>) -> Self {
+        let (last_chunk, payments) = (self.last_chunk, self.payments.clone());
+        Self { last_chunk, payments, ..Self::from_accounts(self.shard, accounts) }
+    }
+}
+
 /// The dimensions of a [`TestLedger`].
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]

@@ -92,6 +92,11 @@ impl Scenario {
             fault.nodes.truncate(1);
             scenario.faults.push(Fault { kind: FaultKind::Duplicate, ..fault });
         }
+        if rng.random_bool(0.4) {
+            // Faults then outlast the window, and the payment sets are pruned within the run.
+            scenario.parameters.payment_id_window_ms = Some(choose_value(rng, &[3000, 20_000]));
+            scenario.parameters.max_expiry_blocks = choose_value(rng, &[4, 4, 8, 128]);
+        }
         scenario
     }
 

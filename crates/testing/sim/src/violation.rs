@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use basalt_protocol::HaltCause;
 use basalt_types::{
-    AccountId, BatchId, CurrencyId, Hash, Height, Nonce, Outcome, PeerId, Round, ShardId,
+    AccountId, BatchId, CurrencyId, Hash, Height, Nonce, Outcome, PaymentId, PeerId, Round, ShardId,
 };
 
 /// A broken guarantee.
@@ -48,6 +48,10 @@ pub enum Violation {
     InvalidTransaction { hash: Hash, height: Height },
     #[error("P4: account {account} used nonce {nonce} again at height {height}")]
     ReusedNonce { account: AccountId, nonce: Nonce, height: Height },
+    #[error("P4: account {account} used payment id {payment_id} again at height {height}")]
+    ReusedPaymentId { account: AccountId, payment_id: PaymentId, height: Height },
+    #[error("P4: the payment set of shard {shard} differs from the model at height {height}")]
+    WrongPaymentSet { shard: ShardId, height: Height },
     #[error("P4: {batch:?} at height {height} is not pending or differs from its debits")]
     UnmatchedCredit { batch: BatchId, height: Height },
     #[error("P4: {batch:?} is pending at height {height}, and its destination has not stalled")]

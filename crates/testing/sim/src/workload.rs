@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Nonce, Operation, Reference, ShardId,
-    SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, Operation, PaymentId, Reference,
+    ShardId, SignedTransaction, Transaction,
 };
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -66,6 +67,11 @@ impl Wallets {
             let transaction = self.generate_transaction(model, shard, workload.recipients);
             self.submitted.push(self.sign_transaction(model, transaction));
         }
+        if self.rng.random_bool(0.2)
+            && let Some(repeat) = self.draw_repeat(model, shard, workload.recipients)
+        {
+            self.submitted.push(self.sign_transaction(model, repeat));
+        }
         self.submitted[first_index..].to_vec()
     }
 
@@ -82,13 +88,53 @@ impl Wallets {
             5..8 => (sender, Operation::RotateKey { public_key }),
             _ => (sender, self.draw_transfer(model, shard, recipients)),
         };
+        let replay_key = match self.rng.random_bool(0.75) {
+            true => self.draw_payment_id(model).into(),
+            false => self.draw_nonce(from).into(),
+        };
+        Transaction { from, replay_key, expiry_height: self.draw_expiry(model), operation }
+    }
+
+    /// Reuses a recent or old replay key of `shard` with a new expiry, and sometimes with other terms.
+    fn draw_repeat(
+        &mut self,
+        model: &Model,
+        shard: ShardId,
+        recipients: Recipients,
+    ) -> Option<Transaction> {
+        let candidate_count = if self.rng.random() { 8 } else { 512 };
+        let candidates = &self.submitted[self.submitted.len().saturating_sub(candidate_count)..];
+        let candidates = candidates
+            .iter()
+            .filter(|signed| self.spec.get_shard(signed.transaction.from) == shard);
+        let mut repeat = candidates.choose(&mut self.rng)?.transaction.clone();
+        if self.rng.random_bool(0.3) {
+            repeat.operation = self.draw_transfer(model, shard, recipients);
+        }
+        Some(Transaction { expiry_height: self.draw_expiry(model), ..repeat })
+    }
+
+    /// Most ids are new. Others are scattered over the window, or near either of its ends.
+    fn draw_payment_id(&mut self, model: &Model) -> PaymentId {
+        let (now_ms, window_ms) =
+            (model.timestamp_ms, self.spec.parameters().get_payment_id_window_ms());
+        let created_ms = match self.rng.random_range(0..40) {
+            0 => now_ms.saturating_sub(self.rng.random_range(0..window_ms)),
+            1 => now_ms.saturating_sub(window_ms) + self.rng.random_range(0..3000),
+            2 => now_ms + MAX_PAYMENT_ID_LEAD_MS - self.rng.random_range(0..3000),
+            3..6 => now_ms,
+            _ => now_ms + self.rng.random_range(0..1000),
+        };
+        PaymentId::new(created_ms, self.rng.random())
+    }
+
+    fn draw_expiry(&mut self, model: &Model) -> Height {
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
         let expiry_blocks = match self.rng.random_bool(0.2) {
             true => self.rng.random_range(1..8),
             false => max_expiry_blocks,
         };
-        let expiry_height = model.height().saturating_add(expiry_blocks);
-        Transaction { from, replay_key: self.draw_nonce(from).into(), expiry_height, operation }
+        model.height().saturating_add(expiry_blocks)
     }
 
     /// Some transfers exceed every balance, and some name the next account to be opened.

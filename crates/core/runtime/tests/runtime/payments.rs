@@ -217,3 +217,24 @@ fn rejects_every_altered_proof_of_ids_with_one_creation_time() {
         assert!(verify_proof(&proof[..index / 8]).is_err());
     }
 }
+
+#[test]
+fn declined_transfers_take_no_grant() {
+    let parameters = Parameters { max_batch_credits: 1, ..Parameters::default() };
+    let mut ledger = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let excess = OPENING_BALANCE.0 + 1;
+    // The second transfer funds the third, which takes the only grant from the fourth.
+    let transfers = [(4, 5, excess), (8, 4, 1), (4, 9, excess), (8, 13, 1), (4, 13, 1)];
+    let candidates = Vec::from_iter((0..).zip(transfers).map(|(number, (from, to, amount))| {
+        ledger.sign_payment(
+            AccountId(from),
+            build_id(0, number),
+            build_transfer(AccountId(to), amount),
+        )
+    }));
+    let declined = Outcome::Declined(DeclineReason::InsufficientFunds);
+    assert_eq!(
+        ledger.advance(&candidates)[0].chunk.body.outcomes,
+        [declined, Outcome::Applied, Outcome::Applied, declined]
+    );
+}

@@ -1,6 +1,7 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
 mod fairness;
+mod payments;
 
 use std::sync::Arc;
 

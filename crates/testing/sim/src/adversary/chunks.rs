@@ -17,10 +17,11 @@ use super::forgery::Forger;
 use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 
-const PRODUCER_BEHAVIORS: [Behavior; 9] = [
+const PRODUCER_BEHAVIORS: [Behavior; 10] = [
     Behavior::Mint,
     Behavior::Overdraw,
     Behavior::ForgeSignature,
+    Behavior::RepeatPayment,
     Behavior::ReplayReceipt,
     Behavior::SkipReceipt,
     Behavior::RivalChunks,

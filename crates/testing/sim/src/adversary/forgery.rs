@@ -5,8 +5,9 @@
 use std::sync::Arc;
 
 use basalt_runtime::{
-    BatchError, BuiltChunk, ChunkContext, LedgerState, ShardState, VerifiedBatch,
-    VerifiedTransaction, build_chunk, derive_deliveries,
+    BatchError, BuiltChunk, ChunkContext, ExecutionError, LedgerState, ShardState, VerifiedBatch,
+    VerifiedTransaction, WitnessError, build_chunk, count_retention_chunks, derive_deliveries,
+    validate_witness,
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
@@ -30,7 +31,7 @@ pub(super) struct Forger<'a> {
 }
 
 impl Forger<'_> {
-    /// Returns `None` if the behavior needs a receipt and the inbox has none.
+    /// Returns `None` if the behavior needs a receipt or a payment, and there is none.
     pub fn forge_chunk(mut self, behavior: Behavior) -> Option<BuiltChunk> {
         let (spec, ledger) = (self.context.spec.clone(), self.context.ledger.clone());
         let previous = self.state.summary().last_chunk;
@@ -41,6 +42,7 @@ impl Forger<'_> {
             Behavior::ForgeSignature => {
                 self.set_transfer(&SecretKey::from_seed(&[0; 32]), Amount(1))
             }
+            Behavior::RepeatPayment => return self.repeat_payment(&batches),
             Behavior::ReplayReceipt => {
                 let earlier = self.chain.find_head(previous.height.saturating_sub(1))?.ledger();
                 batches = Some(self.list_batches(earlier)).filter(|batches| !batches.is_empty())?;
@@ -53,11 +55,54 @@ impl Forger<'_> {
             _ => drop(self.transactions.pop()?),
         }
         let candidates = self.list_candidates(&spec);
+        build_chunk(&self.context, &self.state, &batches, &candidates, 1 << 20, false).ok()
+    }
+
+    /// The builder skips a repeat, so this builds a placeholder with a nonce and edits the witness.
+    fn repeat_payment(mut self, batches: &[Arc<VerifiedBatch>]) -> Option<BuiltChunk> {
+        let (spec, summary) = (self.context.spec.clone(), self.state.summary());
+        if summary.payments.unpruned_chunk_count >= count_retention_chunks(&spec) {
+            return None;
+        }
+        let expiry_height = self.context.ledger.height().next();
+        let is_recorded = self.context.parent_hash.0[0].is_multiple_of(2);
+        let originals = match is_recorded {
+            true => {
+                &self
+                    .chain
+                    .find_chunk(self.state.shard(), summary.last_chunk.height)?
+                    .body
+                    .transactions
+            }
+            false => &self.transactions,
+        };
+        let (original, payment_id) = originals.iter().find_map(|signed| {
+            Some((signed.clone(), signed.transaction.replay_key.get_payment_id()?))
+        })?;
+        let repeat = Transaction { expiry_height, ..original.transaction.clone() };
+        let (from, sender) = (repeat.from, self.state.get_account(&spec, repeat.from)?);
+        let replay_key = sender.authority.nonces.get_next_nonce().into();
+        let [placeholder, repeat] =
+            [Transaction { replay_key, ..repeat.clone() }, repeat].map(|transaction| {
+                transaction.sign(spec.chain_id(), get_account_key(sender.public_key()))
+            });
+        let (pattern, mut replacement) = (encode(&placeholder), encode(&repeat));
+        self.transactions = vec![original, placeholder];
+        if is_recorded {
+            self.transactions.remove(0);
+            replacement.extend(self.state.payments().prove_records(&[(from, payment_id)]).ok()?);
+        }
+        let candidates = self.list_candidates(&spec);
         let mut built =
-            build_chunk(&self.context, &self.state, &batches, &candidates, 1 << 20, false).ok()?;
-        let built_hash = built.chunk.header.compute_hash();
-        built.chunk.header.previous = previous;
-        replace_bytes(&mut built.witness, &built_hash.0, &built.chunk.header.compute_hash().0)?;
+            build_chunk(&self.context, &self.state, batches, &candidates, 1 << 20, false).ok()?;
+        replace_bytes(&mut built.witness, &pattern, &replacement)?;
+        // Only a validator without the repeat check gets as far as the chunk hash.
+        if let Err(WitnessError::Execution(ExecutionError::ChunkHash { actual, expected })) =
+            validate_witness(&self.context, &built.witness)
+        {
+            replace_bytes(&mut built.witness, &actual.0, &expected.0)?;
+            built.chunk = validate_witness(&self.context, &built.witness).ok()?;
+        }
         Some(built)
     }
 
@@ -103,7 +148,7 @@ impl Forger<'_> {
         let mut accounts: Vec<_> = self.state.iter_accounts().cloned().collect();
         accounts[0].balances.set(CurrencyId(0), FORGED_AMOUNT);
         self.set_transfer(get_account_key(accounts[0].public_key()), FORGED_AMOUNT);
-        self.state = ShardState::from_accounts(self.state.shard(), accounts);
+        self.state = self.state.replace_accounts(accounts);
         let ledger = self.context.ledger.clone();
         let mut shards = ledger.shards().to_vec();
         shards[self.state.shard().as_index()] = self.state.summary();
@@ -134,8 +179,8 @@ impl Forger<'_> {
     }
 }
 
-fn replace_bytes(bytes: &mut [u8], pattern: &[u8; 32], replacement: &[u8; 32]) -> Option<()> {
+fn replace_bytes(bytes: &mut Vec<u8>, pattern: &[u8], replacement: &[u8]) -> Option<()> {
     let offset = bytes.windows(pattern.len()).position(|window| window == pattern)?;
-    bytes[offset..offset + pattern.len()].copy_from_slice(replacement);
+    bytes.splice(offset..offset + pattern.len(), replacement.iter().copied());
     Some(())
 }

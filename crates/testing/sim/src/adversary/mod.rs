@@ -38,6 +38,8 @@ pub enum Behavior {
     Overdraw,
     /// Produces a chunk with a transfer that its sender did not sign.
     ForgeSignature,
+    /// Produces a chunk that repeats a payment id of the same or the previous chunk.
+    RepeatPayment,
     /// Produces a chunk that applies the previous chunk's receipts again.
     ReplayReceipt,
     /// Produces a chunk that applies no receipts, even overdue ones.

@@ -2,6 +2,7 @@
 
 mod capture_risk;
 mod model;
+mod payment_model;
 mod signatures;
 
 use std::collections::BTreeMap;
@@ -145,7 +146,7 @@ impl Checker {
                 body.ok_or(Violation::UnavailableChunk { shard: chunk.header.shard, height })?,
             );
         }
-        let result = self.model.apply_block(&chunks);
+        let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
         self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
         result

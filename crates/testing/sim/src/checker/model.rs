@@ -6,9 +6,10 @@ use std::sync::Arc;
 use basalt_runtime::Account;
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Hash, Height,
-    Nonce, Operation, Outcome, PublicKey, ShardId, SignedTransaction, Transaction,
+    Nonce, Operation, Outcome, PublicKey, ReplayKey, ShardId, SignedTransaction, Transaction,
 };
 
+use super::payment_model::{PaymentModel, is_in_window};
 use crate::genesis::{CURRENCY_CODES, TestChain};
 use crate::{Counters, Violation};
 
@@ -46,6 +47,10 @@ pub(crate) struct Model {
     history: Vec<Vec<Vec<AccountValue>>>,
     /// The height at which each nonce was used.
     used_nonces: BTreeMap<(AccountId, Nonce), Height>,
+    /// Indexed by shard.
+    payments: Vec<PaymentModel>,
+    /// The timestamp of the latest block.
+    pub timestamp_ms: u64,
     rotation_heights: BTreeMap<AccountId, Height>,
     outcomes: BTreeMap<Hash, (Height, Outcome)>,
     /// Transfers that are debited and not yet credited.
@@ -63,6 +68,8 @@ impl Model {
             spec: chain.spec.clone(),
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
+            payments: vec![PaymentModel::default(); chain.opening_states.len()],
+            timestamp_ms: 0,
             rotation_heights: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
@@ -104,16 +111,24 @@ impl Model {
         self.pending_batches.keys().next().copied()
     }
 
-    /// Returns whether the nonce of `transaction` is used or lies in a closed gap, or its sender's
-    /// key changed above `key_height`.
+    /// Returns whether the nonce of `transaction` is used or lies in a closed gap, its payment id is
+    /// used or outside its window, or its sender's key changed above `key_height`.
     pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
         let Transaction { from, replay_key, .. } = *transaction;
-        let nonce = replay_key.get_nonce().expect("the workload uses nonces");
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
         let closed_height = self.height().saturating_sub(max_expiry_blocks);
-        let mut higher_nonces = self.used_nonces.range((from, nonce)..=(from, Nonce(u64::MAX)));
-        higher_nonces.any(|(&(_, used), &height)| used == nonce || height < closed_height)
-            || self.rotation_heights.get(&from).is_some_and(|&height| height > key_height)
+        let is_unusable = match replay_key {
+            ReplayKey::Nonce(nonce) => {
+                let mut higher_nonces =
+                    self.used_nonces.range((from, nonce)..=(from, Nonce(u64::MAX)));
+                higher_nonces.any(|(&(_, used), &height)| used == nonce || height < closed_height)
+            }
+            ReplayKey::Payment(id) => {
+                self.payments[self.spec.get_shard(from).as_index()].used_ids.contains(&(id, from))
+                    || !is_in_window(self.spec.parameters(), id, self.timestamp_ms)
+            }
+        };
+        is_unusable || self.rotation_heights.get(&from).is_some_and(|&height| height > key_height)
     }
 
     pub fn count_outcomes(&self, counters: &mut Counters) {
@@ -125,18 +140,24 @@ impl Model {
             };
             counters.add(name, 1);
         }
+        self.payments.iter().for_each(|payments| payments.count_ids(counters));
     }
 
-    /// Applies the `chunks` of the next block.
-    pub(super) fn apply_block(&mut self, chunks: &[Arc<Chunk>]) -> Result<(), Violation> {
+    /// Applies the `chunks` of the next block, which has `timestamp_ms`.
+    pub(super) fn apply_block(
+        &mut self,
+        chunks: &[Arc<Chunk>],
+        timestamp_ms: u64,
+    ) -> Result<(), Violation> {
         self.history.extend_from_within(self.history.len() - 1..);
+        let parent_timestamp_ms = std::mem::replace(&mut self.timestamp_ms, timestamp_ms);
         // Credits apply as the chunks state them, so that a minting chunk changes the supply.
         let mut credit_result = Ok(());
         for chunk in chunks {
             self.last_chunk_heights[chunk.header.shard.as_index()] = self.height();
             credit_result = credit_result.and(self.apply_credits(chunk));
             for (index, signed) in chunk.body.transactions.iter().enumerate() {
-                let hash = self.authorize_transaction(signed)?;
+                let hash = self.authorize_transaction(signed, parent_timestamp_ms)?;
                 let expected = self.execute_transaction(&signed.transaction);
                 let actual = chunk.body.outcomes.get(index).copied();
                 if actual != Some(expected) {
@@ -144,6 +165,8 @@ impl Model {
                 }
                 self.outcomes.insert(hash, (self.height(), expected));
             }
+            let payments = &mut self.payments[chunk.header.shard.as_index()];
+            payments.check_header(self.spec.parameters(), &chunk.header, parent_timestamp_ms)?;
         }
         self.check_supply().and(credit_result).and(self.check_credit_delays())
     }
@@ -182,23 +205,35 @@ impl Model {
         result
     }
 
-    /// Checks the signature and the expiry, uses the nonce, and returns the transaction's hash.
-    fn authorize_transaction(&mut self, signed: &SignedTransaction) -> Result<Hash, Violation> {
+    /// Checks the signature and the expiry, uses the replay key, and returns the hash.
+    fn authorize_transaction(
+        &mut self,
+        signed: &SignedTransaction,
+        parent_timestamp_ms: u64,
+    ) -> Result<Hash, Violation> {
         let Transaction { from, replay_key, expiry_height, .. } = signed.transaction;
-        let nonce = replay_key.get_nonce().expect("the workload uses nonces");
         let (hash, height) = (signed.transaction.compute_hash(self.spec.chain_id()), self.height());
         let max_expiry_height =
             height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let sender = self.find_account(from, height);
         if !sender.is_some_and(|sender| sender.public_key.verify(&hash, &signed.signature))
             || !(height..=max_expiry_height).contains(&expiry_height)
+            || replay_key
+                .get_payment_id()
+                .is_some_and(|id| !is_in_window(self.spec.parameters(), id, parent_timestamp_ms))
         {
             return Err(Violation::InvalidTransaction { hash, height });
         }
-        if self.used_nonces.insert((from, nonce), height).is_some() {
-            return Err(Violation::ReusedNonce { account: from, nonce, height });
+        let used_ids = &mut self.payments[self.spec.get_shard(from).as_index()].used_ids;
+        match replay_key {
+            ReplayKey::Nonce(nonce) if self.used_nonces.insert((from, nonce), height).is_some() => {
+                Err(Violation::ReusedNonce { account: from, nonce, height })
+            }
+            ReplayKey::Payment(payment_id) if !used_ids.insert((payment_id, from)) => {
+                Err(Violation::ReusedPaymentId { account: from, payment_id, height })
+            }
+            ReplayKey::Nonce(_) | ReplayKey::Payment(_) => Ok(hash),
         }
-        Ok(hash)
     }
 
     fn execute_transaction(&mut self, transaction: &Transaction) -> Outcome {

@@ -50,9 +50,13 @@ fn each_behavior_is_tolerated_just_below_a_third_of_stake() {
 
 #[test]
 fn committee_members_ban_the_producer_of_each_invalid_chunk() -> TestResult {
-    for behavior in
-        [Behavior::Mint, Behavior::Overdraw, Behavior::ForgeSignature, Behavior::ReplayReceipt]
-    {
+    for behavior in [
+        Behavior::Mint,
+        Behavior::Overdraw,
+        Behavior::ForgeSignature,
+        Behavior::ReplayReceipt,
+        Behavior::RepeatPayment,
+    ] {
         let mut simulation = Simulation::new(build_scenario(behavior));
         simulation.run_until(60 * SECOND, |state| state.counters().get(behavior.into()) > 0)?;
         simulation.run_for(SECOND)?;
@@ -63,8 +67,13 @@ fn committee_members_ban_the_producer_of_each_invalid_chunk() -> TestResult {
 
 #[test]
 fn committees_without_replacement_refuse_each_invalid_chunk() {
-    let behaviors =
-        [Behavior::Mint, Behavior::Overdraw, Behavior::ForgeSignature, Behavior::ReplayReceipt];
+    let behaviors = [
+        Behavior::Mint,
+        Behavior::Overdraw,
+        Behavior::ForgeSignature,
+        Behavior::ReplayReceipt,
+        Behavior::RepeatPayment,
+    ];
     behaviors.par_iter().for_each(|&behavior| {
         let mut scenario = build_scenario(behavior);
         scenario.adversary.targets_smallest_committee = true;

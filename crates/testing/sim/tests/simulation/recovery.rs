@@ -66,7 +66,11 @@ fn absent_validator_loses_its_duties_and_regains_them() -> TestResult {
 
 #[test]
 fn disk_use_is_bounded_by_retention() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+    let mut scenario = Scenario::new(1, 4, 2);
+    // Like the history, the payment set must be full before the first measurement.
+    (scenario.parameters.payment_id_window_ms, scenario.parameters.max_expiry_blocks) =
+        (Some(32_000), 8);
+    let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 160)?;
     let initial_bytes = simulation.count_disk_bytes(NODE);
     finalize_blocks(&mut simulation, 480)?;
