@@ -30,7 +30,7 @@ const TRANSACTION_RESERVE_DIVISOR: usize = 4;
 const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
 /// A chunk unpacks at most this many pages of the payment set, which bounds its disk reads. Ids in
 /// further pages wait for the next chunk.
-const MAX_UNPACKED_PAGES: usize = 256;
+const MAX_UNPACKED_PAGES: usize = 64;
 
 /// A chunk with everything that its producer distributes.
 #[derive(Clone, Debug, PartialEq, Eq)]
