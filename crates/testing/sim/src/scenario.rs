@@ -37,6 +37,8 @@ pub struct Scenario {
     pub config: ProtocolConfig,
     /// The generated client requests.
     pub workload: Workload,
+    /// Whether most generated transactions have payment ids. Otherwise all have nonces.
+    pub uses_payment_ids: bool,
     /// Faults of machines and links.
     pub faults: Vec<Fault>,
     /// A fault of less than a third of stake that outlasts the others. Finality must return while
@@ -74,6 +76,7 @@ impl Scenario {
                 max_batch_length: 3,
                 recipients: Recipients::Uniform,
             },
+            uses_payment_ids: true,
             faults: Vec::new(),
             lasting_fault: None,
             adversary: AdversaryPlan::default(),

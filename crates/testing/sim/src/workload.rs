@@ -39,6 +39,7 @@ pub struct Workload {
 pub(crate) struct Wallets {
     spec: Arc<ChainSpec>,
     rng: ChaCha8Rng,
+    uses_payment_ids: bool,
     next_nonces: BTreeMap<AccountId, u64>,
     submitted: Vec<SignedTransaction>,
 }
@@ -47,7 +48,13 @@ impl Wallets {
     pub fn new(scenario: &Scenario, chain: &TestChain) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         rng.set_stream(1);
-        Self { spec: chain.spec.clone(), rng, next_nonces: BTreeMap::new(), submitted: Vec::new() }
+        Self {
+            spec: chain.spec.clone(),
+            rng,
+            uses_payment_ids: scenario.uses_payment_ids,
+            next_nonces: BTreeMap::new(),
+            submitted: Vec::new(),
+        }
     }
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
@@ -67,7 +74,8 @@ impl Wallets {
             let transaction = self.generate_transaction(model, shard, workload.recipients);
             self.submitted.push(self.sign_transaction(model, transaction));
         }
-        if self.rng.random_bool(0.2)
+        if self.uses_payment_ids
+            && self.rng.random_bool(0.2)
             && let Some(repeat) = self.draw_repeat(model, shard, workload.recipients)
         {
             self.submitted.push(self.sign_transaction(model, repeat));
@@ -88,11 +96,12 @@ impl Wallets {
             5..8 => (sender, Operation::RotateKey { public_key }),
             _ => (sender, self.draw_transfer(model, shard, recipients)),
         };
-        let replay_key = match self.rng.random_bool(0.75) {
+        let expiry_height = self.draw_expiry(model);
+        let replay_key = match self.uses_payment_ids && self.rng.random_bool(0.75) {
             true => self.draw_payment_id(model).into(),
             false => self.draw_nonce(from).into(),
         };
-        Transaction { from, replay_key, expiry_height: self.draw_expiry(model), operation }
+        Transaction { from, replay_key, expiry_height, operation }
     }
 
     /// Reuses a recent or old replay key of `shard` with a new expiry, and sometimes with other terms.

@@ -134,6 +134,8 @@ fn check_saturated_ring(requests_per_second: u32) -> TestResult {
     let workload =
         Workload { requests_per_second, max_batch_length: 10, recipients: Recipients::NextShard };
     let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(1, 6, 4) };
+    // The expected share of refusals includes those of used nonces.
+    scenario.uses_payment_ids = false;
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (8, 8);
     let mut simulation = start_simulation(scenario)?;
     let blocks = finalize_blocks(&mut simulation, 20)?;

@@ -66,10 +66,15 @@ fn absent_validator_loses_its_duties_and_regains_them() -> TestResult {
 
 #[test]
 fn disk_use_is_bounded_by_retention() -> TestResult {
+    check_disk_use(Scenario { uses_payment_ids: false, ..Scenario::new(1, 4, 2) })?;
     let mut scenario = Scenario::new(1, 4, 2);
     // Like the history, the payment set must be full before the first measurement.
     (scenario.parameters.payment_id_window_ms, scenario.parameters.max_expiry_blocks) =
         (Some(32_000), 8);
+    check_disk_use(scenario)
+}
+
+fn check_disk_use(scenario: Scenario) -> TestResult {
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 160)?;
     let initial_bytes = simulation.count_disk_bytes(NODE);
