@@ -4,6 +4,7 @@
 use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::broadcast::{sample_recipients, send_first_copy};
 use super::certified_heads::{CertifiedHeads, HeadComparison};
 use super::{Objection, ProcessId, Recovery, VotingState};
 use crate::consensus::{Consensus, write_ahead::VoteRecord};
@@ -111,6 +112,7 @@ impl Recovery {
         if context.timers.poll_deadline(self.next_check_at).is_pending() {
             return;
         }
+        let is_first = self.next_check_at.is_zero();
         self.next_check_at = context.timers.compute_deadline(CHECK_INTERVAL_MS);
         let head = context.chain.head.clone();
         let (validators, is_stalled) = (head.validators(), self.heads.is_stalled(context));
@@ -123,17 +125,26 @@ impl Recovery {
         let is_voting = self.voting_state == VotingState::Voting;
         let mut recipients: Vec<_> =
             validators.iter_validators().filter(|&id| id != own_id).collect();
+        let process = self.duplicates.own_process;
+        let check = SafetyMessage::Check { process, head_hash: head.hash(), round, is_voting };
+        if is_first || recipients.is_empty() {
+            return send_first_copy(context, recipients, Message::Safety(check));
+        }
+        // Every process of this validator checks this peer, which therefore notices a duplicate.
+        let turn = own_id.as_index() + (head.height().0 / BLOCKS_PER_PEER) as usize;
+        let common_peer = recipients[turn % recipients.len()];
         if is_voting {
-            let turn = own_id.as_index() + (head.height().0 / BLOCKS_PER_PEER) as usize;
-            recipients = vec![recipients[turn % recipients.len()]];
+            recipients = vec![common_peer];
             if is_stalled {
                 recipients.extend(
                     head.duties().get_collectors(round).into_iter().filter(|&id| id != own_id),
                 );
             }
+        } else if sample_recipients(context, &mut recipients, 0)
+            && !recipients.contains(&common_peer)
+        {
+            recipients.push(common_peer);
         }
-        let process = self.duplicates.own_process;
-        let check = SafetyMessage::Check { process, head_hash: head.hash(), round, is_voting };
         context.send(recipients, Message::Safety(check));
     }
 

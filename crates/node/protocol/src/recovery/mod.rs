@@ -8,6 +8,7 @@
 //! reached, so it casts only timeout votes in that round.
 
 mod barrier;
+mod broadcast;
 mod certified_heads;
 mod checks;
 mod duplicate;

@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
 
+use super::broadcast::{sample_recipients, send_first_copy};
 use crate::driver::height_context::HeightContext;
 use crate::{HeadReply, Message, VotingState, driver::context::Context, peer::retry::Retry};
 
@@ -94,11 +95,27 @@ impl Probe {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_some() {
-            let validators = context.chain.head.validators().iter_validators();
-            let recipients =
-                validators.filter(|id| self.voting_states.get(id) != Some(&VotingState::Voting));
-            context.send(recipients, Message::HeadQuery { nonce: self.nonce });
+        let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS) else {
+            return;
+        };
+        let query = Message::HeadQuery { nonce: self.nonce };
+        let validators = context.chain.head.validators().iter_validators();
+        if attempt_index == 0 {
+            let recipients = validators.collect();
+            return send_first_copy(context, recipients, query);
         }
+        let (mut replied, mut silent): (Vec<_>, Vec<_>) = validators
+            .filter(|id| self.voting_states.get(id) != Some(&VotingState::Voting))
+            .partition(|id| self.voting_states.contains_key(id));
+        // Voting validators send no queries, so the samples grow with their number.
+        let states = self.voting_states.values();
+        let extra_count = 3 * states.filter(|&&state| state == VotingState::Voting).count();
+        if sample_recipients(context, &mut silent, extra_count)
+            | sample_recipients(context, &mut replied, extra_count)
+        {
+            // Some validators have not been asked again, so the timeout does not grow.
+            self.retry.attempt_count = 1;
+        }
+        context.send(silent.into_iter().chain(replied), query);
     }
 }
