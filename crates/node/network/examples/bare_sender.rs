@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use quinn::udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 
 const SOCKET_BUFFER_BYTES: usize = 32 << 20;
 const MAX_WRITE_BYTES: usize = 1 << 16;

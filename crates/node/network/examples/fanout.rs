@@ -51,7 +51,11 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
         chain_id: Hash([0; 32]),
         secret_seed: derive_seed(index),
         listen_address: (index == 0).then_some(arguments.address),
-        validators: vec![ValidatorEndpoint { public_key: derive_key(0), address }],
+        validators: vec![ValidatorEndpoint {
+            public_key: derive_key(0),
+            address,
+            region: String::new(),
+        }],
         observers: (1..=observer_count).map(derive_key).collect(),
         max_message_bytes: 1 << 20,
         transport: if arguments.quic { Transport::Quic } else { Transport::Tcp },

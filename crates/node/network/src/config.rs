@@ -48,6 +48,8 @@ pub struct ValidatorEndpoint {
     pub public_key: PublicKey,
     /// `host:port`, resolved at each dial.
     pub address: String,
+    /// The region label from the genesis. Traffic is paced per region, and repaired between regions.
+    pub region: String,
 }
 
 /// The members of a mesh and the local node's identity in it.

@@ -21,12 +21,16 @@ use crate::{
     network::Mesh,
     outbound::Fragment,
     peer::Peer,
+    quic::RecordError,
+    socket::estimate_route_mtu,
     tls::TlsStream,
 };
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Reads, and writes, after which a connection yields to the other tasks of its thread.
 const MAX_OPERATIONS_PER_POLL: usize = 4;
+/// The headers of IPv4, and of TCP with timestamps.
+const PACKET_HEADER_BYTES: usize = 52;
 
 thread_local! {
     /// Shared by all connections of a thread, so it stays in cache and idle connections own none.
@@ -48,6 +52,8 @@ pub(crate) enum ConnectionError {
     Tls(#[from] rustls::Error),
     #[error(transparent)]
     Frame(#[from] FrameError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
 }
 
 impl ConnectionError {
@@ -57,7 +63,7 @@ impl ConnectionError {
             Self::Closed | Self::Io(_) => "closed",
             Self::Replaced => "replaced",
             Self::Evicted => "evicted",
-            Self::Tls(_) | Self::Frame(_) => "malformed",
+            Self::Tls(_) | Self::Frame(_) | Self::Record(_) => "malformed",
         }
     }
 }
@@ -72,6 +78,8 @@ pub(crate) struct Connection<'a> {
     decoder: FrameDecoder,
     /// The usage last reported to the reassembly budget.
     reassembly_bytes: usize,
+    /// The MTU of the route, if the peer is in another region.
+    cross_region_mtu: Option<u32>,
 }
 
 impl<'a> Connection<'a> {
@@ -89,7 +97,9 @@ impl<'a> Connection<'a> {
         // `poll_write` bounds this buffer: it encrypts one batch at a time.
         session.set_buffer_limit(None);
         let decoder = FrameDecoder::new(mesh.max_message_bytes);
-        Self { mesh, peer, socket, session, decoder, reassembly_bytes: 0 }
+        let cross_region_mtu =
+            socket.peer_addr().ok().filter(|_| peer.region.is_remote).map(estimate_route_mtu);
+        Self { mesh, peer, socket, session, decoder, reassembly_bytes: 0, cross_region_mtu }
     }
 
     /// Exchanges messages until the connection fails.
@@ -125,6 +135,7 @@ impl<'a> Connection<'a> {
             let (now, metrics) = (Instant::now(), &self.mesh.metrics);
             let fragments = self.peer.outbound.lock().take_fragments(
                 &Priority::ALL,
+                usize::MAX,
                 context.waker(),
                 now,
                 metrics,
@@ -143,7 +154,11 @@ impl<'a> Connection<'a> {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                 Poll::Ready(Err(error.into()))
             }
-            _ => Poll::Ready(Ok(())),
+            Err(_) => Poll::Ready(Ok(())),
+            Ok(byte_count) => {
+                self.count_cross_region_bytes(byte_count);
+                Poll::Ready(Ok(()))
+            }
         }
     }
 
@@ -167,7 +182,13 @@ impl<'a> Connection<'a> {
             if ciphertext.is_empty() {
                 // rustls shrinks its record buffer only at the start of a read.
                 let _ = self.session.read_tls(&mut BlockedReader);
-                self.report_reassembly_usage();
+                let byte_count = self.decoder.count_buffered_bytes();
+                self.mesh.report_reassembly_usage(
+                    self.peer.id,
+                    &mut self.reassembly_bytes,
+                    byte_count,
+                );
+                self.count_cross_region_bytes(0);
                 return Ok(());
             }
         }
@@ -186,10 +207,12 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    fn report_reassembly_usage(&mut self) {
-        let byte_count = self.decoder.count_buffered_bytes();
-        if std::mem::replace(&mut self.reassembly_bytes, byte_count) != byte_count {
-            self.mesh.report_reassembly_usage(self.peer.id, byte_count);
+    /// Estimates the wire bytes of a write of `byte_count`, or of an acknowledgement if that is 0.
+    fn count_cross_region_bytes(&self, byte_count: usize) {
+        if let Some(mtu) = self.cross_region_mtu {
+            let packet_count = byte_count.div_ceil(mtu as usize - PACKET_HEADER_BYTES).max(1);
+            let wire_bytes = byte_count + packet_count * PACKET_HEADER_BYTES;
+            self.mesh.metrics.cross_region_bytes.inc_by(wire_bytes as u64);
         }
     }
 }

@@ -46,6 +46,10 @@ pub(crate) struct NetworkMetrics {
     pub dials: Counter,
     pub quic_sent_packets: Counter,
     pub quic_lost_packets: Counter,
+    pub quic_repair_packets: Counter,
+    pub quic_restored_packets: Counter,
+    pub quic_slowdowns: Counter,
+    pub cross_region_bytes: Counter,
     pub handshake_failures: Counter,
     pub disconnections: CounterFamily<1>,
     dropped_messages: CounterFamily<2>,
@@ -70,10 +74,17 @@ impl NetworkMetrics {
         }
         registry.register("dropped_messages", "Unsent messages", self.dropped_messages.clone());
         registry.register("connected_peers", "Connected peers", self.connected_peers.clone());
-        registry.register("dials", "Outbound connection attempts", self.dials.clone());
-        registry.register("quic_sent_packets", "QUIC packets sent", self.quic_sent_packets.clone());
-        registry.register("quic_lost_packets", "QUIC packets lost", self.quic_lost_packets.clone());
-        let handshake_failures = self.handshake_failures.clone();
-        registry.register("handshake_failures", "Failed TLS handshakes", handshake_failures);
+        for (name, help, counter) in [
+            ("dials", "Outbound connection attempts", &self.dials),
+            ("handshake_failures", "Failed TLS handshakes", &self.handshake_failures),
+            ("cross_region_bytes", "IP bytes sent to other regions", &self.cross_region_bytes),
+            ("quic_sent_packets", "QUIC packets sent", &self.quic_sent_packets),
+            ("quic_lost_packets", "QUIC packets lost", &self.quic_lost_packets),
+            ("quic_repair_packets", "Repair packets sent", &self.quic_repair_packets),
+            ("quic_restored_packets", "Lost packets restored", &self.quic_restored_packets),
+            ("quic_slowdowns", "Reductions of a pacing rate", &self.quic_slowdowns),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The handle of the mesh and the state that its tasks share.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering},
@@ -21,9 +21,9 @@ use crate::{
     listener::run_listener,
     metrics::NetworkMetrics,
     outbound::OutboundBudget,
-    peer::{DialTarget, Peer, is_primary_dialer, run_peer},
+    peer::{DialTarget, Peer, PeerRegion, is_primary_dialer, run_peer},
     peer_map::PeerMap,
-    quic::QuicEndpoint,
+    quic::{self, QuicEndpoint},
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
     socket,
@@ -69,6 +69,41 @@ pub(crate) struct Mesh {
 }
 
 impl Mesh {
+    /// Returns the mesh, and the driver of its QUIC endpoint if it has one. It starts no task.
+    pub fn new(config: &NetworkConfig) -> Result<(Arc<Self>, Option<quic::Driver>), NetworkError> {
+        let mut peers_by_key = index_peer_keys(config)?;
+        let local_key = SecretKey::from_seed(&config.secret_seed).get_public_key();
+        let local_id = peers_by_key.remove(&local_key);
+        let authenticator = Authenticator::new(config, local_key, peers_by_key)?;
+        let (quic_endpoint, quic_driver) = (config.transport != Transport::Tcp)
+            .then(|| QuicEndpoint::bind(config.listen_address, &authenticator))
+            .transpose()
+            .map_err(|source| match config.listen_address {
+                Some(address) => NetworkError::Listen { address, source },
+                None => NetworkError::Quic(source),
+            })?
+            .unzip();
+        let peer_ids = list_peer_ids(config);
+        let regions = config.validators.iter().map(|validator| &*validator.region).collect();
+        let mesh = Arc::new_cyclic(|mesh| Self {
+            peers: PeerMap::new(&peer_ids, |id| build_peer(config, &regions, local_id, id)),
+            max_message_bytes: config.max_message_bytes,
+            authenticator,
+            transport: config.transport,
+            quic_endpoint,
+            inbound: Mutex::new(InboundQueue::new(&peer_ids)),
+            reassembly_budget: Mutex::new(ReassemblyBudget::new(&peer_ids)),
+            pending_requests: PendingRequests::new(),
+            request_inbox: RequestInbox::new(mesh.clone(), &peer_ids),
+            metrics: NetworkMetrics::default(),
+            local_id,
+            outbound_budget: OutboundBudget::default(),
+            message_arrived: Notify::new(),
+            last_handshake_warning: Mutex::default(),
+        });
+        Ok((mesh, quic_driver))
+    }
+
     pub fn enqueue_frame(
         &self,
         recipients: &[PeerId],
@@ -113,7 +148,16 @@ impl Mesh {
     }
 
     /// Records the memory of the incomplete messages of `peer`, and enforces the total limit.
-    pub fn report_reassembly_usage(&self, peer: PeerId, byte_count: usize) {
+    /// `reported_bytes` holds the connection's previous `byte_count`.
+    pub fn report_reassembly_usage(
+        &self,
+        peer: PeerId,
+        reported_bytes: &mut usize,
+        byte_count: usize,
+    ) {
+        if std::mem::replace(reported_bytes, byte_count) == byte_count {
+            return;
+        }
         let mut budget = self.reassembly_budget.lock();
         budget.set_usage(peer, byte_count);
         if let Some(peer) = budget.find_peer_to_evict() {
@@ -182,43 +226,19 @@ pub struct Network {
 impl Network {
     /// Starts listening and dialing on the current tokio runtime.
     pub fn start(config: &NetworkConfig) -> Result<(Self, NetworkDriver), NetworkError> {
-        let mut peers_by_key = index_peer_keys(config)?;
-        let peer_count = peers_by_key.len();
-        socket::raise_file_limit(peer_count);
-        let local_key = SecretKey::from_seed(&config.secret_seed).get_public_key();
-        let local_id = peers_by_key.remove(&local_key);
-        let authenticator = Authenticator::new(config, local_key, peers_by_key)?;
-        let quic_endpoint = (config.transport != Transport::Tcp)
-            .then(|| QuicEndpoint::bind(config.listen_address, &authenticator))
-            .transpose()
-            .map_err(|source| match config.listen_address {
-                Some(address) => NetworkError::Listen { address, source },
-                None => NetworkError::Quic(source),
-            })?;
-        let peer_ids = list_peer_ids(config);
-        let mesh = Arc::new_cyclic(|mesh| Mesh {
-            peers: PeerMap::new(&peer_ids, |id| build_peer(config, local_id, id)),
-            max_message_bytes: config.max_message_bytes,
-            authenticator,
-            transport: config.transport,
-            quic_endpoint,
-            inbound: Mutex::new(InboundQueue::new(&peer_ids)),
-            reassembly_budget: Mutex::new(ReassemblyBudget::new(&peer_ids)),
-            pending_requests: PendingRequests::new(),
-            request_inbox: RequestInbox::new(mesh.clone(), &peer_ids),
-            metrics: NetworkMetrics::default(),
-            local_id,
-            outbound_budget: OutboundBudget::default(),
-            message_arrived: Notify::new(),
-            last_handshake_warning: Mutex::default(),
-        });
+        let (mesh, quic_driver) = Mesh::new(config)?;
+        socket::raise_file_limit(mesh.peers.iter().count());
         let mut tasks = JoinSet::new();
         if let Some(address) = config.listen_address {
             let listener = socket::bind_listener(address)
                 .map_err(|source| NetworkError::Listen { address, source })?;
             tasks.spawn(run_listener(mesh.clone(), listener));
         }
-        for id in peer_ids.into_iter().filter(|&id| Some(id) != local_id) {
+        if let Some(driver) = quic_driver {
+            // It outlives the other tasks, to tell the peers that their connections are closed.
+            tokio::spawn(driver.drive_connections(Arc::downgrade(&mesh)));
+        }
+        for &(id, _) in mesh.peers.iter().filter(|(id, _)| Some(*id) != mesh.local_id) {
             tasks.spawn(run_peer(mesh.clone(), id));
         }
         Ok((Self { mesh: mesh.clone() }, NetworkDriver { tasks, mesh }))
@@ -293,11 +313,22 @@ fn list_peer_ids(config: &NetworkConfig) -> Vec<PeerId> {
     (0..config.validators.len() as u16).map(PeerId).chain(observers).collect()
 }
 
-fn build_peer(config: &NetworkConfig, local_id: Option<PeerId>, id: PeerId) -> Peer {
+fn build_peer(
+    config: &NetworkConfig,
+    regions: &BTreeSet<&str>,
+    local_id: Option<PeerId>,
+    id: PeerId,
+) -> Peer {
     let local_validator = local_id.filter(|local| local.as_index() < config.validators.len());
     let dial_target = config.validators.get(id.as_index()).map(|validator| DialTarget {
         address: validator.address.clone(),
         is_primary: local_validator.is_none_or(|local| is_primary_dialer(local, id)),
     });
-    Peer::new(id, dial_target)
+    let get_label = |id: PeerId| Some(&*config.validators.get(id.as_index())?.region);
+    let (label, local_label) = (get_label(id), local_id.and_then(get_label));
+    let region = PeerRegion {
+        index: regions.iter().take_while(|&&other| Some(other) != label).count(),
+        is_remote: label.zip(local_label).is_some_and(|(label, local_label)| label != local_label),
+    };
+    Peer::new(id, region, dial_target)
 }

@@ -91,14 +91,6 @@ impl Fragment {
         Self { range: offset..message.payload.len().min(offset + FRAGMENT_BYTES), message }
     }
 
-    /// Returns the header and the payload, without copying the latter.
-    pub fn to_chunks(&self) -> [Bytes; 2] {
-        [
-            Bytes::copy_from_slice(&self.message.header),
-            self.message.payload.slice(self.range.clone()),
-        ]
-    }
-
     pub fn as_slices(&self) -> [&[u8]; 2] {
         [&self.message.header, &self.message.payload[self.range.clone()]]
     }
@@ -115,6 +107,10 @@ struct Backlog {
 }
 
 impl Backlog {
+    fn register_writer(&mut self, writer: &Waker) {
+        self.writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
+    }
+
     fn pop_message(&mut self) -> Option<Arc<OutboundMessage>> {
         let message = self.messages.pop_front()?;
         self.byte_count -= message.count_charged_bytes();
@@ -173,11 +169,12 @@ impl OutboundQueue {
         backlog.writer.take()
     }
 
-    /// Removes the fragments of the next write. If `priorities` have none, the next push at one of
-    /// them wakes `writer`.
+    /// Removes the fragments of the next write. It takes no further one from `threshold_bytes`. If
+    /// `priorities` have none, the next push at one of them wakes `writer`.
     pub fn take_fragments(
         &mut self,
         priorities: &[Priority],
+        threshold_bytes: usize,
         writer: &Waker,
         now: Instant,
         metrics: &NetworkMetrics,
@@ -185,7 +182,7 @@ impl OutboundQueue {
         let (mut fragments, mut byte_count) = (Vec::new(), 0);
         for &priority in priorities {
             let backlog = &mut self.backlogs[priority as usize];
-            while byte_count < WRITE_THRESHOLD_BYTES[priority as usize]
+            while byte_count < threshold_bytes.min(WRITE_THRESHOLD_BYTES[priority as usize])
                 && let Some(fragment) = backlog.pop_fragment(now, metrics)
             {
                 byte_count += HEADER_BYTES + fragment.range.len();
@@ -194,11 +191,20 @@ impl OutboundQueue {
         }
         if fragments.is_empty() {
             for &priority in priorities {
-                let registered = &mut self.backlogs[priority as usize].writer;
-                registered.get_or_insert_with(|| writer.clone()).clone_from(writer);
+                self.backlogs[priority as usize].register_writer(writer);
             }
         }
         fragments
+    }
+
+    /// Returns whether `priority` has a fragment. If not, the next push at it wakes `writer`.
+    pub fn has_fragment(&mut self, priority: Priority, writer: &Waker) -> bool {
+        let backlog = &mut self.backlogs[priority as usize];
+        let is_empty = backlog.continuation.is_none() && backlog.messages.is_empty();
+        if is_empty {
+            backlog.register_writer(writer);
+        }
+        !is_empty
     }
 
     /// Drops expired and partly sent messages. Call it only while the peer has no connection.
@@ -243,8 +249,13 @@ mod tests {
         }
 
         fn take_tags(&mut self) -> Vec<u8> {
-            let fragments =
-                self.queue.take_fragments(&Priority::ALL, Waker::noop(), self.now, &self.metrics);
+            let fragments = self.queue.take_fragments(
+                &Priority::ALL,
+                usize::MAX,
+                Waker::noop(),
+                self.now,
+                &self.metrics,
+            );
             fragments.iter().map(|fragment| fragment.as_slices()[1][0]).collect()
         }
     }

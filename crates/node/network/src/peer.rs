@@ -6,6 +6,8 @@
 //! - When both dial at once, the primary's connection wins. The primary ignores inbound
 //!   connections during its own handshake, and the secondary abandons its handshake for one. The
 //!   dialer sends nothing before the acceptor confirms, so the losing connection holds no message.
+//! - A starting node spreads its dials over up to about a second, those as the primary first. Nodes
+//!   that start together therefore rarely dial each other at once.
 //! - Once the primary must have noticed the failure too, the secondary dials rarely. That halves
 //!   the dials to dead peers.
 
@@ -38,6 +40,19 @@ const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(2);
 /// Dial interval of the secondary after `FAILURE_DETECTION_TIME`. It matters only if the primary
 /// cannot dial, for example because it has a wrong address.
 const FALLBACK_DIAL_INTERVAL: Duration = Duration::from_secs(20);
+/// A starting node with at most this many peers dials all of them at once.
+const MAX_SIMULTANEOUS_DIALS: usize = 32;
+/// Each further peer lengthens the period of the first dials by this time.
+const FIRST_DIAL_SPACING: Duration = Duration::from_micros(1500);
+
+/// The location of a peer.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerRegion {
+    /// Equal for validators with the same label. All observers share one further index.
+    pub index: usize,
+    /// Whether the peer and the local node are validators with different labels.
+    pub is_remote: bool,
+}
 
 /// Where to dial a peer, and which end's connection wins.
 pub(crate) struct DialTarget {
@@ -52,6 +67,7 @@ pub(crate) fn is_primary_dialer(local: PeerId, remote: PeerId) -> bool {
 
 pub(crate) struct Peer {
     pub id: PeerId,
+    pub region: PeerRegion,
     pub outbound: Mutex<OutboundQueue>,
     pub is_connected: AtomicBool,
     /// Ends the current connection.
@@ -64,9 +80,10 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(id: PeerId, dial_target: Option<DialTarget>) -> Self {
+    pub fn new(id: PeerId, region: PeerRegion, dial_target: Option<DialTarget>) -> Self {
         Self {
             id,
+            region,
             outbound: Mutex::default(),
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
@@ -177,12 +194,18 @@ impl DialSchedule {
     }
 }
 
+fn choose_first_dial_delay(peer_count: usize, is_primary: bool) -> Duration {
+    let period = FIRST_DIAL_SPACING * peer_count.saturating_sub(MAX_SIMULTANEOUS_DIALS) as u32;
+    period.mul_f64(rand::random_range(if is_primary { 0.0..0.5 } else { 0.5..1.0 }))
+}
+
 pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
     let peer = &mesh.peers[id];
     let is_primary = peer.dial_target.as_ref().is_some_and(|target| target.is_primary);
     let drop_unsendable =
         || peer.outbound.lock().drop_unsendable(Instant::now().into_std(), &mesh.metrics);
-    let mut schedule = DialSchedule::new(Instant::now());
+    let first_dial_delay = choose_first_dial_delay(mesh.peers.iter().count(), is_primary);
+    let mut schedule = DialSchedule::new(Instant::now() + first_dial_delay);
     loop {
         let mut next_session = peer.obtain_session(&mesh, schedule.dial_time).await;
         let connected_at = Instant::now();
@@ -223,6 +246,13 @@ mod tests {
             }
             assert_eq!(remotes.filter(|&remote| is_primary_dialer(local, remote)).count(), 4);
         }
+    }
+
+    #[test]
+    fn delays_first_dials_only_in_large_meshes_and_as_secondary_longest() {
+        assert_eq!(choose_first_dial_delay(MAX_SIMULTANEOUS_DIALS, false), Duration::ZERO);
+        let [primary, secondary] = [true, false].map(|flag| choose_first_dial_delay(800, flag));
+        assert!(primary.as_millis() <= 576 && (576..=1152).contains(&secondary.as_millis()));
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub(crate) const FAILURE_DETECTION_TIME: Duration =
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
+const ETHERNET_MTU: u32 = 1500;
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -90,9 +91,13 @@ pub(crate) fn raise_file_limit(peer_count: usize) {
     }
 }
 
-/// Returns the MTU of the kernel's route to `address`, without sending a packet.
+/// Returns the MTU of the kernel's route to `address`, or that of Ethernet if it is unknown.
+pub(crate) fn estimate_route_mtu(address: SocketAddr) -> u32 {
+    query_route_mtu(address).unwrap_or(ETHERNET_MTU)
+}
+
 #[cfg(target_os = "linux")]
-pub(crate) fn query_route_mtu(address: SocketAddr) -> io::Result<u32> {
+fn query_route_mtu(address: SocketAddr) -> io::Result<u32> {
     use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
     use socket2::{Domain, Socket, Type};
 
@@ -102,6 +107,6 @@ pub(crate) fn query_route_mtu(address: SocketAddr) -> io::Result<u32> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn query_route_mtu(_address: SocketAddr) -> io::Result<u32> {
+fn query_route_mtu(_address: SocketAddr) -> io::Result<u32> {
     Err(io::ErrorKind::Unsupported.into())
 }

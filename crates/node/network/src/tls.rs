@@ -4,7 +4,8 @@
 //! versions, and the listener selects the highest common one. Sessions are never resumed.
 
 use std::{
-    collections::HashMap, io, net::Ipv4Addr, ops::RangeInclusive, sync::Arc, time::Duration,
+    any::Any, collections::HashMap, io, net::Ipv4Addr, ops::RangeInclusive, sync::Arc,
+    time::Duration,
 };
 
 use basalt_types::{Hash, PeerId, PublicKey};
@@ -38,7 +39,8 @@ use crate::{config::NetworkConfig, socket};
 /// The peer protocol versions that this release speaks. Peers without a common one do not connect.
 pub const WIRE_VERSIONS: RangeInclusive<u16> = 3..=3;
 
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Applies once the peer has answered. A retry would repeat the work that made a busy peer slow.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// DER encoding of an Ed25519 PKCS #8 private key up to the seed (RFC 8410).
@@ -210,8 +212,7 @@ impl Authenticator {
     }
 
     /// Returns the owner of the key that the handshake proved. QUIC itself enforces ALPN.
-    pub fn identify_quic_peer(&self, connection: &quinn::Connection) -> io::Result<PeerId> {
-        let identity = connection.peer_identity();
+    pub fn identify_quic_peer(&self, identity: Option<Box<dyn Any>>) -> io::Result<PeerId> {
         let key =
             identity.as_ref().and_then(|keys| keys.downcast_ref::<Vec<CertificateDer>>()?.first());
         let key = key.ok_or(Error::NoCertificatesPresented);

@@ -17,8 +17,8 @@ use crate::{
     tls::{self, HANDSHAKE_TIMEOUT, TlsStream},
 };
 
-/// Covers one retransmission of the SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+/// Time for the first answer of the peer. Over TCP, it covers one retransmission of the SYN.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
 /// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
 /// QUIC. It excludes jumbo frames, which rarely survive between regions.
 const MIN_TCP_ROUTE_MTU: u32 = 16_000;
@@ -29,7 +29,7 @@ const QUIC_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// An outbound connection that the dialer can still abandon without effect on the peer.
 pub(crate) enum Dialed {
     Tcp(TcpStream),
-    Quic(quinn::Connection),
+    Quic(quic::Connection),
 }
 
 impl Dialed {
@@ -47,7 +47,7 @@ impl Dialed {
 
     async fn connect_address(mesh: &Mesh, address: SocketAddr) -> io::Result<Self> {
         let prefers_tcp = mesh.transport == Transport::Auto
-            && socket::query_route_mtu(address).is_ok_and(|mtu| mtu >= MIN_TCP_ROUTE_MTU);
+            && socket::estimate_route_mtu(address) >= MIN_TCP_ROUTE_MTU;
         match &mesh.quic_endpoint {
             Some(endpoint) if !prefers_tcp => {
                 timeout(CONNECT_TIMEOUT, endpoint.connect(address)).await?.map(Self::Quic)
@@ -64,17 +64,11 @@ impl Dialed {
                 .authenticate_outbound(stream, expected_peer)
                 .await
                 .map(Session::Tcp),
-            Self::Quic(connection) => {
-                tls::check_peer(
-                    mesh.authenticator.identify_quic_peer(&connection)?,
-                    expected_peer,
-                )?;
-                let handshake = async {
-                    quic::send_signal(&connection).await?;
-                    quic::receive_signal(&connection).await
-                };
-                timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-                Ok(Session::Quic(connection))
+            Self::Quic(mut connection) => {
+                tls::check_peer(connection.peer, expected_peer)?;
+                connection.send_signal();
+                timeout(HANDSHAKE_TIMEOUT, connection.receive_signal()).await??;
+                Ok(Session::Quic { connection, is_outbound: true })
             }
         }
     }
@@ -83,7 +77,7 @@ impl Dialed {
 /// An inbound connection before its handshake.
 pub(crate) enum Accepted {
     Tcp(TcpStream),
-    Quic(Box<quinn::Incoming>),
+    Quic(quic::Incoming),
 }
 
 impl Accepted {
@@ -92,8 +86,8 @@ impl Accepted {
         tokio::select! {
             result = listener.accept() => result.map(|(stream, source)| (Self::Tcp(stream), source)),
             Some(incoming) = async { mesh.quic_endpoint.as_ref()?.accept().await } => {
-                let source = incoming.remote_address();
-                Ok((Self::Quic(Box::new(incoming)), source))
+                let source = incoming.source;
+                Ok((Self::Quic(incoming), source))
             }
         }
     }
@@ -101,8 +95,8 @@ impl Accepted {
     /// Returns `None` if the source address could be forged, and asks the dialer to prove it.
     pub fn validate_address(self) -> Option<Self> {
         match self {
-            Self::Quic(incoming) if !incoming.remote_address_validated() => {
-                let _ = incoming.retry();
+            Self::Quic(incoming) if !incoming.is_source_validated => {
+                incoming.send_retry();
                 None
             }
             validated => Some(validated),
@@ -116,12 +110,10 @@ impl Accepted {
                 Ok((peer, Session::Tcp(stream)))
             }
             Self::Quic(incoming) => {
-                let endpoint = mesh.quic_endpoint.as_ref().expect("it accepted the connection");
                 let handshake = async {
-                    let connection = endpoint.complete_handshake(*incoming).await?;
-                    let peer = mesh.authenticator.identify_quic_peer(&connection)?;
-                    quic::receive_signal(&connection).await?;
-                    Ok((peer, Session::Quic(connection)))
+                    let mut connection = incoming.complete_handshake().await?;
+                    connection.receive_signal().await?;
+                    Ok((connection.peer, Session::Quic { connection, is_outbound: false }))
                 };
                 timeout(HANDSHAKE_TIMEOUT, handshake).await?
             }
@@ -133,7 +125,7 @@ impl Accepted {
 #[derive(Debug)]
 pub(crate) enum Session {
     Tcp(Box<TlsStream>),
-    Quic(quinn::Connection),
+    Quic { connection: quic::Connection, is_outbound: bool },
 }
 
 impl Session {
@@ -141,14 +133,14 @@ impl Session {
     pub fn is_awaiting_confirmation(&self) -> bool {
         match self {
             Self::Tcp(stream) => socket::is_open_and_idle(stream.get_ref().0),
-            Self::Quic(connection) => connection.close_reason().is_none(),
+            Self::Quic { connection, .. } => connection.is_open(),
         }
     }
 
     /// Returns the age below which no inbound session replaces this one.
     pub fn get_replacement_delay(&self) -> Duration {
         match self {
-            Self::Quic(connection) if connection.side().is_client() => QUIC_REPLACEMENT_DELAY,
+            Self::Quic { is_outbound: true, .. } => QUIC_REPLACEMENT_DELAY,
             _ => Duration::ZERO,
         }
     }
@@ -159,8 +151,9 @@ impl Session {
             Self::Tcp(stream) if matches!(**stream, TlsStream::Server(_)) => {
                 tls::confirm_stream(stream).await
             }
-            Self::Quic(connection) if connection.side().is_server() => {
-                timeout(HANDSHAKE_TIMEOUT, quic::send_signal(connection)).await?
+            Self::Quic { connection, is_outbound: false } => {
+                connection.send_signal();
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -173,7 +166,7 @@ impl Session {
                 let mut connection = Connection::new(mesh, peer, *{ stream });
                 connection.exchange_messages().await
             }
-            Self::Quic(connection) => quic::exchange_messages(mesh, peer, connection).await,
+            Self::Quic { connection, .. } => connection.exchange_messages(mesh).await,
         }
     }
 }

@@ -259,6 +259,7 @@ fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
             .map(|(validator, address)| ValidatorEndpoint {
                 public_key: validator.network_key,
                 address,
+                region: validator.region.clone(),
             })
             .collect(),
         observers: config.allowed_observers.clone(),

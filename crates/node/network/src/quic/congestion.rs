@@ -1,89 +1,176 @@
-//! Congestion control for connections that are idle between short bursts.
+//! The congestion window of one connection, and its feedback to the pacer of its region.
 //!
-//! A connection carries about one witness part per second, which is too little for a standard
-//! controller to grow its window or to recover it after a loss. Each part would take several round
-//! trips. So the start of a burst is exempt, and CUBIC governs everything after it. This deviates
-//! from RFC 9002. See `journal/quic.md`.
+//! A connection carries about one burst per second, which teaches a standard controller too little.
+//! The pacer therefore controls bursts, and this window controls sustained transfers. It deviates
+//! from RFC 9002: it starts large and ignores a few percent of loss. See `journal/congestion.md`.
 
 use std::{any::Any, sync::Arc, time::Instant};
 
-use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
-use quinn_proto::RttEstimator;
+use parking_lot::Mutex;
+use quinn_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory},
+};
 
-/// Bytes that a connection without a backlog sends regardless of its congestion window.
-const MAX_BURST_BYTES: u64 = 256 << 10;
-/// quinn does not pace a window above `u32::MAX`.
-const UNPACED_WINDOW_BYTES: u64 = 1 << 32;
+use super::settings::{MIN_DATAGRAM_BYTES, STREAM_WINDOW_BYTES};
+use crate::config::{PRIORITY_COUNT, Priority};
 
-pub(super) struct BurstControllerFactory;
+const INITIAL_WINDOW_BYTES: u64 = 128 << 10;
+/// Exceeds the largest MTU probe, whose loss quinn does not report.
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
+const MAX_WINDOW_BYTES: u64 = STREAM_WINDOW_BYTES as u64;
+/// The window shrinks once more than one part in this many of it is lost.
+const TOLERATED_LOSS_DIVISOR: u64 = 32;
+/// A loss of this many packets is no evidence of congestion, however few were sent.
+const TOLERATED_LOST_PACKETS: u64 = 3;
+/// quinn neither limits nor paces a window above `u32::MAX`. The engine does both for each record.
+const UNLIMITED_WINDOW_BYTES: u64 = 1 << 32;
 
-impl ControllerFactory for BurstControllerFactory {
-    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let cubic = Arc::new(CubicConfig::default()).build(now, mtu);
-        Box::new(BurstController { cubic, burst_bytes: 0 })
+/// What the peer's acknowledgements have revealed since the last [`Window::take_feedback`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Feedback {
+    pub has_acknowledgement: bool,
+    pub delivered_packets: u64,
+    /// Includes packets that the peer has restored from repair packets.
+    pub lost_packets: u64,
+    /// Whether a router signalled congestion by ECN.
+    pub is_marked: bool,
+    /// When the latest lost or marked packet was sent.
+    pub congested_at: Option<Instant>,
+}
+
+impl Feedback {
+    /// Returns whether a queue was full. That drops a run of packets, whereas independent loss of
+    /// 10% rarely takes a fifth of them.
+    pub fn indicates_overflow(&self) -> bool {
+        let packet_count = self.delivered_packets + self.lost_packets;
+        self.is_marked || self.lost_packets > TOLERATED_LOST_PACKETS + packet_count / 5
     }
 }
 
-struct BurstController {
-    cubic: Box<dyn Controller>,
-    /// Bytes in flight when the connection last had no backlog, plus the bytes sent since.
-    burst_bytes: u64,
+/// The outcome of about one window of packets.
+#[derive(Default)]
+struct Round {
+    delivered_bytes: u64,
+    lost_bytes: u64,
+    has_filled_window: bool,
 }
 
-impl Controller for BurstController {
-    fn window(&self) -> u64 {
-        if self.burst_bytes < MAX_BURST_BYTES { UNPACED_WINDOW_BYTES } else { self.cubic.window() }
-    }
+pub(super) struct Window {
+    window_bytes: u64,
+    in_flight_bytes: u64,
+    mtu: u64,
+    is_slow_start: bool,
+    /// Packets sent up to this time do not count toward `round`.
+    reduced_at: Option<Instant>,
+    round: Round,
+    feedback: Feedback,
+}
 
-    fn on_sent(&mut self, now: Instant, byte_count: u64, last_packet_number: u64) {
-        self.burst_bytes += byte_count;
-        self.cubic.on_sent(now, byte_count, last_packet_number);
-    }
-
-    fn on_ack(
-        &mut self,
-        now: Instant,
-        sent_at: Instant,
-        byte_count: u64,
-        is_app_limited: bool,
-        rtt: &RttEstimator,
-    ) {
-        self.cubic.on_ack(now, sent_at, byte_count, is_app_limited, rtt);
-    }
-
-    fn on_end_acks(
-        &mut self,
-        now: Instant,
-        in_flight_bytes: u64,
-        is_app_limited: bool,
-        largest_acknowledged: Option<u64>,
-    ) {
-        if is_app_limited {
-            self.burst_bytes = in_flight_bytes;
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            in_flight_bytes: 0,
+            mtu: MIN_DATAGRAM_BYTES.into(),
+            is_slow_start: true,
+            reduced_at: None,
+            round: Round::default(),
+            feedback: Feedback::default(),
         }
-        self.cubic.on_end_acks(now, in_flight_bytes, is_app_limited, largest_acknowledged);
+    }
+}
+
+impl Window {
+    /// Each priority gets one window more than the next lower one, which therefore cannot block it.
+    pub fn has_capacity(&self, priority: Priority) -> bool {
+        self.in_flight_bytes < self.window_bytes * (PRIORITY_COUNT - priority as usize) as u64
     }
 
-    fn on_congestion_event(
-        &mut self,
-        now: Instant,
-        sent_at: Instant,
-        is_persistent: bool,
-        lost_bytes: u64,
-    ) {
-        self.cubic.on_congestion_event(now, sent_at, is_persistent, lost_bytes);
+    pub fn has_data_in_flight(&self) -> bool {
+        self.in_flight_bytes > 0
+    }
+
+    pub fn record_write(&mut self, byte_count: usize) {
+        self.in_flight_bytes += byte_count as u64;
+        self.round.has_filled_window |= self.in_flight_bytes >= self.window_bytes;
+    }
+
+    /// Adjusts the window to the acknowledgements since the last call, and returns their summary.
+    pub fn take_feedback(&mut self, now: Instant) -> Feedback {
+        let Round { delivered_bytes, lost_bytes, has_filled_window } = self.round;
+        let tolerated_bytes = (self.window_bytes.max(delivered_bytes) / TOLERATED_LOSS_DIVISOR)
+            .max(TOLERATED_LOST_PACKETS * self.mtu);
+        let is_marked = self.feedback.is_marked && self.feedback.congested_at > self.reduced_at;
+        if lost_bytes > tolerated_bytes || is_marked {
+            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes * 2 / 3);
+            (self.is_slow_start, self.reduced_at) = (false, Some(now));
+            self.round = Round::default();
+        } else if delivered_bytes >= self.window_bytes {
+            // An unused window says nothing about the path, so the next transfer starts afresh.
+            self.is_slow_start |= !has_filled_window;
+            self.window_bytes =
+                MAX_WINDOW_BYTES.min(match (has_filled_window, self.is_slow_start) {
+                    (false, _) => self.window_bytes.max(INITIAL_WINDOW_BYTES),
+                    (true, true) => 2 * self.window_bytes,
+                    (true, false) => self.window_bytes + self.window_bytes / 16,
+                });
+            self.round = Round::default();
+        }
+        std::mem::take(&mut self.feedback)
+    }
+}
+
+/// The handle through which quinn reports to a [`Window`].
+#[derive(Clone, Default)]
+pub(super) struct SharedWindow(pub Arc<Mutex<Window>>);
+
+impl ControllerFactory for SharedWindow {
+    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+impl Controller for SharedWindow {
+    fn on_ack(&mut self, _: Instant, sent_at: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        let mut window = self.0.lock();
+        window.feedback.delivered_packets += 1;
+        if Some(sent_at) > window.reduced_at {
+            window.round.delivered_bytes += bytes;
+        }
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+        let mut window = self.0.lock();
+        window.in_flight_bytes = in_flight_bytes;
+        window.feedback.has_acknowledgement = true;
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, sent_at: Instant, _: bool, lost_bytes: u64) {
+        let window = &mut *self.0.lock();
+        window.in_flight_bytes = window.in_flight_bytes.saturating_sub(lost_bytes);
+        window.feedback.lost_packets += lost_bytes.div_ceil(window.mtu);
+        window.feedback.is_marked |= lost_bytes == 0;
+        window.feedback.congested_at = Some(sent_at);
+        if Some(sent_at) > window.reduced_at {
+            window.round.lost_bytes += lost_bytes;
+        }
     }
 
     fn on_mtu_update(&mut self, mtu: u16) {
-        self.cubic.on_mtu_update(mtu);
+        self.0.lock().mtu = mtu.into();
+    }
+
+    fn window(&self) -> u64 {
+        UNLIMITED_WINDOW_BYTES
     }
 
     fn initial_window(&self) -> u64 {
-        self.cubic.initial_window()
+        UNLIMITED_WINDOW_BYTES
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { cubic: self.cubic.clone_box(), burst_bytes: self.burst_bytes })
+        Box::new(self.clone())
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
@@ -96,16 +183,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn applies_congestion_window_from_end_of_burst_until_backlog_is_empty() {
-        let now = Instant::now();
-        let mut controller = Arc::new(BurstControllerFactory).build(now, 1200);
-        controller.on_congestion_event(now, now, false, 1200);
-        controller.on_sent(now, MAX_BURST_BYTES - 1, 0);
-        assert_eq!(controller.window(), UNPACED_WINDOW_BYTES);
-        controller.on_sent(now, 1, 1);
-        controller.on_end_acks(now, 0, false, Some(1));
-        assert!(controller.window() < controller.initial_window());
-        controller.on_end_acks(now, 0, true, Some(1));
-        assert_eq!(controller.window(), UNPACED_WINDOW_BYTES);
+    fn shrinks_window_once_per_flight_and_only_above_tolerated_loss() {
+        let (mut shared, now) = (SharedWindow::default(), Instant::now());
+        let window_sizes = [4096, 1, 50_000].map(|lost_bytes| {
+            shared.on_congestion_event(now, now, false, lost_bytes);
+            let mut window = shared.0.lock();
+            window.take_feedback(now);
+            window.window_bytes
+        });
+        assert_eq!(window_sizes, [131_072, 87_381, 87_381]);
+    }
+
+    #[test]
+    fn admits_higher_priorities_while_bulk_data_fills_window() {
+        let mut window = Window::default();
+        window.record_write(INITIAL_WINDOW_BYTES as usize);
+        let capacities = Priority::ALL.map(|priority| window.has_capacity(priority));
+        assert_eq!(capacities, [true, true, true, false]);
+        window.record_write(3 * INITIAL_WINDOW_BYTES as usize);
+        assert!(!window.has_capacity(Priority::Consensus));
     }
 }

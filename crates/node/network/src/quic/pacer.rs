@@ -1,40 +1,154 @@
-//! Paces the witness traffic of all connections together.
+//! Paces everything that a node sends, in total and to each region.
 //!
-//! A relay sends each part on about 60 connections at once, which overflows the queue of its
-//! interface although no connection exceeds its window. The rate is a multiple of the node's recent
-//! average, so a height's burst takes about the same time at any load, and needs no link speed.
+//! A relay sends each part on many connections at once, which can overflow a shared link although
+//! no connection exceeds its window. The node's rate is therefore a multiple of its recent average,
+//! so that a height's burst takes about the same time at any load. An overflow lowers the rate of
+//! its region, which then recovers slowly at first and ever faster. See `journal/congestion.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
-/// Time constant of the average rate.
+use basalt_types::PeerId;
+
+use crate::config::Priority;
+
+/// Time constant of the node's average rate.
 const AVERAGING_SECONDS: f64 = 2.0;
-/// The pacing rate as a multiple of the average rate.
-const PACING_GAIN: f64 = 16.0;
-const MIN_PACKETS_PER_SECOND: f64 = 10_000.0;
-/// Packets that an idle node sends without delay.
-const MAX_BURST_PACKETS: f64 = 150.0;
+/// The node's rate as a multiple of its average.
+const PACING_GAIN: f64 = 12.0;
+const MIN_NODE_BYTES_PER_SECOND: f64 = 20e6;
+/// 400 nodes at this rate fill a link of 500 Mbit/s.
+const MIN_REGION_BYTES_PER_SECOND: f64 = 150e3;
+/// An overflow multiplies the rate of its region by this.
+const SLOWDOWN_FACTOR: f64 = 0.7;
+/// Time in which the rate returns to its value before the slowdown.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// Slowdowns less than this apart form a series. From its third, each applies the factor twice.
+const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(1);
+/// A record leaves at once, so it holds only the bytes of this time, rounded up to a fragment.
+const RECORD_SECONDS: f64 = 0.025;
+/// An idle bucket releases the bytes of this time at once, up to `MAX_BURST_BYTES`.
+const MAX_BURST_TIME: Duration = Duration::from_millis(12);
+const MAX_BURST_BYTES: f64 = 240e3;
+/// Consensus messages may exceed the rate by the bytes of this time. That is longer than any record
+/// takes at the minimum rate, so they wait only for each other.
+const CONSENSUS_LEAD_TIME: Duration = Duration::from_secs(1);
 
-pub(crate) struct Pacer {
-    updated_at: Instant,
-    average_packets_per_second: f64,
-    /// When the last reserved packet would leave without the burst allowance.
+/// A token bucket that a record may overdraw.
+pub(super) struct Bucket {
+    /// When the bytes sent so far would have left at the pacing rate.
     drained_at: Instant,
+    burst_time: Duration,
 }
 
-impl Pacer {
-    pub fn new(now: Instant) -> Self {
-        Self { updated_at: now, average_packets_per_second: 0.0, drained_at: now }
+impl Bucket {
+    fn new(now: Instant) -> Self {
+        Self { drained_at: now, burst_time: MAX_BURST_TIME }
     }
 
-    /// Returns how long the caller must wait before it sends `packet_count` packets.
-    pub fn reserve_packets(&mut self, packet_count: usize, now: Instant) -> Duration {
+    fn charge_bytes(&mut self, byte_count: u64, rate: f64, now: Instant) {
+        let duration = Duration::from_secs_f64(byte_count as f64 / rate);
+        self.drained_at = self.drained_at.max(now) + duration;
+        self.burst_time = MAX_BURST_TIME.min(Duration::from_secs_f64(MAX_BURST_BYTES / rate));
+    }
+
+    /// Returns when most of a burst of `priority` may leave. The remainder covers a late timer.
+    pub fn get_wakeup_time(&self, priority: Priority) -> Instant {
+        let lead_time = CONSENSUS_LEAD_TIME * u32::from(priority == Priority::Consensus);
+        self.drained_at - lead_time - self.burst_time / 4
+    }
+
+    pub fn has_capacity(&self, priority: Priority, now: Instant) -> bool {
+        self.get_wakeup_time(priority) <= now + self.burst_time * 3 / 4
+    }
+}
+
+pub(super) struct NodePacer {
+    pub bucket: Bucket,
+    updated_at: Instant,
+    average_bytes_per_second: f64,
+}
+
+impl NodePacer {
+    pub fn new(now: Instant) -> Self {
+        Self { bucket: Bucket::new(now), updated_at: now, average_bytes_per_second: 0.0 }
+    }
+
+    fn get_rate(&self) -> f64 {
+        MIN_NODE_BYTES_PER_SECOND.max(PACING_GAIN * self.average_bytes_per_second)
+    }
+
+    /// Charges `byte_count` to the node and to `region`.
+    pub fn charge_bytes(&mut self, region: &mut RegionPacer, byte_count: u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.average_packets_per_second *= (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
-        self.average_packets_per_second += packet_count as f64 / AVERAGING_SECONDS;
-        let rate = MIN_PACKETS_PER_SECOND.max(PACING_GAIN * self.average_packets_per_second);
-        let backlog_time = self.drained_at - now;
-        self.drained_at = now + backlog_time + Duration::from_secs_f64(packet_count as f64 / rate);
-        backlog_time.saturating_sub(Duration::from_secs_f64(MAX_BURST_PACKETS / rate))
+        self.average_bytes_per_second *= (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
+        self.average_bytes_per_second += byte_count as f64 / AVERAGING_SECONDS;
+        region.max_rate = self.get_rate();
+        self.bucket.charge_bytes(byte_count, self.get_rate(), now);
+        region.bucket.charge_bytes(byte_count, region.compute_rate(now), now);
+    }
+}
+
+pub(super) struct RegionPacer {
+    pub bucket: Bucket,
+    /// The rate of the node when it last sent to the region.
+    max_rate: f64,
+    /// The time of the latest slowdown, and the rate after it.
+    slowdown: Option<(Instant, f64)>,
+    series_index: u8,
+    /// The destinations whose losses caused the latest slowdowns, the newest first.
+    lossy_destinations: VecDeque<(PeerId, IpAddr)>,
+}
+
+impl RegionPacer {
+    pub fn new(now: Instant) -> Self {
+        let (bucket, lossy_destinations) = (Bucket::new(now), VecDeque::new());
+        Self {
+            bucket,
+            max_rate: MIN_NODE_BYTES_PER_SECOND,
+            slowdown: None,
+            series_index: 0,
+            lossy_destinations,
+        }
+    }
+
+    fn compute_rate(&self, now: Instant) -> f64 {
+        let Some((slowed_at, rate)) = self.slowdown else { return self.max_rate };
+        let progress = (now - slowed_at).div_duration_f64(RECOVERY_TIME);
+        self.max_rate.min(rate * SLOWDOWN_FACTOR.powf(-progress.powi(2)))
+    }
+
+    pub fn compute_record_bytes(&self, now: Instant) -> usize {
+        (self.compute_rate(now) * RECORD_SECONDS) as usize
+    }
+
+    /// Handles an overflow that dropped packets sent at `sent_at`. Returns whether the rate fell.
+    ///
+    /// A shared link drops packets to all hosts. A destination therefore counts again only after a
+    /// third of the region's hosts have, so that overloaded or faulty ones cannot hold the rate down.
+    pub fn handle_overflow(
+        &mut self,
+        (peer, host): (PeerId, IpAddr),
+        count_hosts: impl FnOnce() -> usize,
+        sent_at: Instant,
+        now: Instant,
+    ) -> bool {
+        if self.slowdown.is_some_and(|(slowed_at, _)| sent_at <= slowed_at)
+            || self.lossy_destinations.iter().any(|lossy| lossy.0 == peer || lossy.1 == host)
+        {
+            return false;
+        }
+        self.lossy_destinations.push_front((peer, host));
+        self.lossy_destinations.truncate(count_hosts() / 3);
+        let is_in_series = self.slowdown.is_some_and(|(time, _)| now - time < MAX_SERIES_INTERVAL);
+        self.series_index = if is_in_series { self.series_index.saturating_add(1) } else { 0 };
+        let exponent = if self.series_index < 2 { 1 } else { 2 };
+        let rate = SLOWDOWN_FACTOR.powi(exponent) * self.compute_rate(sent_at);
+        self.slowdown = Some((now, rate.max(MIN_REGION_BYTES_PER_SECOND)));
+        true
     }
 }
 
@@ -42,27 +156,55 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Sends `write_count` writes of 20 packets each second. Returns the delays of the last burst.
-    fn compute_steady_delays(write_count: usize) -> Vec<Duration> {
-        let start = Instant::now();
-        let (mut pacer, mut delays) = (Pacer::new(start), Vec::new());
-        for now in (0..20).map(|second| start + Duration::from_secs(second)) {
-            delays = (0..write_count).map(|_| pacer.reserve_packets(20, now)).collect();
-        }
-        delays
+    fn report_overflow(pacer: &mut RegionPacer, peer: u16, host: u8, now: Instant) -> bool {
+        pacer.handle_overflow((PeerId(peer), [127, 0, 0, host].into()), || 6, now, now)
     }
 
     #[test]
     fn delays_only_writes_beyond_the_burst_allowance() {
-        let delays = compute_steady_delays(9);
-        assert_eq!(delays.iter().position(|delay| !delay.is_zero()), Some(8));
+        let now = Instant::now();
+        let mut bucket = Bucket::new(now);
+        let capacities = [239_000, 2000, 20_000_000].map(|byte_count| {
+            bucket.charge_bytes(byte_count, 20e6, now);
+            [Priority::Consensus, Priority::Witness].map(|level| bucket.has_capacity(level, now))
+        });
+        assert_eq!(capacities, [[true, true], [true, false], [false, false]]);
     }
 
     #[test]
     fn spreads_burst_over_similar_time_at_any_load() {
-        for write_count in [60, 6_000] {
-            let seconds = compute_steady_delays(write_count)[write_count - 1].as_secs_f64();
-            assert!((0.8..1.1).contains(&(seconds * PACING_GAIN)), "{write_count}: {seconds}");
+        for write_count in [60, 6000] {
+            let start = Instant::now();
+            let (mut node, mut region) = (NodePacer::new(start), RegionPacer::new(start));
+            for now in (0..=20).map(|second| start + Duration::from_secs(second)) {
+                (0..write_count).for_each(|_| node.charge_bytes(&mut region, 58_000, now));
+            }
+            let seconds = (node.bucket.drained_at - start).as_secs_f64() - 20.0;
+            assert!((0.9..1.1).contains(&(seconds * PACING_GAIN)), "{write_count}: {seconds}");
         }
+    }
+
+    #[test]
+    fn lowers_rate_once_per_flight_and_recovers() {
+        let now = Instant::now();
+        let mut pacer = RegionPacer::new(now);
+        assert!(report_overflow(&mut pacer, 1, 1, now));
+        assert!(!report_overflow(&mut pacer, 2, 2, now));
+        let now = now + Duration::from_nanos(1);
+        assert!(report_overflow(&mut pacer, 2, 2, now));
+        let rates = [0, 1, 2, 1000].map(|count| pacer.compute_rate(now + RECOVERY_TIME * count));
+        assert_eq!(rates.map(f64::round), [9.8e6, 14e6, 20e6, 20e6]);
+    }
+
+    #[test]
+    fn ignores_destination_until_a_third_of_the_hosts_have_overflowed() {
+        let mut now = Instant::now();
+        let mut pacer = RegionPacer::new(now);
+        let reports = [(1, 1), (2, 1), (1, 2), (3, 3), (1, 1), (4, 4), (1, 1)];
+        let slowdowns = reports.map(|(peer, host)| {
+            now += Duration::from_secs(1);
+            report_overflow(&mut pacer, peer, host, now)
+        });
+        assert_eq!(slowdowns, [true, false, false, true, false, true, true]);
     }
 }

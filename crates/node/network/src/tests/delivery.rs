@@ -68,7 +68,7 @@ async fn redials_until_validator_listens(#[values(Tcp, Quic)] transport: Transpo
     wait_until(|| observer.network.mesh.metrics.dials.get() >= 2).await;
     let observers = vec![derive_public_key(9)];
     let validator = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
-    assert_eq!(validator.receive_message().await, (1, "subscribe".into()));
+    assert_eq!(validator.receive_message().await, (32_768, "subscribe".into()));
 }
 
 #[rstest]
@@ -95,4 +95,22 @@ async fn reads_other_peers_while_flooding_peer_is_paused(
         senders.push(receiver.receive_message().await.0);
     }
     assert_eq!(senders[..3], [1, 2, 1]);
+}
+
+#[rstest]
+#[tokio::test]
+async fn counts_bytes_only_toward_other_regions(#[values(Tcp, Quic)] transport: Transport) {
+    let mesh = TestMesh::new(3, transport);
+    let nodes = [0, 1, 2].map(|index| {
+        let mut config = mesh.build_config(index);
+        config.validators[2].region = "remote".into();
+        TestNode::start(&config)
+    });
+    for (recipient, expected_megabytes) in [(1, 0), (2, 4)] {
+        nodes[0].send_message(recipient, Priority::Sync, vec![0; 4_000_000]);
+        nodes[usize::from(recipient)].receive_message().await;
+        // The handshakes and MTU probes add less than 2 MB.
+        let megabytes = nodes[0].network.mesh.metrics.cross_region_bytes.get() / 1_000_000;
+        assert!((expected_megabytes..expected_megabytes + 2).contains(&megabytes), "{megabytes}");
+    }
 }

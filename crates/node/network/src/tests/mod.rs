@@ -7,6 +7,7 @@ mod requests;
 
 use std::{
     io,
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -44,6 +45,28 @@ async fn wait_until(condition: impl Fn() -> bool) {
     .await;
 }
 
+pub(crate) fn build_config(
+    addresses: &[SocketAddr],
+    index: u8,
+    transport: Transport,
+) -> NetworkConfig {
+    let validators = addresses.iter().zip(0..).map(|(address, index)| ValidatorEndpoint {
+        public_key: derive_public_key(index),
+        address: address.to_string(),
+        region: String::new(),
+    });
+    NetworkConfig {
+        chain_id: Hash([1; 32]),
+        secret_seed: [index; 32],
+        validators: validators.collect(),
+        listen_address: addresses.get(usize::from(index)).copied(),
+        observers: Vec::new(),
+        max_message_bytes: MAX_MESSAGE_BYTES,
+        transport,
+        congestion_control: Some("bbr".into()),
+    }
+}
+
 /// The addresses of a validator set. Bound sockets that never listen reserve the ports.
 struct TestMesh {
     reservations: Vec<TcpSocket>,
@@ -65,21 +88,8 @@ impl TestMesh {
 
     /// An `index` beyond the validators gives an observer.
     fn build_config(&self, index: u8) -> NetworkConfig {
-        let mut addresses = self.reservations.iter().map(|socket| socket.local_addr().unwrap());
-        let validators = addresses.clone().zip(0..).map(|(address, index)| ValidatorEndpoint {
-            public_key: derive_public_key(index),
-            address: address.to_string(),
-        });
-        NetworkConfig {
-            chain_id: Hash([1; 32]),
-            secret_seed: [index; 32],
-            validators: validators.collect(),
-            listen_address: addresses.nth(index.into()),
-            observers: Vec::new(),
-            max_message_bytes: MAX_MESSAGE_BYTES,
-            transport: self.transport,
-            congestion_control: Some("bbr".into()),
-        }
+        let addresses = self.reservations.iter().map(|socket| socket.local_addr().unwrap());
+        build_config(&Vec::from_iter(addresses), index, self.transport)
     }
 
     async fn start_connected<const N: usize>(transport: Transport) -> (Self, [TestNode; N]) {

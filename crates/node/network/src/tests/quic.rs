@@ -6,15 +6,13 @@ use crate::{
     transport::{Dialed, Session},
 };
 
-/// Dials validator 0 from a node that runs none of its tasks.
-async fn dial_raw_connection(config: NetworkConfig) -> io::Result<quinn::Connection> {
+/// Dials validator 0 from a node that runs only its QUIC driver.
+async fn dial_raw_connection(config: NetworkConfig) -> io::Result<(Session, Network)> {
     let address = config.validators[0].address.clone();
     let (network, _) = Network::start(&NetworkConfig { listen_address: None, ..config }).unwrap();
     let dialed = Dialed::connect(&network.mesh, &address).await?;
-    match dialed.authenticate(&network.mesh, PeerId(0)).await? {
-        Session::Quic(connection) => Ok(connection),
-        Session::Tcp(_) => panic!("expected a QUIC session"),
-    }
+    assert!(matches!(dialed, Dialed::Quic(_)));
+    Ok((dialed.authenticate(&network.mesh, PeerId(0)).await?, network))
 }
 
 #[tokio::test]
@@ -27,7 +25,7 @@ async fn rejects_unknown_key_other_chain_and_unexpected_listener() {
     let mut other_listener = unknown_listener.clone();
     other_listener.validators[2].public_key = derive_public_key(0);
     for config in [mesh.build_config(9), other_chain, unknown_listener, other_listener] {
-        let error = dial_raw_connection(config).await.unwrap_err();
+        let error = dial_raw_connection(config).await.map(drop).unwrap_err();
         assert!(is_rejection(&error), "{error:?}");
         assert_eq!(node.network.count_connected_peers(), 0);
     }
@@ -37,9 +35,11 @@ async fn rejects_unknown_key_other_chain_and_unexpected_listener() {
 async fn disconnects_peer_after_malformed_frame() {
     let mesh = TestMesh::new(2, Quic);
     let node = TestNode::start(&mesh.build_config(0));
-    let connection = dial_raw_connection(mesh.build_config(1)).await.unwrap();
-    connection.open_uni().await.unwrap().write_all(&[0xff; 10]).await.unwrap();
-    run_with_timeout(connection.closed()).await;
+    let config = NetworkConfig { max_message_bytes: u32::MAX, ..mesh.build_config(1) };
+    let (session, sender) = dial_raw_connection(config).await.unwrap();
+    let oversized = vec![0; MAX_MESSAGE_BYTES as usize + 1].into();
+    sender.send_message(&[PeerId(0)], Priority::Sync, oversized, Instant::now() + TEST_TIMEOUT);
+    run_with_timeout(session.exchange_messages(&sender.mesh, &sender.mesh.peers[PeerId(0)])).await;
     assert_eq!(node.count_disconnections("malformed"), 1);
 }
 

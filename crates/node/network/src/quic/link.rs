@@ -1,0 +1,241 @@
+//! The state of one QUIC connection inside the engine.
+
+use std::{
+    io,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use basalt_types::PeerId;
+use quinn_proto::{Connection, Dir, Event, StreamEvent, StreamId};
+use tokio::sync::mpsc;
+
+use super::{
+    congestion::{Feedback, SharedWindow},
+    liveness::Liveness,
+    output::Output,
+    reader::Reader,
+    settings::STREAM_COUNT,
+    writer::{RecordPolicy, Writer},
+};
+use crate::{
+    config::{PRIORITY_COUNT, Priority},
+    connection::ConnectionError,
+    network::Mesh,
+};
+
+/// Timers fire at multiples of this interval, so that many connections share one wake-up.
+pub(super) const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
+/// Added to the keepalive interval of the accepting end, so that only one end sends pings.
+const ACCEPTOR_KEEPALIVE_DELAY: Duration = Duration::from_secs(2);
+
+/// What the owner of a connection learns, each at most once and in this order.
+#[derive(Debug)]
+pub(super) enum LinkEvent {
+    /// The handshake has proved the key of this peer.
+    Authenticated(PeerId),
+    /// The peer has committed itself to the connection.
+    Signalled,
+    Failed(ConnectionError),
+}
+
+/// The state of a connection while it carries the messages of `peer`.
+struct Attachment {
+    peer: PeerId,
+    reader: Reader,
+    writers: [Writer; PRIORITY_COUNT],
+    liveness: Liveness,
+}
+
+pub(super) struct Link {
+    pub connection: Connection,
+    window: SharedWindow,
+    waker: Waker,
+    /// `None` after a failure.
+    events: Option<mpsc::UnboundedSender<LinkEvent>>,
+    attachment: Option<Attachment>,
+    unread_streams: Vec<StreamId>,
+    /// Whether a packet has arrived since the last one was sent.
+    pub owes_acknowledgement: bool,
+    /// Sent bytes that are not yet charged to a region, because the peer was unknown.
+    pub uncharged_bytes: u64,
+}
+
+impl Link {
+    pub fn new(
+        connection: Connection,
+        window: SharedWindow,
+        waker: Waker,
+        events: mpsc::UnboundedSender<LinkEvent>,
+    ) -> Self {
+        Self {
+            connection,
+            window,
+            waker,
+            events: Some(events),
+            attachment: None,
+            unread_streams: Vec::new(),
+            owes_acknowledgement: false,
+            uncharged_bytes: 0,
+        }
+    }
+
+    /// Returns the peer whose messages the connection carries.
+    pub fn get_peer(&self) -> Option<PeerId> {
+        self.attachment.as_ref().map(|attachment| attachment.peer)
+    }
+
+    /// Ends stream 0. Its receiver never reads it, so its end admits no further stream.
+    pub fn send_signal(&mut self) {
+        let id = StreamId::new(self.connection.side(), Dir::Uni, 0);
+        if self.connection.send_stream(id).finish().is_err() {
+            self.report_failure(ConnectionError::Closed);
+        }
+    }
+
+    pub fn attach_peer(&mut self, mesh: &Mesh, peer: PeerId, keepalive: Duration, now: Instant) {
+        let delay = ACCEPTOR_KEEPALIVE_DELAY * u32::from(self.connection.side().is_server());
+        self.attachment = self.events.is_some().then(|| Attachment {
+            peer,
+            reader: Reader::new(mesh, peer),
+            writers: Priority::ALL.map(Writer::new),
+            liveness: Liveness::new(keepalive + delay, now),
+        });
+    }
+
+    /// Stops all access to the peer's queues. Only a peer that completed the handshake is notified.
+    pub fn close(&mut self, now: Instant) {
+        (self.events, self.attachment) = (None, None);
+        if !self.connection.is_handshaking() {
+            self.connection.close(now, 0u8.into(), Default::default());
+        }
+    }
+
+    /// Handles the effects of received packets and expired timers.
+    pub fn process_input(&mut self, mesh: &Mesh, now: Instant) -> Feedback {
+        let feedback = self.window.0.lock().take_feedback(now);
+        let result = self.handle_events(mesh).and_then(|()| {
+            let Some(Attachment { reader, liveness, .. }) = &mut self.attachment else {
+                return Ok(());
+            };
+            if feedback.has_acknowledgement {
+                liveness.record_acknowledgement(now);
+                if self.window.0.lock().has_data_in_flight() {
+                    liveness.expect_acknowledgement(now);
+                }
+            }
+            if self.owes_acknowledgement && now < liveness.ping_at {
+                liveness.record_packet(now);
+            }
+            if liveness.poll_ping(now)? {
+                self.connection.ping();
+            }
+            reader.read_messages(mesh, &mut self.connection, &mut self.unread_streams, &self.waker)
+        });
+        if let Err(error) = result {
+            self.report_failure(error);
+        }
+        feedback
+    }
+
+    /// Returns whether only the pacer can still delay a record of `priority`.
+    pub fn can_write(&self, mesh: &Mesh, priority: Priority) -> bool {
+        self.attachment.as_ref().is_some_and(|Attachment { peer, writers, .. }| {
+            writers[priority as usize].has_record(&mesh.peers[*peer], &self.waker)
+                && self.window.0.lock().has_capacity(priority)
+        })
+    }
+
+    pub fn write_record(
+        &mut self,
+        mesh: &Mesh,
+        priority: Priority,
+        policy: RecordPolicy,
+        output: &mut Output,
+    ) {
+        let Some(attachment) = &mut self.attachment else { return };
+        let source = (mesh, &mesh.peers[attachment.peer]);
+        let writer = &mut attachment.writers[priority as usize];
+        match writer.write_record(source, &mut self.connection, output, policy, &self.waker) {
+            Ok(byte_count) => {
+                self.window.0.lock().record_write(byte_count);
+                attachment.liveness.expect_acknowledgement(output.now);
+            }
+            Err(error) => self.report_failure(error),
+        }
+    }
+
+    pub fn get_next_deadline(&mut self) -> Option<Instant> {
+        // The peer's acknowledgement may be late by its timer resolution, which is not a loss.
+        let slack = if self.owes_acknowledgement { Duration::ZERO } else { 2 * TIMER_RESOLUTION };
+        let deadline = self.connection.poll_timeout().map(|deadline| deadline + slack);
+        let ping_at = self.attachment.as_ref().map(|attachment| attachment.liveness.ping_at);
+        deadline.into_iter().chain(ping_at).min()
+    }
+
+    fn handle_events(&mut self, mesh: &Mesh) -> Result<(), ConnectionError> {
+        while let Some(event) = self.connection.poll() {
+            match event {
+                Event::Connected if !self.connection.is_closed() => self.finish_handshake(mesh)?,
+                Event::Stream(StreamEvent::Opened { dir }) => {
+                    while let Some(id) = self.connection.streams().accept(dir) {
+                        if id.index() == 0 {
+                            self.report_event(LinkEvent::Signalled);
+                        }
+                        self.mark_unread(id);
+                    }
+                }
+                Event::Stream(StreamEvent::Readable { id }) => self.mark_unread(id),
+                Event::Stream(StreamEvent::Writable { .. }) => {
+                    let writers = self.attachment.iter_mut().flat_map(|state| &mut state.writers);
+                    writers.for_each(|writer| writer.is_blocked = false);
+                }
+                Event::ConnectionLost { reason } => return Err(convert_error(reason).into()),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_handshake(&mut self, mesh: &Mesh) -> Result<(), ConnectionError> {
+        let identity = self.connection.crypto_session().peer_identity();
+        let peer = mesh.authenticator.identify_quic_peer(identity)?;
+        for index in 0..STREAM_COUNT as i32 {
+            let id = self.connection.streams().open(Dir::Uni).ok_or(ConnectionError::Closed)?;
+            let result = self.connection.send_stream(id).set_priority(-index);
+            result.map_err(|_| ConnectionError::Closed)?;
+        }
+        self.report_event(LinkEvent::Authenticated(peer));
+        Ok(())
+    }
+
+    fn mark_unread(&mut self, id: StreamId) {
+        if id.index() > 0 && !self.unread_streams.contains(&id) {
+            self.unread_streams.push(id);
+        }
+    }
+
+    fn report_event(&self, event: LinkEvent) {
+        if let Some(events) = &self.events {
+            let _ = events.send(event);
+        }
+    }
+
+    fn report_failure(&mut self, error: ConnectionError) {
+        self.report_event(LinkEvent::Failed(error));
+        (self.events, self.attachment) = (None, None);
+    }
+}
+
+/// Gives a rejection by either end the `ErrorKind` that it has over TCP.
+pub(super) fn convert_error(error: quinn_proto::ConnectionError) -> io::Error {
+    use quinn_proto::ConnectionError::{ConnectionClosed, TransportError};
+
+    let is_rejection = match &error {
+        TransportError(_) => true,
+        // TLS alerts have the codes 0x100 to 0x1ff (RFC 9001, section 4.8).
+        ConnectionClosed(close) => u64::from(close.error_code) >> 8 == 1,
+        _ => false,
+    };
+    if is_rejection { io::Error::new(io::ErrorKind::InvalidData, error) } else { error.into() }
+}

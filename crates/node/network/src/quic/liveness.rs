@@ -1,0 +1,58 @@
+//! Detects a peer that has stopped acknowledging.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use crate::socket::ACKNOWLEDGEMENT_TIMEOUT;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Liveness {
+    keepalive_interval: Duration,
+    pub ping_at: Instant,
+    /// The sum of the intervals of unanswered pings, which excludes pauses of the local process.
+    silent_time: Duration,
+    is_idle: bool,
+}
+
+impl Liveness {
+    pub fn new(keepalive_interval: Duration, now: Instant) -> Self {
+        Self {
+            keepalive_interval,
+            ping_at: now + keepalive_interval,
+            silent_time: Duration::ZERO,
+            is_idle: true,
+        }
+    }
+
+    pub fn expect_acknowledgement(&mut self, now: Instant) {
+        self.is_idle = false;
+        self.ping_at = self.ping_at.min(now + PING_INTERVAL);
+    }
+
+    pub fn record_acknowledgement(&mut self, now: Instant) {
+        *self = Self::new(self.keepalive_interval, now);
+    }
+
+    /// Any packet of the peer postpones a keepalive ping, but only an acknowledgement answers one.
+    pub fn record_packet(&mut self, now: Instant) {
+        if self.is_idle {
+            self.ping_at = now + self.keepalive_interval;
+        }
+    }
+
+    /// Returns whether a ping is due. Fails after `ACKNOWLEDGEMENT_TIMEOUT` of unanswered pings.
+    pub fn poll_ping(&mut self, now: Instant) -> io::Result<bool> {
+        if now < self.ping_at {
+            return Ok(false);
+        }
+        if self.silent_time >= ACKNOWLEDGEMENT_TIMEOUT {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.silent_time += PING_INTERVAL;
+        (self.ping_at, self.is_idle) = (now + PING_INTERVAL, false);
+        Ok(true)
+    }
+}

@@ -1,0 +1,127 @@
+//! Pacing, congestion windows and repair under loss.
+
+use std::time::Duration;
+
+use rstest::rstest;
+
+use super::simulation::{Bottleneck, PART_BYTES, Simulation};
+use crate::Priority;
+
+/// Sends `count` messages from node 0 to node 1, one every 200 ms.
+fn send_periodically(simulation: &mut Simulation, priority: Priority, bytes: usize, count: usize) {
+    for _ in 0..count {
+        simulation.send_message(0, 1, priority, bytes);
+        simulation.advance_time(200);
+    }
+    simulation.advance_time(2000);
+}
+
+#[rstest]
+#[case::witness_parts(Priority::Witness, PART_BYTES, 300)]
+#[case::certificates(Priority::Consensus, 300, 2000)]
+#[case::transactions(Priority::Transactions, 8000, 600)]
+fn delivers_without_retransmission_between_regions_at_one_percent_loss(
+    #[case] priority: Priority,
+    #[case] byte_count: usize,
+    #[case] count: usize,
+) {
+    // Sync traffic has no repair packets.
+    let [repaired, unrepaired] = [priority, Priority::Sync].map(|priority| {
+        let mut simulation = Simulation::new(1, 1, 160).connect_nodes();
+        simulation.nodes[1].loss_rate = 0.01;
+        send_periodically(&mut simulation, priority, PART_BYTES, 50);
+        simulation.clear_measurements();
+        send_periodically(&mut simulation, priority, byte_count, count);
+        let latencies_ms = &simulation.nodes[1].latencies_ms;
+        assert_eq!(latencies_ms.len(), count);
+        let sent_bytes: usize = simulation.nodes[0].packet_sizes.iter().sum();
+        let late_count = latencies_ms.iter().filter(|&&latency_ms| latency_ms > 80).count();
+        println!("{priority:?}: {late_count} of {count} late, {} bytes each", sent_bytes / count);
+        late_count
+    });
+    assert!(repaired <= 3 && unrepaired > 8, "late messages: {repaired} and {unrepaired}");
+}
+
+#[rstest]
+#[case::machine(8, 200e6, 2, 50, 0.03)]
+// A queue must hold the bursts of about the square root of the number of senders.
+#[case::tenth_of_a_region(20, 50e6, 110, 150, 0.15)]
+fn slows_down_to_the_capacity_of_a_saturated_link(
+    #[case] sender_count: usize,
+    #[case] bits_per_second: f64,
+    #[case] round_trip_ms: u64,
+    #[case] queue_ms: u64,
+    #[case] max_loss_rate: f64,
+) {
+    const RECEIVER_COUNT: usize = 15;
+    let mut simulation =
+        Simulation::new(sender_count, RECEIVER_COUNT, round_trip_ms).connect_nodes();
+    let bytes_per_second = bits_per_second / 8.0;
+    simulation.bottleneck =
+        Some(Bottleneck { bytes_per_second, queue_time: Duration::from_millis(queue_ms) });
+    // Each second, all senders together offer 1.2 times the link's capacity in one burst.
+    let capacity = bytes_per_second as usize / PART_BYTES;
+    let mut part_indexes = 0..;
+    for second in 0..20 {
+        if second == 8 {
+            simulation.clear_measurements();
+        }
+        for index in part_indexes.by_ref().take(capacity * 6 / 5) {
+            let receiver = sender_count + index / sender_count % RECEIVER_COUNT;
+            simulation.send_message(index % sender_count, receiver, Priority::Witness, PART_BYTES);
+        }
+        simulation.advance_time(1000);
+    }
+    let (senders, receivers) = simulation.nodes.split_at(sender_count);
+    let packet_count: usize = senders.iter().map(|node| node.packet_sizes.len()).sum();
+    let part_count: usize = receivers.iter().map(|node| node.latencies_ms.len()).sum();
+    let loss_rate = simulation.overflow_count as f64 / packet_count as f64;
+    // Headers and repair packets limit this to between 0.8 and 0.95.
+    let payload_share = part_count as f64 / (12 * capacity) as f64;
+    println!("loss_rate {loss_rate:.3}, payload_share {payload_share:.2}");
+    assert!(loss_rate < max_loss_rate && payload_share > 0.55);
+}
+
+#[test]
+fn keeps_full_rate_despite_random_loss_and_a_few_lossy_peers() {
+    let mut simulation = Simulation::new(1, 15, 2).connect_nodes();
+    simulation.nodes[1..4].iter_mut().for_each(|node| node.loss_rate = 0.1);
+    simulation.nodes[4..15].iter_mut().for_each(|node| node.loss_rate = 0.01);
+    for _ in 0..40 {
+        (1..=15).for_each(|to| simulation.send_message(0, to, Priority::Witness, PART_BYTES));
+        simulation.advance_time(1000);
+    }
+    // The last copy leaves after 14 others, which take 40 ms at the full rate.
+    let latencies_ms = &mut simulation.nodes[15].latencies_ms;
+    latencies_ms.sort();
+    assert!(latencies_ms[20] <= 45, "{latencies_ms:?}");
+}
+
+#[test]
+fn sends_witness_at_once_on_clean_path() {
+    let mut simulation = Simulation::new(1, 4, 160).connect_nodes();
+    (1..=4).for_each(|to| simulation.send_message(0, to, Priority::Witness, PART_BYTES));
+    simulation.advance_time(100);
+    assert!(simulation.nodes[1..].iter().all(|node| node.latencies_ms == [80]));
+}
+
+#[rstest]
+#[case::one_part(1, 1500)]
+#[case::snapshot(40, 15_000)]
+fn transfers_bulk_data_quickly_after_lossy_bursts(#[case] mebibytes: usize, #[case] max_ms: u64) {
+    let mut simulation = Simulation::new(1, 1, 160).connect_nodes();
+    simulation.nodes[1].loss_rate = 0.01;
+    send_periodically(&mut simulation, Priority::Witness, PART_BYTES, 60);
+    simulation.clear_measurements();
+    let (mut sent_count, mut elapsed_ms) = (0, 0);
+    while simulation.nodes[1].latencies_ms.len() < mebibytes {
+        if sent_count < mebibytes.min(simulation.nodes[1].latencies_ms.len() + 4) {
+            simulation.send_message(0, 1, Priority::Sync, 1 << 20);
+            sent_count += 1;
+        }
+        simulation.advance_time(10);
+        elapsed_ms += 10;
+        assert!(elapsed_ms <= max_ms, "{sent_count} MiB were sent after {max_ms} ms");
+    }
+    println!("{mebibytes} MiB took {elapsed_ms} ms");
+}

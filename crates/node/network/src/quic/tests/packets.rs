@@ -1,0 +1,77 @@
+//! The number and sizes of packets, and their metrics.
+
+use rstest::rstest;
+
+use super::simulation::{PART_BYTES, Simulation, get_address};
+use crate::{Priority, transport::CONNECT_TIMEOUT};
+
+#[rstest]
+#[case::same_region(2, false)]
+#[case::other_region(160, true)]
+fn counts_all_wire_bytes_between_regions(#[case] round_trip_ms: u64, #[case] is_remote: bool) {
+    let mut simulation = Simulation::new(1, 1, round_trip_ms).connect_nodes();
+    simulation.nodes[1].loss_rate = 0.02;
+    for priority in Priority::ALL.repeat(5) {
+        simulation.send_message(0, 1, priority, PART_BYTES);
+        simulation.advance_time(1000);
+    }
+    for (index, node) in simulation.nodes.iter().enumerate() {
+        let metrics = simulation.get_metrics(index);
+        let expected = if is_remote { node.packet_sizes.iter().sum() } else { 0 };
+        assert_eq!(metrics.cross_region_bytes.get() as usize, expected);
+        assert_eq!(metrics.quic_sent_packets.get() as usize, node.packet_sizes.len());
+    }
+    assert!(simulation.get_metrics(0).quic_lost_packets.get() > 0);
+    assert_eq!(simulation.get_metrics(0).quic_repair_packets.get() > 0, is_remote);
+    assert_eq!(simulation.get_metrics(1).quic_restored_packets.get() > 0, is_remote);
+}
+
+#[rstest]
+#[case::vote(200, 1)]
+#[case::witness_part(PART_BYTES, 41)]
+fn acknowledges_message_with_one_packet(#[case] byte_count: usize, #[case] packet_count: usize) {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
+    simulation.clear_measurements();
+    for _ in 0..4 {
+        simulation.send_message(0, 1, Priority::Witness, byte_count);
+        simulation.advance_time(2003);
+    }
+    let counts = [0, 1].map(|index| simulation.nodes[index].packet_sizes.len());
+    assert_eq!(counts, [4 * packet_count, 4]);
+}
+
+#[test]
+fn sends_one_packet_per_keepalive_interval_when_idle() {
+    let mut simulation = Simulation::new(1, 1, 160).connect_nodes();
+    simulation.advance_time(20_000);
+    simulation.clear_measurements();
+    simulation.advance_time(60_000);
+    assert_eq!([0, 1].map(|index| simulation.nodes[index].packet_sizes.len()), [4, 4]);
+}
+
+#[test]
+fn sends_one_packet_per_dial_to_dead_peer() {
+    let mut simulation = Simulation::new(1, 1, 2);
+    simulation.nodes[1].loss_rate = 1.0;
+    let engine = &mut simulation.nodes[0].engine;
+    let (handle, _) = engine.dial_address(get_address(1), 1500, simulation.now).unwrap();
+    simulation.advance_time(CONNECT_TIMEOUT.as_millis() as u64);
+    simulation.nodes[0].engine.release_connection(handle, simulation.now);
+    simulation.advance_time(10_000);
+    assert_eq!(simulation.nodes[0].packet_sizes.len(), 1);
+}
+
+#[test]
+fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
+    let mut simulation = Simulation::new(1, 1, 2);
+    simulation.path_mtu = 1420;
+    simulation = simulation.connect_nodes();
+    let packet_sizes = [(); 2].map(|()| {
+        simulation.clear_measurements();
+        simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+        simulation.path_mtu = 1500;
+        simulation.advance_time(50_000);
+        simulation.nodes[0].packet_sizes[0]
+    });
+    assert_eq!(packet_sizes, [1416, 1480]);
+}
