@@ -24,6 +24,8 @@ struct Arguments {
 enum Command {
     /// Verify the chain, every certificate, every shard's execution and the supply
     Audit(basalt_audit::AuditArguments),
+    /// Export all balances and credits in flight at a height, and check that they equal the supply
+    TrialBalance(basalt_audit::TrialBalanceArguments),
     /// Export, verify and restore backups
     #[command(subcommand)]
     Snapshot(basalt_audit::SnapshotCommand),
@@ -55,6 +57,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Audit(arguments) => block_on(basalt_audit::run_audit(arguments))??,
+        Command::TrialBalance(arguments) => block_on(basalt_audit::run_trial_balance(arguments))??,
         Command::Snapshot(command) => block_on(basalt_audit::run_snapshot(command))??,
         Command::Wallet(command) => return Ok(block_on(command.run())?),
         Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,

@@ -1,6 +1,6 @@
 //! The wallet subcommands against real nodes.
 
-use std::time::UNIX_EPOCH;
+use std::{fs, time::UNIX_EPOCH};
 
 use basalt_types::PaymentId;
 use rustix::process::Signal;
@@ -65,10 +65,51 @@ async fn opens_funds_and_rotates_an_account() {
     assert!(lines[1].contains(",credit,BP98-0,12.50,USD,12.50,'=1+1,"), "{statement}");
     assert!(lines[2].contains(",debit,BP92-2,2.00,USD,10.50,,"), "{statement}");
     assert_eq!(run_json(workspace, "status")["validator_count"], 8);
+    check_periods(workspace, account, &funding);
+    check_trial_balance(workspace, account, &funding);
+    check_saved_receipt(workspace, account, &funding);
 
     let api_url = network.ledger.nodes[0].api_url();
     let without_test_keys = format!("balance 1 --genesis net/genesis.json --node {api_url}");
     workspace.assert_failure(&without_test_keys, "two check digits");
+}
+
+/// `funding` paid 12.50 to the new `account`, which then spent 2.00.
+fn check_periods(workspace: &Workspace, account: &str, funding: &Value) {
+    let height = funding["credit_height"].as_u64().unwrap();
+    for (period, expected) in [
+        (format!("--to-height {height}"), json!(["0", 1, "1250"])),
+        (format!("--from-height {}", height + 1), json!(["1250", 1, "1050"])),
+        ("--from-date 2000-01-01 --to-date 2999-12-31".into(), json!(["0", 2, "1050"])),
+        ("--to-date 2000-01-01".into(), json!(["0", 0, "0"])),
+    ] {
+        let statement = run_json(workspace, &format!("statement {account} {period}"));
+        let [opening, closing] =
+            ["opening_balances", "closing_balances"].map(|name| &statement[name]["USD"]);
+        let entry_count = statement["entries"].as_array().unwrap().len();
+        assert_eq!(json!([opening, entry_count, closing]), expected, "{period}");
+    }
+}
+
+fn check_trial_balance(workspace: &Workspace, account: &str, funding: &Value) {
+    let height = &funding["credit_height"];
+    let totals =
+        run_json(workspace, &format!("trial-balance --output trial.csv --height {height}"));
+    assert_eq!(&totals["height"], height);
+    let csv = fs::read_to_string(workspace.resolve_path("trial.csv")).unwrap();
+    assert!(csv.contains(&format!("\nbalance,{account},USD,12.50,\n")));
+}
+
+fn check_saved_receipt(workspace: &Workspace, account: &str, funding: &Value) {
+    let id = funding["id"].as_str().unwrap();
+    let saved = run_json(workspace, &format!("receipt save {id} --output receipt.json"));
+    assert_eq!(&saved, funding);
+    let text = workspace.run_command("receipt verify receipt.json --genesis net/genesis.json");
+    assert!(text.starts_with(&format!("Transfer of 12.50 USD from BP98-0 to {account}")), "{text}");
+    assert!(text.contains("Z\nReference =1+1\n"), "{text}");
+    let original = fs::read_to_string(workspace.resolve_path("receipt.json")).unwrap();
+    workspace.write_file("edited.json", original.replace("\"1250\"", "\"9250\""));
+    assert_failure(workspace, "receipt verify edited.json", "operation differs");
 }
 
 #[tokio::test(flavor = "multi_thread")]

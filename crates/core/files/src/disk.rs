@@ -15,9 +15,40 @@ use crate::{FileError, FileErrorKind, WithPath};
 
 /// Replaces `path` with `bytes`. After a crash the file has either its old or its new content.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let file = write_temporary_file(path, bytes, 0o666).with_path(path)?;
-    file.persist(path).map_err(io::Error::from).with_path(path)?;
-    sync_parent(path)
+    let mut file = AtomicFile::create(path)?;
+    file.write_all(bytes).with_path(path)?;
+    file.commit()
+}
+
+/// The new content of a file. It is discarded unless it is committed.
+pub struct AtomicFile<'a> {
+    path: &'a Path,
+    file: NamedTempFile,
+}
+
+impl<'a> AtomicFile<'a> {
+    /// Starts an empty replacement for `path`.
+    pub fn create(path: &'a Path) -> Result<Self, FileError> {
+        Ok(Self { path, file: create_temporary_file(path, 0o666).with_path(path)? })
+    }
+
+    /// Syncs the content, and replaces the file.
+    pub fn commit(self) -> Result<(), FileError> {
+        let Self { path, file } = self;
+        file.as_file().sync_all().with_path(path)?;
+        file.persist(path).map_err(io::Error::from).with_path(path)?;
+        sync_parent(path)
+    }
+}
+
+impl Write for AtomicFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
 }
 
 /// Atomically replaces `path` with the indented JSON of `value`.
@@ -80,15 +111,17 @@ pub(crate) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(get_parent(path))
+}
+
 /// Writes and syncs a temporary file in the directory of `path`. The umask applies to `mode`.
 pub(crate) fn write_temporary_file(
     path: &Path,
     bytes: &[u8],
     mode: u32,
 ) -> io::Result<NamedTempFile> {
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode))
-        .tempfile_in(get_parent(path))?;
+    let mut file = create_temporary_file(path, mode)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     Ok(file)

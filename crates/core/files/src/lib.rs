@@ -14,8 +14,8 @@ pub use amount::{AmountError, format_amount, parse_amount};
 pub use csv_reader::{CsvError, CsvReader, CsvRow};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
-    check_version, create_directory, read_genesis, read_json, remove_synced, revoke_public_access,
-    write_atomically, write_json,
+    AtomicFile, check_version, create_directory, read_genesis, read_json, remove_synced,
+    revoke_public_access, write_atomically, write_json,
 };
 pub use encoding_rs::Encoding;
 pub use error::{FileError, FileErrorKind, WithPath};

@@ -49,6 +49,6 @@ pub use lookup::PaymentStatus;
 pub use node_client::NodeClient;
 pub use node_error::{NodeError, NodeFailures};
 pub use node_pool::{CallOptions, Endpoint, NodePool};
-pub use receipt::Receipt;
+pub use receipt::{Receipt, ReceiptError, verify_receipt};
 pub use sender::{Attempt, Sender};
 pub use transport::{build_http_client, redact_url};

@@ -1,7 +1,11 @@
 //! Proved outcomes with their terms.
 
-use basalt_api::{TransactionState, TransactionStatus};
-use basalt_types::{Operation, PaymentId, Transaction, TransactionId};
+use std::sync::Arc;
+
+use basalt_api::{
+    ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
+};
+use basalt_types::{ChainSpec, Operation, PaymentId, Transaction, TransactionId};
 use serde::Serialize;
 
 use crate::Attempt;
@@ -44,4 +48,27 @@ impl Receipt {
         }
         self
     }
+}
+
+/// A saved receipt that proves nothing.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReceiptError {
+    #[error("the receipt is malformed: {0}")]
+    Malformed(serde_json::Error),
+    #[error("the receipt is altered or belongs to another chain: {0}")]
+    Unproved(ProofError),
+    #[error("the receipt has no proof; save a response to a request with proof=true")]
+    MissingProof,
+}
+
+/// Verifies a saved receipt without a network, and returns its proved terms and outcome. `text` is
+/// the JSON of a transaction's status with its proof, as from [`crate::Client::get_transaction`].
+pub fn verify_receipt(spec: Arc<ChainSpec>, text: &str) -> Result<Receipt, ReceiptError> {
+    let saved: TransactionResponse = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
+    ProofVerifier::new(spec)
+        .verify_transaction(&saved.id, &saved)
+        .map_err(ReceiptError::Unproved)?;
+    Ok(Receipt::new(saved.id, &proof.transaction.0, saved.status))
 }

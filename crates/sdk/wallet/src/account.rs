@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use crate::{
     output::Output,
     payment_id::PaymentIdText,
-    wallet::{NetworkArguments, Wallet},
+    wallet::{NetworkArguments, Wallet, build_receipt_output},
 };
 
 #[derive(Debug, Args)]
@@ -91,7 +91,7 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
         .execute_operation(&registrar, arguments.payment_id, Operation::OpenAccount { public_key })
         .await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
-    Ok(wallet.build_receipt_output(account.to_string(), &receipt))
+    Ok(build_receipt_output(wallet.spec(), account.to_string(), &receipt))
 }
 
 async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
@@ -102,7 +102,8 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let receipt = wallet
         .execute_operation(&sender, arguments.payment_id, Operation::RotateKey { public_key })
         .await?;
-    Ok(wallet.build_receipt_output(
+    Ok(build_receipt_output(
+        wallet.spec(),
         format!("Account {account} now has public key {public_key}"),
         &receipt,
     ))

@@ -5,6 +5,7 @@ mod key;
 mod output;
 mod payment_id;
 mod payout;
+mod receipt;
 mod statement;
 mod status;
 mod transfer;
@@ -29,6 +30,8 @@ pub enum WalletCommand {
     Statement(WithFormat<statement::StatementArguments>),
     /// Show the status of a payment, a transaction or the network
     Status(WithFormat<status::StatusArguments>),
+    /// Save the proof of a transaction, or verify a saved one offline
+    Receipt(WithFormat<receipt::ReceiptArguments>),
     /// Pay every row of a CSV file once, however often the command is run
     Payout(WithFormat<payout::PayoutArguments>),
 }
@@ -62,6 +65,7 @@ impl WalletCommand {
             Self::Balance(command) => command.run_command(account::show_balance).await,
             Self::Statement(command) => command.run_command(statement::show_statement).await,
             Self::Status(command) => command.run_command(status::show_status).await,
+            Self::Receipt(command) => command.run_command(receipt::run_receipt_command).await,
             Self::Payout(command) => command.run_command(payout::run_payout).await,
         }
     }

@@ -7,6 +7,8 @@ use std::{
 
 use basalt_api::Disposition;
 use basalt_client::{ClientError, Rejection};
+use basalt_types::{Amount, Currency};
+use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 
@@ -105,6 +107,18 @@ pub fn print_result(result: anyhow::Result<Output>, is_json: bool) -> ExitCode {
 /// Prints a line to standard error. A write error must not interrupt a payment, so it is ignored.
 pub fn print_progress(message: std::fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{message}");
+}
+
+/// Formats `amount` in major units, followed by the currency code.
+pub fn format_money(amount: Amount, currency: &Currency) -> String {
+    format!("{} {}", basalt_files::format_amount(amount, currency), currency.code)
+}
+
+/// Formats a Unix time as RFC 3339 in UTC, to the second. An absent or invalid time is empty.
+pub fn format_time(timestamp_ms: Option<u64>) -> String {
+    let time =
+        timestamp_ms.and_then(|time_ms| Timestamp::from_millisecond(time_ms.try_into().ok()?).ok());
+    time.map(|time| format!("{time:.0}")).unwrap_or_default()
 }
 
 /// Returns the JSON name of a unit variant.

@@ -1,15 +1,18 @@
 //! `basalt statement`.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use basalt_api::{
     Cursor, Direction, StatementOrder, StatementQuery, StatementResponse,
     limits::MAX_STATEMENT_ENTRIES,
 };
-use basalt_types::{AccountId, Height};
+use basalt_types::{AccountId, Amount, Height};
 use clap::Args;
+use jiff::{SignedDuration, civil::Date};
 
 use crate::{
-    output::{Output, format_csv, format_table, format_variant},
+    output::{Output, format_csv, format_money, format_table, format_time, format_variant},
     wallet::{NetworkArguments, Wallet},
 };
 
@@ -20,7 +23,16 @@ pub struct StatementArguments {
     /// The lowest height to list [default: the whole history]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
-    /// List only the newest entries
+    /// The highest height to list [default: the latest]
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    /// The first day to list, in UTC, such as 2027-01-01
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    from_date: Option<Date>,
+    /// The last day to list, in UTC
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    to_date: Option<Date>,
+    /// List only the newest entries, without opening and closing balances
     #[arg(long, value_name = "COUNT")]
     last: Option<usize>,
     /// Print CSV instead of a table
@@ -30,15 +42,57 @@ pub struct StatementArguments {
     network: NetworkArguments,
 }
 
+/// Unlike `Date::from_str`, refuses a time of day instead of ignoring it.
+fn parse_date(text: &str) -> Result<Date, jiff::Error> {
+    Date::strptime("%F", text)
+}
+
+/// Returns the Unix time at which the day `day_offset` days after `date` starts, or 0 if earlier.
+fn compute_day_start_ms(date: Date, day_offset: i64) -> u64 {
+    let elapsed = date.duration_since(Date::constant(1970, 1, 1))
+        + SignedDuration::from_hours(24 * day_offset);
+    elapsed.as_millis().try_into().unwrap_or(0)
+}
+
+impl StatementArguments {
+    fn build_query(&self) -> anyhow::Result<StatementQuery> {
+        if let Some((from_date, to_date)) = self.from_date.zip(self.to_date) {
+            ensure!(from_date <= to_date, "--from-date {from_date} is after --to-date {to_date}");
+        }
+        Ok(StatementQuery {
+            from_height: self.from_height,
+            to_height: self.to_height,
+            from_time_ms: self.from_date.map(|date| compute_day_start_ms(date, 0)),
+            until_time_ms: self.to_date.map(|date| compute_day_start_ms(date, 1)),
+            balances: Some(self.last.is_none()),
+            ..StatementQuery::default()
+        })
+    }
+}
+
+fn format_balances(
+    wallet: &Wallet,
+    name: &str,
+    balances: Option<&BTreeMap<String, Amount>>,
+) -> String {
+    let Some(balances) = balances else { return String::new() };
+    let currencies = wallet.spec().genesis().currencies.iter();
+    let amounts = currencies
+        .filter_map(|currency| Some(format_money(*balances.get(&currency.code)?, currency)));
+    format!("{name} balance {}\n", Vec::from_iter(amounts).join(", "))
+}
+
 pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
+    let pages = StatementPages::new(&wallet, account, arguments.build_query()?);
     wallet.get_opened_account(account).await?;
-    let statement = fetch_pages(&wallet, account, &arguments).await?;
+    let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await?;
     let mut rows = Vec::with_capacity(statement.entries.len());
     for entry in &statement.entries {
         let currency = wallet.parse_currency(&entry.currency)?;
         let cells = [
+            format_time(entry.timestamp_ms),
             entry.height.to_string(),
             entry.counterparty.to_string(),
             wallet.format_amount(entry.amount, currency),
@@ -58,24 +112,41 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
             "balance",
             "reference",
             "id",
+            "time",
+            "payment_id",
         ];
         let rows = rows.into_iter().map(|(entry, cells)| {
-            let [height, counterparty, amount, currency, balance, reference] = cells;
+            let [time, height, counterparty, amount, currency, balance, reference] = cells;
             let (direction, id) = (format_variant(entry.direction), entry.id.to_string());
-            [height, direction, counterparty, amount, currency, balance, reference, id]
+            let payment_id = entry.payment_id.map(|id| id.to_string()).unwrap_or_default();
+            [
+                height,
+                direction,
+                counterparty,
+                amount,
+                currency,
+                balance,
+                reference,
+                id,
+                time,
+                payment_id,
+            ]
         });
         format_csv(header, rows)?
     } else {
-        let header = ["height", "counterparty", "amount", "currency", "balance", "reference"];
+        let header =
+            ["time", "height", "counterparty", "amount", "currency", "balance", "reference"];
         let rows = rows.into_iter().map(|(entry, mut cells)| {
-            let [_, _, amount, ..] = &mut cells;
+            let [_, _, _, amount, ..] = &mut cells;
             amount.insert(0, if entry.direction == Direction::Debit { '-' } else { '+' });
             cells
         });
-        let StatementResponse { from_height, height, .. } = statement;
+        let StatementResponse { from_height, to_height, .. } = statement;
         format!(
-            "Account {account}, heights {from_height} to {height}\n{}",
-            format_table(header, rows)
+            "Account {account}, heights {from_height} to {to_height}\n{}{}{}",
+            format_balances(&wallet, "Opening", statement.opening_balances.as_ref()),
+            format_table(header, rows),
+            format_balances(&wallet, "Closing", statement.closing_balances.as_ref()),
         )
     };
     Ok(Output::new(text, &statement))
@@ -83,18 +154,14 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
 
 /// Returns the requested entries as one page, oldest first.
 async fn fetch_pages(
-    wallet: &Wallet,
-    account: AccountId,
-    arguments: &StatementArguments,
+    mut pages: StatementPages<'_>,
+    max_entry_count: usize,
 ) -> anyhow::Result<StatementResponse> {
-    let max_entry_count = arguments.last.unwrap_or(usize::MAX);
-    let mut pages = StatementPages::new(wallet, account, arguments.from_height);
     let mut statement = pages.fetch_page(max_entry_count).await?.expect("there is a first page");
     while statement.entries.len() < max_entry_count
         && let Some(page) = pages.fetch_page(max_entry_count).await?
     {
         statement.entries.extend(page.entries);
-        statement.from_height = page.from_height;
     }
     statement.entries.truncate(max_entry_count);
     statement.entries.reverse();
@@ -109,9 +176,9 @@ pub struct StatementPages<'a> {
 }
 
 impl<'a> StatementPages<'a> {
-    pub fn new(wallet: &'a Wallet, account: AccountId, from_height: Option<Height>) -> Self {
+    pub fn new(wallet: &'a Wallet, account: AccountId, period: StatementQuery) -> Self {
         let order = Some(StatementOrder::Descending);
-        let next_query = Some(StatementQuery { from_height, order, ..Default::default() });
+        let next_query = Some(StatementQuery { order, ..period });
         Self { wallet, account, next_query }
     }
 
@@ -124,14 +191,34 @@ impl<'a> StatementPages<'a> {
         query.limit = Some(max_entry_count.min(MAX_STATEMENT_ENTRIES as usize) as u32);
         let page = self.wallet.client.get_statement(self.account, query).await?;
         if let Some(cursor) = page.next_cursor {
-            let previous =
-                query.cursor.replace(cursor).unwrap_or(Cursor::from_height_end(page.height));
+            let previous = query.cursor.unwrap_or(Cursor::from_height_end(page.height));
             ensure!(
                 cursor < previous,
                 "a node returned cursor {cursor}, expected below {previous}"
             );
-            self.next_query = Some(query);
+            self.next_query = Some(StatementQuery {
+                from_height: Some(page.from_height),
+                cursor: Some(cursor),
+                order: query.order,
+                ..StatementQuery::default()
+            });
         }
         Ok(Some(page))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_covers_one_whole_day_in_utc() {
+        let get_bounds =
+            |text| [0, 1].map(|offset| compute_day_start_ms(parse_date(text).unwrap(), offset));
+        assert_eq!(get_bounds("2027-01-08"), [1_799_366_400_000, 1_799_452_800_000]);
+        assert_eq!(get_bounds("1900-01-01"), [0, 0]);
+        for text in ["2027-01-08T12:00", "2027-02-30", "01/08/2027"] {
+            assert!(parse_date(text).is_err(), "{text}");
+        }
     }
 }

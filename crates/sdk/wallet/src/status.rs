@@ -1,18 +1,19 @@
 //! `basalt status`.
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::{
-    OperationJson, TransactionIdText, TransactionResponse, TransactionState, TransactionStatus,
-};
+use basalt_api::{TransactionIdText, TransactionResponse, TransactionState, TransactionStatus};
 use basalt_client::PaymentStatus;
-use basalt_types::{AccountId, TransactionId};
+use basalt_types::{AccountId, ChainSpec, Operation, TransactionId};
 use clap::Args;
 use serde_json::json;
 
 use crate::{
-    output::{Output, UnknownOutcome, escape_controls, format_table, format_variant},
+    output::{
+        Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
+        format_variant,
+    },
     payment_id::PaymentIdText,
-    wallet::{NetworkArguments, Wallet},
+    wallet::{NetworkArguments, Wallet, build_receipt_output},
 };
 
 const NOT_RETAINED: &str = "no node retains that history; name an archive with --node";
@@ -64,12 +65,21 @@ pub fn describe_status(id: TransactionId, status: &TransactionStatus) -> String 
     }
 }
 
-async fn show_transaction(wallet: &Wallet, text: TransactionIdText) -> anyhow::Result<Output> {
+/// Returns the status of a transaction, or an error if it is uncertain.
+pub async fn find_transaction(
+    wallet: &Wallet,
+    text: TransactionIdText,
+) -> anyhow::Result<TransactionResponse> {
     let response = wallet.client.get_transaction(text.id).await?;
     ensure!(response.status.state != TransactionState::Unknown, NOT_RETAINED);
     ensure!(response.status.state.is_executed() || text.has_check_digits, UNCHECKED_ID);
-    let text =
-        describe_transaction(wallet, text.id, &response.status, response.operation.as_ref())?;
+    Ok(response)
+}
+
+async fn show_transaction(wallet: &Wallet, text: TransactionIdText) -> anyhow::Result<Output> {
+    let (spec, response) = (wallet.spec(), find_transaction(wallet, text).await?);
+    let operation = response.proof.as_ref().map(|proof| &proof.transaction.0.operation);
+    let text = describe_transaction(spec, response.id, &response.status, operation);
     Ok(Output::new(text, &TransactionResponse { proof: None, ..response }))
 }
 
@@ -81,9 +91,9 @@ async fn show_payment(
     let status = wallet.client.get_payment(from, text.id).await?;
     let description = match &status {
         PaymentStatus::Executed(receipt) => {
-            let operation = OperationJson::from_operation(wallet.spec(), &receipt.operation);
-            let text = describe_transaction(wallet, receipt.id, &receipt.status, Some(&operation))?;
-            return Ok(wallet.build_receipt_output(text, receipt));
+            let operation = Some(&receipt.operation);
+            let text = describe_transaction(wallet.spec(), receipt.id, &receipt.status, operation);
+            return Ok(build_receipt_output(wallet.spec(), text, receipt));
         }
         PaymentStatus::Unknown => bail!(NOT_RETAINED),
         _ if !text.has_check_digits => bail!(UNCHECKED_ID),
@@ -96,22 +106,30 @@ async fn show_payment(
     Ok(Output::new(format!("Payment of {from}: {description}"), &value))
 }
 
-fn describe_transaction(
-    wallet: &Wallet,
+pub fn describe_transaction(
+    spec: &ChainSpec,
     id: TransactionId,
     status: &TransactionStatus,
-    operation: Option<&OperationJson>,
-) -> anyhow::Result<String> {
+    operation: Option<&Operation>,
+) -> String {
+    let mut details = String::new();
+    if status.timestamp_ms.is_some() {
+        details += &format!("\nTime {}", format_time(status.timestamp_ms));
+    }
     let subject = match (operation, status.opened_account) {
-        (Some(OperationJson::Transfer { to, currency, amount, .. }), _) => {
-            let money = wallet.format_money(*amount, wallet.parse_currency(currency)?);
+        (Some(Operation::Transfer { to, currency, amount, reference }), _) => {
+            let reference = escape_controls(&reference.to_string());
+            if !reference.is_empty() {
+                details += &format!("\nReference {reference}");
+            }
+            let money = format_money(*amount, &spec.genesis().currencies[currency.as_index()]);
             format!("Transfer of {money} from {} to {to}", id.from)
         }
-        (Some(OperationJson::RotateKey { .. }), _) => format!("Key rotation of {}", id.from),
+        (Some(Operation::RotateKey { .. }), _) => format!("Key rotation of {}", id.from),
         (_, Some(account)) => format!("Opening of {account}"),
         _ => format!("Transaction of {}", id.from),
     };
-    Ok(format!("{subject}: {}", describe_status(id, status)))
+    format!("{subject}: {}{details}", describe_status(id, status))
 }
 
 async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {

@@ -10,7 +10,7 @@ use crate::{
     output::Output,
     payment_id::PaymentIdText,
     status::describe_status,
-    wallet::{NetworkArguments, Wallet},
+    wallet::{NetworkArguments, Wallet, build_receipt_output},
 };
 
 #[derive(Debug, Args)]
@@ -63,6 +63,9 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     let (money, status) =
         (wallet.format_money(amount, currency), describe_status(receipt.id, &receipt.status));
     let verb = if receipt.is_repeat { "Already sent" } else { "Sent" };
-    Ok(wallet
-        .build_receipt_output(format!("{verb} {money} from {from} to {to}: {status}"), &receipt))
+    Ok(build_receipt_output(
+        wallet.spec(),
+        format!("{verb} {money} from {from} to {to}: {status}"),
+        &receipt,
+    ))
 }

@@ -14,17 +14,30 @@ use clap::Args;
 use serde_json::json;
 
 use crate::{
-    output::{Output, print_progress},
+    output::{Output, format_money, print_progress},
     payment_id::PaymentIdText,
 };
 
 #[derive(Debug, Args)]
-#[command(next_help_heading = "Network options")]
-pub struct NetworkArguments {
+pub struct NetworkPath {
     /// The file that names the genesis and the nodes
     #[arg(long, value_name = "FILE", env = "BASALT_NETWORK")]
     #[arg(default_value = "localnet/network.json")]
     network: PathBuf,
+}
+
+impl NetworkPath {
+    pub fn read_file(&self) -> anyhow::Result<NetworkFile> {
+        NetworkFile::read(&self.network)
+            .context("cannot read the network file; set --network or BASALT_NETWORK")
+    }
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Network options")]
+pub struct NetworkArguments {
+    #[command(flatten)]
+    network: NetworkPath,
     /// Use this genesis file and --node instead of a network file
     #[arg(long, value_name = "FILE", requires = "nodes")]
     genesis: Option<PathBuf>,
@@ -47,8 +60,7 @@ impl Wallet {
         let (genesis, nodes, test_accounts) = match &arguments.genesis {
             Some(path) => (read_genesis(path)?, Vec::new(), None),
             None => {
-                let network = NetworkFile::read(&arguments.network)
-                    .context("cannot read the network file; set --network or BASALT_NETWORK")?;
+                let network = arguments.network.read_file()?;
                 (network.read_genesis()?, network.nodes, network.test_accounts)
             }
         };
@@ -118,7 +130,7 @@ impl Wallet {
 
     /// Formats `amount` in major units, followed by the currency code.
     pub fn format_money(&self, amount: Amount, currency: CurrencyId) -> String {
-        format!("{} {}", self.format_amount(amount, currency), self.get_currency(currency).code)
+        format_money(amount, self.get_currency(currency))
     }
 
     /// Reads the key of `account` from `key_file`, or derives it on a test network.
@@ -162,11 +174,12 @@ impl Wallet {
             });
         Ok(execution.await?)
     }
+}
 
-    /// Returns `text`, and as JSON `receipt` with its proved terms.
-    pub fn build_receipt_output(&self, text: String, receipt: &Receipt) -> Output {
-        let mut value = json!(receipt);
-        value["operation"] = json!(OperationJson::from_operation(self.spec(), &receipt.operation));
-        Output::new(text, &value)
-    }
+/// Returns `text`, and as JSON `receipt` with its proved terms.
+pub fn build_receipt_output(spec: &ChainSpec, text: String, receipt: &Receipt) -> Output {
+    let mut value = json!(receipt);
+    value["from"] = json!(receipt.id.from);
+    value["operation"] = json!(OperationJson::from_operation(spec, &receipt.operation));
+    Output::new(text, &value)
 }

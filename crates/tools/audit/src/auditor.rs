@@ -11,16 +11,16 @@ use basalt_api::HeightRange;
 use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
 use basalt_runtime::{ExecutionError, ShardState, VerifiedBatch, derive_batches};
-use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::ed25519::{SignatureClaim, verify_batch};
-use basalt_types::{Amount, Chunk, CurrencyId, Height, MAX_CURRENCY_COUNT, ShardId};
+use basalt_types::{Chunk, Height, ShardId};
 use futures::{StreamExt, future::try_join_all};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use crate::credits::CreditTracker;
-use crate::download::{download_base, download_snapshot, download_state};
+use crate::download::{download_base, download_snapshot, download_state_to_memory};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
+use crate::supply::{check_supply, sum_balances};
 use crate::tasks::{run_blocking, spawn_task};
 use crate::{AuditError, AuditReport, Backup, CurrencySupply, NodePool, Record, Result};
 
@@ -78,13 +78,8 @@ pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
     let base = download_base(pool, base_height, &shards).await?;
     let mut states = Vec::new();
     for shard in shards {
-        let files = Arc::new(MemoryFileSystem::new());
-        let store =
-            Arc::new(Store::open(files, pool.spec.chain_id(), &[shard], StoreOptions::default())?);
-        states.push(
-            download_state(pool, &store, shard, base.head.ledger().shards()[shard.as_index()])
-                .await?,
-        );
+        let summary = base.head.ledger().shards()[shard.as_index()];
+        states.push(download_state_to_memory(pool, shard, summary).await?);
     }
     let auditor = run_blocking(move || Auditor::new(base.head, states, base.in_flight)).await?;
     let auditor =
@@ -223,29 +218,8 @@ impl Auditor {
         if self.shards.len() < genesis.shards.len() {
             return Ok(Vec::new());
         }
-        let sum_balances = |state: &ShardState| {
-            sum_amounts(state.iter_accounts().flat_map(|account| account.balances.iter()))
-        };
         let shard_sums: Vec<_> = self.states.par_iter().map(sum_balances).collect();
-        let in_flight = sum_amounts(
-            self.credits.iter_in_flight().map(|credit| (credit.currency, credit.amount)),
-        );
-        let currencies = genesis.currencies.iter().enumerate().map(|(index, currency)| {
-            let balances: u128 = shard_sums.iter().map(|sums| sums[index]).sum();
-            let (code, actual, expected) =
-                (currency.code.clone(), balances + in_flight[index], currency.supply.0);
-            if actual != expected.into() {
-                return Err(AuditError::Supply {
-                    code,
-                    height: self.head.height(),
-                    actual,
-                    expected,
-                });
-            }
-            let [balances, in_flight] = [balances, in_flight[index]].map(|sum| Amount(sum as u64));
-            Ok(CurrencySupply { code, balances, in_flight })
-        });
-        currencies.collect()
+        check_supply(&self.head, &shard_sums, self.credits.iter_in_flight())
     }
 
     fn finish(self) -> Result<AuditReport> {
@@ -265,17 +239,6 @@ impl Auditor {
             supply,
         })
     }
-}
-
-/// Returns the sum for each currency id that a genesis can define.
-fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> [u128; MAX_CURRENCY_COUNT] {
-    let mut sums = [0; MAX_CURRENCY_COUNT];
-    for (currency, amount) in amounts {
-        if let Some(sum) = sums.get_mut(currency.as_index()) {
-            *sum += u128::from(amount.0);
-        }
-    }
-    sums
 }
 
 fn verify_certificates(record: &HeightRecord) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The arguments and output of `basalt audit` and `basalt snapshot`.
+//! The arguments and output of `basalt audit`, `basalt trial-balance` and `basalt snapshot`.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -16,8 +16,8 @@ use tokio::net::TcpListener;
 
 use crate::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
-    audit_network, audit_node, check_restored_shards, import_history, restore_backup,
-    verify_backup,
+    audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
+    restore_backup, verify_backup,
 };
 use crate::{monitor::BackupMonitor, tasks::spawn_task};
 
@@ -63,6 +63,22 @@ pub struct AuditArguments {
     #[arg(long, value_name = "URL", conflicts_with = "snapshot")]
     node: Option<String>,
     /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// The arguments of `basalt trial-balance`.
+#[derive(Args, Debug)]
+pub struct TrialBalanceArguments {
+    #[command(flatten)]
+    network: NetworkArguments,
+    /// The CSV file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Export the state after this finalized height instead of the head
+    #[arg(long)]
+    height: Option<Height>,
+    /// Print the totals as JSON
     #[arg(long)]
     json: bool,
 }
@@ -145,6 +161,15 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
         None => audit_network(&pool, backup.transpose()?).await?,
     };
     print_report(&report, arguments.json);
+    Ok(())
+}
+
+/// Runs `basalt trial-balance`.
+pub async fn run_trial_balance(arguments: TrialBalanceArguments) -> Result<()> {
+    raise_open_file_limit();
+    let pool = arguments.network.build_pool(None)?;
+    let totals = export_trial_balance(&pool, arguments.height, &arguments.output).await?;
+    print_result(&totals, totals.display(&pool.spec), arguments.json);
     Ok(())
 }
 
@@ -271,10 +296,14 @@ fn raise_open_file_limit() {
 }
 
 fn print_report(report: &AuditReport, is_json: bool) {
+    print_result(report, report, is_json);
+}
+
+fn print_result(value: &impl serde::Serialize, text: impl std::fmt::Display, is_json: bool) {
     if is_json {
-        println!("{}", serde_json::to_string(report).expect("the report has only string keys"));
+        println!("{}", serde_json::to_string(value).expect("the value has only string keys"));
     } else {
-        println!("{report}");
+        println!("{text}");
     }
 }
 

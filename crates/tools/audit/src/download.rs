@@ -9,7 +9,7 @@ use basalt_runtime::{
     InboxEntry, ShardState, VerifiedBatch, count_snapshot_parts, derive_deliveries,
     verify_snapshot_part,
 };
-use basalt_store::Store;
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{Chunk, ChunkPointer, Height, ShardId, ShardSummary};
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -107,6 +107,17 @@ pub(crate) async fn download_state(
         }
     }
     Err(last_error)
+}
+
+/// Like [`download_state`], without keeping the chunks.
+pub(crate) async fn download_state_to_memory(
+    pool: &Arc<NodePool>,
+    shard: ShardId,
+    target: ShardSummary,
+) -> Result<ShardState> {
+    let files = Arc::new(MemoryFileSystem::new());
+    let store = Store::open(files, pool.spec.chain_id(), &[shard], StoreOptions::default())?;
+    download_state(pool, &Arc::new(store), shard, target).await
 }
 
 /// Stores the chunks from `pointer` down to `floor`, exclusive, and returns the next pointer. The

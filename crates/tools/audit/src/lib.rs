@@ -1,4 +1,4 @@
-//! `basalt audit` and `basalt snapshot`: verification, backup and restore through the public API.
+//! `basalt audit`, `trial-balance` and `snapshot`: verification, backup and restore through the API.
 //!
 //! Only the genesis is trusted. Every record from a node or a backup is authenticated before use:
 //! a block by its commit, a chunk by its header's hash, and a snapshot part by its Merkle proof.
@@ -17,11 +17,16 @@ mod node_pool;
 mod repair;
 mod report;
 mod restore;
+mod supply;
 mod tasks;
+mod trial_balance;
 
 pub use auditor::{audit_network, audit_node, verify_backup};
 pub use backup::{BACKUP_VERSION, Backup, Manifest};
-pub use commands::{AuditArguments, SnapshotCommand, run_audit, run_snapshot};
+pub use commands::{
+    AuditArguments, SnapshotCommand, TrialBalanceArguments, run_audit, run_snapshot,
+    run_trial_balance,
+};
 pub use error::{AuditError, Record, Result};
 pub use export::{ExportOptions, Exporter};
 pub use import::import_history;
@@ -29,3 +34,4 @@ pub use node_pool::NodePool;
 pub use repair::BackupRepairer;
 pub use report::{AuditReport, CreditTotals, CurrencySupply};
 pub use restore::{check_restored_shards, restore_backup};
+pub use trial_balance::{TrialBalance, export_trial_balance};

@@ -3,6 +3,7 @@
 use std::{env, fs};
 
 use basalt_api::{Encoded, PaymentKey, TransactionJson};
+use basalt_client::verify_receipt;
 use basalt_types::*;
 use serde_json::{Value, json};
 
@@ -97,4 +98,30 @@ fn vectors_file_matches_the_implementation() {
     let is_current =
         parse_json(&fs::read_to_string(VECTORS_FILE).unwrap()) == parse_json(&expected);
     assert!(is_current, "a wire format changed; update the other SDKs and set UPDATE_VECTORS=1");
+}
+
+#[test]
+fn verifies_a_saved_receipt_and_refuses_each_edit() {
+    let (spec, vectors) = (MockChain::new().ledger.spec().clone(), build_vectors());
+    let saved = &vectors["payments"][0]["response"];
+    let receipt = verify_receipt(spec.clone(), &saved.to_string()).unwrap();
+    let credit = receipt.operation.get_credit().unwrap();
+    assert_eq!((receipt.id.from.0, credit.account.0, credit.amount.0), (0, 5, 75));
+    for (pointer, value, expected) in [
+        ("/operation/amount", json!("7500"), "operation differs from the proved value"),
+        ("/operation/to", json!("BP95-1"), "operation differs from the proved value"),
+        (
+            "/payment_id",
+            vectors["payments"][1]["response"]["payment_id"].clone(),
+            "payment_id differs",
+        ),
+        ("/credit_height", saved["debit_height"].clone(), "status differs"),
+        ("/proof", Value::Null, "has no proof"),
+        ("", json!([]), "is malformed"),
+    ] {
+        let mut edited = saved.clone();
+        *edited.pointer_mut(pointer).unwrap() = value;
+        let error = verify_receipt(spec.clone(), &edited.to_string()).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::ensure;
-use basalt_api::{Direction, StatementEntry};
+use basalt_api::{Direction, StatementEntry, StatementQuery};
 use basalt_client::{Attempt, Receipt};
 use basalt_types::{AccountId, Height, ReplayKey, Transaction};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -39,8 +39,8 @@ pub async fn list_foreign_debits(
     let sent_entries = entries.iter().filter(|entry| !entry.is_unpaid());
     let own_payment_ids: HashSet<_> =
         sent_entries.filter_map(JournalEntry::get_payment_id).collect();
-    let (mut pages, mut debits) =
-        (StatementPages::new(wallet, header.sender, Some(from_height)), Vec::new());
+    let period = StatementQuery { from_height: Some(from_height), ..Default::default() };
+    let (mut pages, mut debits) = (StatementPages::new(wallet, header.sender, period), Vec::new());
     while let Some(page) = pages.fetch_page(usize::MAX).await? {
         for entry in page.entries {
             let (to, amount) = (entry.counterparty, entry.amount);

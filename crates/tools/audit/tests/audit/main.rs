@@ -4,3 +4,4 @@ mod audit;
 mod backup;
 mod fixture;
 mod support;
+mod trial_balance;

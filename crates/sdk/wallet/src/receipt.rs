@@ -1,0 +1,89 @@
+//! `basalt receipt`.
+
+use std::{fs, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, anyhow};
+use basalt_api::{TransactionIdText, TransactionResponse, TransactionState};
+use basalt_client::verify_receipt;
+use basalt_files::{WithPath, read_genesis, write_json};
+use basalt_types::ChainSpec;
+use clap::{Args, Subcommand};
+
+use crate::{
+    output::{Output, UnknownOutcome},
+    payment_id::PaymentIdText,
+    status::{describe_status, describe_transaction, find_transaction},
+    wallet::{NetworkArguments, NetworkPath, Wallet, build_receipt_output},
+};
+
+#[derive(Debug, Args)]
+pub struct ReceiptArguments {
+    #[command(subcommand)]
+    command: ReceiptCommand,
+}
+
+#[derive(Debug, Subcommand)]
+enum ReceiptCommand {
+    /// Save an executed transaction with its proof
+    Save {
+        /// The transaction id
+        id: TransactionIdText,
+        /// The JSON file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Verify a saved receipt without a network, and print its proved terms
+    Verify {
+        /// The receipt
+        file: PathBuf,
+        /// A trusted genesis.json [default: that of the network file]
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
+        #[command(flatten)]
+        network: NetworkPath,
+    },
+}
+
+pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<Output> {
+    let (genesis, path) = match arguments.command {
+        ReceiptCommand::Save { id, output, network } => {
+            let wallet = Wallet::open(&network)?;
+            write_json(&output, &fetch_receipt(&wallet, id).await?)?;
+            (wallet.spec().genesis().clone(), output)
+        }
+        ReceiptCommand::Verify { file, genesis: Some(genesis), .. } => {
+            (read_genesis(&genesis)?, file)
+        }
+        ReceiptCommand::Verify { file, network, .. } => {
+            (network.read_file()?.read_genesis()?, file)
+        }
+    };
+    let (spec, text) =
+        (Arc::new(ChainSpec::new(genesis)?), fs::read_to_string(&path).with_path(&path)?);
+    let receipt =
+        verify_receipt(spec.clone(), &text).with_context(|| path.display().to_string())?;
+    let description =
+        describe_transaction(&spec, receipt.id, &receipt.status, Some(&receipt.operation));
+    let mut text = format!("{description}\nTransaction {}", receipt.id);
+    if let Some(payment_id) = receipt.payment_id {
+        text += &format!("\nPayment id {}", PaymentIdText::from(payment_id));
+    }
+    text += &format!("\nProved on chain {}", spec.chain_id());
+    Ok(build_receipt_output(&spec, text, &receipt))
+}
+
+async fn fetch_receipt(
+    wallet: &Wallet,
+    id: TransactionIdText,
+) -> anyhow::Result<TransactionResponse> {
+    let response = find_transaction(wallet, id).await.context(UnknownOutcome)?;
+    if response.proof.is_some() {
+        return Ok(response);
+    }
+    let status = describe_status(response.id, &response.status);
+    let error = anyhow!("no node gave a receipt; the transaction is {status}");
+    let is_expired = response.status.state == TransactionState::Expired;
+    Err(if is_expired { error } else { error.context(UnknownOutcome) })
+}

@@ -1,0 +1,127 @@
+//! The trial balance: every balance and every credit in flight at one height, as CSV.
+
+use std::{fmt, io::Write, path::Path, sync::Arc};
+
+use basalt_files::{AtomicFile, WithPath, format_amount};
+use basalt_runtime::ShardState;
+use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Hash, Height};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::download::{download_base, download_state_to_memory};
+use crate::supply::{CurrencySums, check_supply, sum_balances};
+use crate::tasks::{count_cores, run_blocking};
+use crate::{CurrencySupply, NodePool, Result};
+
+const CSV_HEADER: &str = "kind,account,currency,amount,debit_height\n";
+
+/// The totals of an exported trial balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TrialBalance {
+    /// Hash of the genesis.
+    pub chain_id: Hash,
+    /// The balances are those after this height.
+    pub height: Height,
+    /// Hash of that block.
+    pub block_hash: Hash,
+    /// Unix time of that block, or 0 for the genesis.
+    pub timestamp_ms: u64,
+    /// Each currency's totals, which add up to its supply.
+    pub supply: Vec<CurrencySupply>,
+}
+
+impl TrialBalance {
+    /// Formats the totals in major units.
+    pub fn display(&self, spec: &ChainSpec) -> impl fmt::Display {
+        fmt::from_fn(move |formatter| {
+            write!(
+                formatter,
+                "trial balance at height {}, block {}",
+                self.height, self.block_hash
+            )?;
+            for (totals, currency) in self.supply.iter().zip(&spec.genesis().currencies) {
+                let [balances, in_flight, supply] =
+                    [totals.balances, totals.in_flight, currency.supply]
+                        .map(|amount| format_amount(amount, currency));
+                let code = &currency.code;
+                write!(
+                    formatter,
+                    "\n{code} {balances} in balances + {in_flight} in flight = supply {supply}"
+                )?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Writes the proved trial balance at `height`, or at the head, to `path`. An error leaves `path`
+/// unchanged. Memory holds one shard per core.
+pub async fn export_trial_balance(
+    pool: &Arc<NodePool>,
+    height: Option<Height>,
+    path: &Path,
+) -> Result<TrialBalance> {
+    let (spec, mut file) = (&pool.spec, AtomicFile::create(path)?);
+    file.write_all(CSV_HEADER.as_bytes()).with_path(path)?;
+    let head_height = pool.fetch_head(height.unwrap_or_default().max(Height(1))).await?.height;
+    let (height, shards) = (height.unwrap_or(head_height), Vec::from_iter(spec.iter_shards()));
+    let base = download_base(pool, height, &shards).await?;
+    let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec());
+    let exports = stream::iter(summaries).map(async |(shard, summary)| -> Result<_> {
+        let (state, spec) = (download_state_to_memory(pool, shard, summary).await?, spec.clone());
+        Ok(run_blocking(move || (format_balances(&spec, &state), sum_balances(&state))).await)
+    });
+    let (mut exports, mut shard_sums) =
+        (exports.buffered(count_cores()), Vec::<CurrencySums>::new());
+    while let Some((rows, sums)) = exports.try_next().await? {
+        file.write_all(rows.as_bytes()).with_path(path)?;
+        shard_sums.push(sums);
+    }
+    let batches = || base.in_flight.iter().map(|verified| verified.batch());
+    let rows = batches().flat_map(|batch| {
+        batch.credits.iter().map(|credit| {
+            format_row(
+                spec,
+                credit.account,
+                (credit.currency, credit.amount),
+                Some(batch.id.height),
+            )
+        })
+    });
+    file.write_all(String::from_iter(rows).as_bytes()).with_path(path)?;
+    let supply = check_supply(&base.head, &shard_sums, batches().flat_map(|batch| &batch.credits))?;
+    file.commit()?;
+    let timestamp_ms = base.finalized.map_or(0, |finalized| finalized.block.header.timestamp_ms);
+    Ok(TrialBalance {
+        chain_id: *spec.chain_id(),
+        height,
+        block_hash: base.head.hash(),
+        timestamp_ms,
+        supply,
+    })
+}
+
+/// Returns a row for each balance above zero.
+fn format_balances(spec: &ChainSpec, state: &ShardState) -> String {
+    let rows = state.iter_accounts().zip(0..).flat_map(|(account, index)| {
+        let id = AccountId::from_leaf_index(state.shard(), index, spec.shard_count());
+        let balances = account.balances.iter().filter(|(_, amount)| amount.0 > 0);
+        balances.map(move |balance| format_row(spec, id, balance, None))
+    });
+    rows.collect()
+}
+
+/// No cell needs quotes: a currency code has only letters and digits.
+fn format_row(
+    spec: &ChainSpec,
+    account: AccountId,
+    (currency, amount): (CurrencyId, Amount),
+    debit_height: Option<Height>,
+) -> String {
+    let currency = &spec.genesis().currencies[currency.as_index()];
+    let (code, amount) = (&currency.code, format_amount(amount, currency));
+    match debit_height {
+        Some(height) => format!("in_flight,{account},{code},{amount},{height}\n"),
+        None => format!("balance,{account},{code},{amount},\n"),
+    }
+}

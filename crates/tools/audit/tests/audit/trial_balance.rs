@@ -1,0 +1,54 @@
+//! The trial balance adds up to the supply at every height.
+
+use std::fs;
+
+use basalt_audit::{AuditError, export_trial_balance};
+use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_types::{Amount, Height, ShardId};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn lists_balances_and_credits_in_flight_that_add_up_to_the_supply() {
+    let mut chain = TestChain::with_blocks(1);
+    chain.ledger.has_same_block_credits = true;
+    chain.add_blocks(1, &[]);
+    chain.add_blocks(1, &[ShardId(1)]);
+    let (pool, directory) =
+        (start_nodes(&[MockNode::new(&chain.into_shared())]).await, TempDir::new().unwrap());
+    let path = directory.path().join("trial.csv");
+    for (height, in_flight, expected_row) in [
+        (Some(0), 0, "balance,BP86-4,USD,10000.00,"),
+        (Some(1), 20, "in_flight,BP83-5,USD,0.05,1"),
+        (Some(2), 0, "balance,BP86-4,USD,9999.90,"),
+        (None, 5, "in_flight,BP83-5,USD,0.05,3"),
+    ] {
+        let totals = export_trial_balance(&pool, height.map(Height), &path).await.unwrap();
+        assert_eq!(
+            (totals.height.0, totals.supply[0].in_flight.0),
+            (height.unwrap_or(3), in_flight)
+        );
+        let csv = fs::read_to_string(&path).unwrap();
+        assert!(csv.lines().any(|row| row == expected_row), "{csv}");
+        let rows =
+            csv.lines().map(|row| Vec::from_iter(row.split(','))).filter(|row| row[2] == "USD");
+        let amounts = rows.map(|row| row[3].replace('.', "").parse::<u64>().unwrap());
+        assert_eq!(amounts.sum::<u64>(), 64_000_000);
+    }
+}
+
+#[tokio::test]
+async fn keeps_the_previous_file_if_the_sum_differs_from_the_supply() {
+    let states = TestLedger::default().states;
+    let mut genesis = TestConfig::default().build_genesis(&states);
+    genesis.currencies[1].supply = Amount(63_999_999);
+    let mut chain = TestChain::new(TestLedger::from_genesis(genesis, states));
+    chain.add_blocks(1, &[]);
+    let pool = start_nodes(&[MockNode::new(&chain.into_shared())]).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "previous").unwrap();
+    let error = export_trial_balance(&pool, None, file.path()).await.unwrap_err();
+    assert!(matches!(error, AuditError::Supply { actual: 64_000_000, .. }), "{error}");
+    assert_eq!(fs::read_to_string(&file).unwrap(), "previous");
+}
