@@ -292,8 +292,9 @@ fn drops_a_transaction_after_its_expiry_height() {
     assert_eq!(producer.admit_transaction(transfer, FORWARDER), Err(expected.into()));
 }
 
-#[test]
-fn bounds_the_transactions_of_a_sender_and_of_the_pool() {
+/// Fills a pool with the maximum of each of `heavy_sender_count` senders and then with one
+/// transaction per sender, and returns its size.
+fn fill_pool(heavy_sender_count: u64) -> usize {
     let Producer { fixture, mut pool, .. } = Producer::new(16, 2048, usize::MAX);
     let mut insert_unsigned = |from: AccountId, nonce: usize| {
         let transaction =
@@ -307,21 +308,24 @@ fn bounds_the_transactions_of_a_sender_and_of_the_pool() {
             CheckedTransaction { transaction, witness_bytes: 80, leaf_bytes: 40, balance };
         pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))
     };
-    let from = AccountId(0);
-    for nonce in 0..MAX_SENDER_TRANSACTIONS {
-        assert_eq!(insert_unsigned(from, nonce), Ok(()));
+    for from in (0..heavy_sender_count).map(|index| get_account(0, index)) {
+        for nonce in 0..MAX_SENDER_TRANSACTIONS {
+            assert_eq!(insert_unsigned(from, nonce), Ok(()));
+        }
+        let expected =
+            AdmissionError::SenderBacklog { from, pending_count: MAX_SENDER_TRANSACTIONS as u32 };
+        assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
     }
-    let expected =
-        AdmissionError::SenderBacklog { from, pending_count: MAX_SENDER_TRANSACTIONS as u32 };
-    assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
     let error = (MAX_SENDER_TRANSACTIONS..=MAX_POOL_TRANSACTIONS)
         .find_map(|index| insert_unsigned(get_account(0, index as u64), 0).err());
     assert_eq!(error, Some(AdmissionError::ShardBacklog { shard: SHARD }));
-    assert_eq!(
-        pool.len(),
-        MAX_POOL_TRANSACTIONS * 9 / 10,
-        "the rest is for a class without backlog"
-    );
+    pool.len()
+}
+
+#[test]
+fn bounds_the_transactions_of_a_sender_and_of_the_pool() {
+    // The last tenth is for the lowest cost class, while that has no backlog.
+    assert_eq!([1, 5].map(fill_pool), [MAX_POOL_TRANSACTIONS * 9 / 10, MAX_POOL_TRANSACTIONS]);
 }
 
 #[test]

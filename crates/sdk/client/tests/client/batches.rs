@@ -110,20 +110,21 @@ async fn submits_nothing_if_the_journal_cannot_be_written() {
 /// Returns a run that pays `amounts` once it is awaited. The payment ids follow from the amounts.
 async fn prepare_run(
     network: &Arc<MockNetwork>,
-    amounts: [u64; 3],
+    row_indexes: [usize; 3],
 ) -> impl Future<Output = Vec<TransactionState>> + use<> {
-    let build_entry = |amount| {
-        BatchEntry::Payment(network.create_payment_id(amount), build_transfer(RECIPIENT, amount))
+    let build_entry = |index: usize| {
+        let operation = build_transfer(RECIPIENT, [1, 1, 10][index]);
+        BatchEntry::Payment(network.create_payment_id(index as u64), operation)
     };
-    execute_batch(network.create_client(&[Honest]).await, amounts.map(build_entry).into())
+    execute_batch(network.create_client(&[Honest]).await, row_indexes.map(build_entry).into())
 }
 
 #[tokio::test]
 async fn simultaneous_and_delayed_runs_of_a_reordered_batch_pay_once() {
     for block_count in [0, 5, 40] {
         let network = MockNetwork::new();
-        let delayed = prepare_run(&network, [1, 2, 9]).await;
-        let runs = [prepare_run(&network, [2, 9, 1]).await, prepare_run(&network, [9, 1, 2]).await];
+        let delayed = prepare_run(&network, [0, 1, 2]).await;
+        let runs = [prepare_run(&network, [1, 2, 0]).await, prepare_run(&network, [2, 0, 1]).await];
         assert_eq!(futures::future::join_all(runs).await, [[TransactionState::Credited; 3]; 2]);
         network.chain.lock().finalize_blocks(block_count);
         assert_eq!(delayed.await, [TransactionState::Credited; 3]);

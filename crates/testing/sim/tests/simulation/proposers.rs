@@ -37,7 +37,7 @@ fn check_schedule(inject_fault: impl FnOnce(&mut Simulation)) -> TestResult {
         "{chunk_count} chunks, max_latency {max_latency:.0?}, last_round {last_round}, elapsed {elapsed:.3?}"
     );
     // A committee may draw too many of the faulty validators.
-    assert!(100 * chunk_count >= 90 * BLOCK_COUNT * usize::from(SHARD_COUNT));
+    assert!(100 * chunk_count >= 97 * BLOCK_COUNT * usize::from(SHARD_COUNT));
     assert!(max_latency < SECOND && last_round > Round(0));
     assert!(elapsed.abs_diff((BLOCK_COUNT as u32 - 1) * SECOND) < SECOND / 10);
     Ok(())
