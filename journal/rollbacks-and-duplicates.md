@@ -37,5 +37,19 @@ fetches the block from the signers' locks.
 The first test of the observer case expected the chain to continue once the newest validators returned. It does
 not, correctly: their blocks reveal that 5 of 13 validators have lost their votes, which needs an operator.
 
-An observer redials within 2 s, and a quorum resumes after 1 s. A real observer's head can therefore arrive after
-the fork has begun. It then halts the validators instead of keeping them from resuming.
+At first a quorum resumed after 1 s, before a real observer had redialed. A validator now waits 7 s from its start:
+an observer notices a dead QUIC connection within 6 s, dials, and sends its head with its next check. 3 s would
+cover only outages of several seconds. The wait lengthens every restart of a quorum by up to 6 s. A new network does not
+wait, so a quorum that is restored to before its first block is only halted, not kept from resuming. Validators
+also pass a higher head on, because an observer may reach only some of them.
+
+A validator below a certified head at first also answered pings with "cannot propose". A faulty proposer could thus have
+its honest successors skipped, by showing them its commit before its block. Pings now ignore that head.
+
+## Forks that went unnoticed
+
+| Case | Remedy |
+|---|---|
+| A restart ended the halt | The pair of commits is stored, and only an operator deletes it |
+| The node reached the height of a higher head on another branch, and dropped that head | It compares the two |
+| Block sync banned the sender of a certified block with another parent, and so ignored its proof of the fork | That block's header is compared like a head |

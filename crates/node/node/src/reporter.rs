@@ -114,6 +114,9 @@ fn log_event(event: &Event) {
                 "halted: two different blocks are finalized at one height"
             )
         }
+        Event::Halted(HaltCause::StoredConflict) => {
+            error!("halted: data/conflicting-commits records a fork that an operator must resolve")
+        }
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
         Event::HistoryUnavailable { kind, shard, heights } => {
             let (kind, shard) = (<&str>::from(kind), shard.map(|shard| shard.0));

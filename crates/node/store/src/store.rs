@@ -13,6 +13,7 @@ use crate::volume::Volume;
 use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, VoteLog};
 
 const ARCHIVE_MARKER_PATH: &str = "archive";
+const CONFLICTING_COMMITS_PATH: &str = "conflicting-commits";
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 
@@ -128,6 +129,16 @@ impl Store {
             self.volume.replace_file(ARCHIVE_MARKER_PATH, text)?;
         }
         Ok(())
+    }
+
+    /// Returns whether [`Self::write_conflicting_commits`] was ever called on this directory.
+    pub fn has_conflicting_commits(&self) -> Result<bool> {
+        Ok(self.volume.open_file(CONFLICTING_COMMITS_PATH)?.is_some())
+    }
+
+    /// Durably stores the encoded `proof` of a fork.
+    pub fn write_conflicting_commits(&self, proof: &[u8]) -> Result<()> {
+        self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
     /// Returns the data of `shard`, if it was passed to [`Self::open`].

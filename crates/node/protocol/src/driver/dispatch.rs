@@ -78,6 +78,9 @@ impl Node {
                 self.block_sync.record_claim(&context.chain, from, height)
             }
             (Message::Blocks(blocks), Some(from)) => {
+                if let Some(first) = blocks.first() {
+                    self.recovery.check_fetched_block(&context.chain, peer, first);
+                }
                 self.block_sync.handle_blocks(context, from, blocks)
             }
             (Message::Checkpoint { block, state }, Some(from)) => {

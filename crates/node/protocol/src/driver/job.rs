@@ -109,6 +109,7 @@ pub(crate) enum JobResult {
         from: PeerId,
         comparison: HeadComparison,
     },
+    ConflictWritten,
     StorePruned,
 }
 

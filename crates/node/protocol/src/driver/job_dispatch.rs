@@ -35,6 +35,7 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
+            JobResult::ConflictWritten => {}
             JobResult::StorePruned => self.retention.finish_pruning(),
         }
     }

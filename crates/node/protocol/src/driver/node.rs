@@ -15,8 +15,8 @@ use crate::driver::height_schedule::HeightSchedule;
 use crate::driver::outbox::Outbox;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
-    Action, Event, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now, SharedShardView,
-    VotingState, driver::context::Context, driver::early_messages::EarlyMessages,
+    Action, Event, HaltCause, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now,
+    SharedShardView, VotingState, driver::context::Context, driver::early_messages::EarlyMessages,
     peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
     sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
 };
@@ -131,7 +131,10 @@ impl Node {
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
         let record = VoteRecord::load(store)?;
-        let recovery = Recovery::new(&mut context, record.as_ref(), head_block.as_ref());
+        let mut recovery = Recovery::new(&mut context, record.as_ref(), head_block.as_ref());
+        if store.has_conflicting_commits()? {
+            recovery.halt_node(&mut context, HaltCause::StoredConflict);
+        }
         let write_ahead = WriteAhead::new(record.unwrap_or_default());
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
@@ -202,9 +205,11 @@ impl Node {
         &self.context.chain.head
     }
 
-    /// Returns whether voters should wait for a proposal of this validator.
+    /// Returns whether voters should wait for a proposal of this validator. A commit above the head
+    /// plays no part, because a faulty proposer decides who sees its commit before its block.
     pub(crate) fn can_propose(&self) -> bool {
-        self.recovery.may_vote() && !(self.is_slow() && can_spare_reveal(&self.context.chain))
+        self.recovery.voting_state == VotingState::Voting
+            && !(self.is_slow() && can_spare_reveal(&self.context.chain))
     }
 
     fn is_slow(&self) -> bool {

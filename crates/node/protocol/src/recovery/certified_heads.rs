@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use basalt_store::{Store, StoreError};
+use basalt_types::encoding::encode;
 use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
 
 use super::{HaltCause, SafetyMessage};
@@ -35,7 +36,7 @@ pub(super) struct CertifiedHeads {
     advanced_at: Option<Duration>,
     /// The highest verified header above the head, with its sender.
     pub higher_head: Option<(PeerId, FinalizedHeader)>,
-    /// At most one header per peer.
+    /// A peer can add a header only while none of its own is queued.
     queue: VecDeque<(PeerId, FinalizedHeader)>,
     is_comparing: bool,
     report_retry: Retry,
@@ -47,8 +48,9 @@ impl CertifiedHeads {
     }
 
     pub fn observe_block(&mut self, now: Duration, finalized: &FinalizedBlock) {
-        self.higher_head
-            .take_if(|(_, higher)| higher.header.height <= finalized.block.header.height);
+        // The node may have reached that height on another branch.
+        let height = finalized.block.header.height;
+        self.queue.extend(self.higher_head.take_if(|(_, higher)| higher.header.height <= height));
         self.own_head = Some(finalized.to_finalized_header());
         (self.advanced_at, self.report_retry) = (Some(now), Retry::default());
     }
@@ -108,12 +110,12 @@ impl CertifiedHeads {
             HeadComparison::Consistent | HeadComparison::Higher(_) => {}
             HeadComparison::Invalid(error) => context.ban_peer(from, error),
             HeadComparison::Conflicting(heads) => {
-                let height = heads[0].header.height;
+                let cause = record_conflict(context, from, &heads);
                 let validators =
                     context.chain.head.validators().iter_validators().map(PeerId::from);
                 let recipients = validators.filter(|&peer| peer != from).chain([from]);
                 context.send(recipients, Message::Safety(SafetyMessage::Conflict(heads)));
-                return Some(HaltCause::ConflictingCommits { height, peer: from });
+                return Some(cause);
             }
         }
         None
@@ -133,7 +135,7 @@ impl CertifiedHeads {
             context.ban_peer(from, "invalid proof of conflicting commits");
             return None;
         }
-        Some(HaltCause::ConflictingCommits { height: heads[0].header.height, peer: from })
+        Some(record_conflict(context, from, heads))
     }
 
     fn get_certified_height(&self) -> Height {
@@ -162,6 +164,15 @@ impl CertifiedHeads {
             Ok(JobResult::HeadCompared { from, comparison })
         });
     }
+}
+
+/// Stores `heads`, so that a restart does not end the halt, and returns the cause of that halt.
+fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader; 2]) -> HaltCause {
+    let proof = encode(heads);
+    context.outbox.spawn_job(Lane::ConsensusDisk, "write_conflict", move |store| {
+        store.write_conflicting_commits(&proof).map(|()| JobResult::ConflictWritten)
+    });
+    HaltCause::ConflictingCommits { height: heads[0].header.height, peer }
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -21,7 +21,8 @@ const BLOCKS_PER_PEER: u64 = 4;
 pub enum SafetyMessage {
     /// Asks a validator for evidence that the sender must not vote.
     Check { process: ProcessId, head_hash: Hash, round: Round, is_voting: bool },
-    /// The sender's head. It answers a `Check` with another head, and a stalled observer sends it.
+    /// The sender's head, which answers a `Check` with another head and which a stalled observer
+    /// sends. A `Check` with the same head is answered with a higher one, if the sender knows any.
     Head(Box<FinalizedHeader>),
     /// Two certified headers that no chain can both contain.
     Conflict(Box<[FinalizedHeader; 2]>),
@@ -35,7 +36,7 @@ pub enum SafetyMessage {
     RelayedObjection(Objection),
 }
 
-/// Why a node has stopped following the chain until an operator restarts it.
+/// Why a node has stopped following the chain until an operator intervenes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
@@ -44,6 +45,9 @@ pub enum HaltCause {
     DuplicateProcess,
     /// `peer` revealed a second finalized block at `height`.
     ConflictingCommits { height: Height, peer: PeerId },
+    /// An earlier process stored such a pair of commits.
+    #[strum(serialize = "conflicting_commits")]
+    StoredConflict,
 }
 
 impl Recovery {
@@ -73,6 +77,9 @@ impl Recovery {
                 }
                 if head_hash != context.chain.head.hash() {
                     self.heads.send_own_head(context, [from]);
+                } else if let Some((_, higher)) = &self.heads.higher_head {
+                    context
+                        .send([from], Message::Safety(SafetyMessage::Head(higher.clone().into())));
                 } else if let Some(certificate) =
                     consensus.entry_certificate().filter(|_| consensus.round() > round)
                 {
@@ -148,7 +155,7 @@ impl Recovery {
         context.send(recipients, Message::Safety(check));
     }
 
-    fn halt_node(&mut self, context: &mut Context, cause: HaltCause) {
+    pub fn halt_node(&mut self, context: &mut Context, cause: HaltCause) {
         if !std::mem::replace(&mut self.is_halted, true) {
             self.voting_state = self.voting_state.min(VotingState::Rejoining);
             context.outbox.report_event(Event::Halted(cause));

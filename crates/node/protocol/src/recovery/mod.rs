@@ -40,6 +40,10 @@ pub const SILENT_BLOCK_COUNT: u64 = 2;
 const PROVEN_HALT_MS: u32 = 1000;
 /// The same if silent validators leave that open.
 const SUSPECTED_HALT_MS: u32 = 3000;
+/// Time from its start before a node may resume, because an observer may hold the only newer blocks.
+/// Whatever the block interval, it needs up to 6.5 s to replace a connection to a killed process.
+/// It then sends its head with its next check.
+const OBSERVER_RECONNECT_MS: u32 = 7000;
 /// Number of blocks above the reported heads after which a node resumes although the chain
 /// advances. Faulty validators could otherwise exclude it for ever by reporting a false head.
 const MAX_SILENT_BLOCKS: u64 = 8;
@@ -76,6 +80,7 @@ pub(crate) struct Recovery {
     probe: Option<Probe>,
     /// Since when the head has stayed at this height although a quorum could resume.
     halt: Option<(Height, Duration)>,
+    earliest_resume_time: Duration,
     latest_votes: BTreeMap<ValidatorId, SignedVote>,
     /// Height of the vote record at start-up, which bounds what earlier processes acknowledged.
     pub logged_height: Height,
@@ -104,10 +109,13 @@ impl Recovery {
             Some(_) => VotingState::Rejoining,
         };
         let probe = Some(Probe::new(context));
+        let reconnect_time = Duration::from_millis(OBSERVER_RECONNECT_MS.into())
+            .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS));
         Self {
             voting_state,
             probe,
             halt: None,
+            earliest_resume_time: context.timers.now() + reconnect_time,
             latest_votes: BTreeMap::new(),
             logged_height: record.map_or(Height(0), |record| record.height),
             first_chunk_height: Height(0),
@@ -134,6 +142,20 @@ impl Recovery {
 
     pub fn observe_block(&mut self, context: &Context, finalized: &FinalizedBlock) {
         self.heads.observe_block(context.timers.now(), finalized);
+    }
+
+    /// Examines a fetched block that names another parent than the head. Block sync only bans its
+    /// sender, although a valid commit proves a fork.
+    pub fn check_fetched_block(
+        &mut self,
+        chain: &HeightContext,
+        from: PeerId,
+        finalized: &FinalizedBlock,
+    ) {
+        let header = &finalized.block.header;
+        if header.height == chain.height() && header.parent_hash != chain.head.hash() {
+            self.heads.handle_head(from, finalized.to_finalized_header());
+        }
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -284,6 +306,8 @@ impl Recovery {
             .timers
             .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
             .is_ready()
+            && (is_new_network
+                || context.timers.poll_deadline(self.earliest_resume_time).is_ready())
         {
             if !is_new_network {
                 self.first_chunk_height = context.chain.height().next();

@@ -56,7 +56,7 @@ impl Fixture {
         fixture
     }
 
-    /// Starts a process that may resume at 1,000 ms, because a quorum is restarting.
+    /// Starts a process that may resume at 7,000 ms, because a quorum is restarting.
     fn start_after_power_loss() -> Self {
         let mut fixture = Self::start_process(0, true);
         fixture.receive_replies(&[VotingState::Resumable; 3]);
@@ -65,7 +65,7 @@ impl Fixture {
 
     fn start_voting() -> Self {
         let mut fixture = Self::start_after_power_loss();
-        assert_eq!(fixture.advance_clock(1000), VotingState::Voting);
+        assert_eq!(fixture.advance_clock(7000), VotingState::Voting);
         fixture
     }
 
@@ -76,10 +76,9 @@ impl Fixture {
                 Action::Send { message, .. } => self.sent_messages.push(message),
                 Action::Run(job) => {
                     let result = *job.run(&self.store, Duration::ZERO).unwrap().0;
-                    let JobResult::HeadCompared { from, comparison } = result else {
-                        panic!("Recovery starts only comparisons")
-                    };
-                    self.recovery.finish_comparison(&mut self.context, from, comparison);
+                    if let JobResult::HeadCompared { from, comparison } = result {
+                        self.recovery.finish_comparison(&mut self.context, from, comparison);
+                    }
                     self.poll_recovery();
                 }
                 _ => {}
@@ -172,10 +171,18 @@ fn resumes_after_a_proven_or_suspected_halt() {
         [([Resumable, Resumable, Voting], 1000), ([Resumable, Voting, Voting], 3000)]
     {
         let mut fixture = Fixture::start_process(0, true);
+        fixture.advance_clock(7000);
         fixture.receive_replies(&replies);
-        assert_eq!(fixture.advance_clock(delay_ms - 1), Resumable);
-        assert_eq!(fixture.advance_clock(delay_ms), Voting);
+        assert_eq!(fixture.advance_clock(7000 + delay_ms - 1), Resumable);
+        assert_eq!(fixture.advance_clock(7000 + delay_ms), Voting);
     }
+}
+
+#[test]
+fn does_not_resume_before_observers_can_have_reconnected() {
+    let mut fixture = Fixture::start_after_power_loss();
+    assert_eq!(fixture.advance_clock(6999), VotingState::Resumable);
+    assert_eq!(fixture.advance_clock(7000), VotingState::Voting);
 }
 
 #[test]

@@ -53,6 +53,11 @@ fn read_clocks(monotonic: Duration) -> Now {
     Now { monotonic, unix_ms: 1_800_000_000_000 + monotonic.as_millis() as u64 }
 }
 
+fn build_role(id: ValidatorId) -> Role {
+    let consensus_key = Arc::new(derive_consensus_key(id));
+    Role::Validator { id, consensus_key, network_key: derive_network_key(id) }
+}
+
 impl TestNode {
     /// Starts validator `id` on a new disk. It does not vote yet.
     pub fn open(id: ValidatorId) -> Self {
@@ -61,18 +66,22 @@ impl TestNode {
 
     /// Like [`Self::open`], for another chain with the validators and shards of [`LEDGER`].
     pub fn open_with_spec(id: ValidatorId, spec: Arc<ChainSpec>) -> Self {
-        let consensus_key = Arc::new(derive_consensus_key(id));
-        let role = Role::Validator { id, consensus_key, network_key: derive_network_key(id) };
+        let role = build_role(id);
         let (disk, shards) = (Arc::new(MemoryFileSystem::new()), role.get_shards(&spec));
         let store = Store::open(disk, spec.chain_id(), shards, StoreOptions::default()).unwrap();
         for stored in store.iter_shards() {
             stored.snapshots().write(&LEDGER.states[stored.shard().as_index()].freeze()).unwrap();
         }
         store.votes().write_synced(&[]).unwrap();
+        Self::open_with_store(id, spec, store)
+    }
+
+    /// Starts validator `id` on an existing `store`.
+    pub fn open_with_store(id: ValidatorId, spec: Arc<ChainSpec>, store: Store) -> Self {
         let setup = NodeSetup {
             spec,
             config: ProtocolConfig::default(),
-            role,
+            role: build_role(id),
             random_seed: [id.0 as u8; 32],
         };
         let now = Duration::ZERO;

@@ -4,4 +4,5 @@ mod consensus;
 mod endorser;
 mod fixture;
 mod producer;
+mod safety;
 mod upgrade;
