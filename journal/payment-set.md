@@ -1,0 +1,66 @@
+# The payment set
+
+A committee must check from a witness alone that no payment id repeats. The goals: at most 8% more bytes in a skewed
+witness, little CPU time, pruning with a bounded proof, and bounded memory with 27 million ids on one shard.
+
+Figures come from the `payments` benchmark of `basalt-store` on a shared, busy 32-core AMD EPYC. It was built with the test
+profile, in which the runtime has `opt-level = 1`, so its times overstate the tree's share. Each is a median of 41 chunks.
+
+## Structure
+
+Only the first option was built. The others were rejected by the reasoning given.
+
+| Option | Assessment |
+|---|---|
+| Crit-bit tree over (time, hash) | Chosen. Its shape is canonical, and pruning any number of records opens one path |
+| Sparse tree over the hash alone | Every id costs a full path, and pruning costs another |
+| One sorted list for each second | A payout's 100,000 ids share one second, and the witness would carry the list |
+| Balanced search tree | Its shape depends on history, so a snapshot must carry the shape, and rotations need more siblings |
+| Key (time, sender, rest of the id) | No hash is needed, but a sender could build chains of 80 branches for free, each with a page of one record |
+
+A branch commits to its children's record counts. Snapshot parts are then ranges of ranks, and their number follows
+from the summary. A proof carries a leaf's record and not its hash: about 8 bytes more for each neighboring leaf, one hash fewer for
+each id, and one format for presence and absence.
+
+## Witness bytes, 390 skewed transfers
+
+| Replay key | 1.4 million records | 27 million records |
+|---|---|---|
+| Nonces, without gaps | 264,271 | 264,271 |
+| New ids | 273,749 (+3.6%) | 279,341 (+5.7%) |
+| New ids, clocks lagging by up to a further second | 277,845 (+5.1%) | |
+
+Of the 24 bytes per id, 17 are the id and its tag. The design had guessed 25 for the proof alone.
+
+## CPU time, 1.4 million records, three runs
+
+| Replay key | Transactions included | `build_chunk`, ms | `validate_witness`, ms |
+|---|---|---|---|
+| Nonces | 390 | 1.98, 1.99, 1.76 | 3.73, 3.72, 3.53 |
+| New ids | 390 | 2.66, 2.70, 2.31 | 4.30, 4.22, 3.85 |
+| Ids scattered over the hour | 70 | 13.2, 13.0, 11.6 | 2.27, 2.43, 2.00 |
+
+Keys and new leaves are hashed in SIMD lanes, and branches one at a time. Hashing branches by level was not tried.
+
+The first limit was 256 unpacked pages a chunk. Scattered ids then took 52 and 55 ms to build, and 87 ms with 27 million records,
+which anyone could have imposed on every chunk. The limit is now 64.
+
+## Pruning
+
+A sliding bound would need the timestamps of the last 512 blocks in the chain state. Two bounds and a counter in the
+summary give the same guarantee, at the price of up to 512 further blocks of records. The counter counts chunks: with heights, a
+shard that had stalled would prune at once the ids that expired just before, when no replica had been able to prove them.
+Pruning is the producer's choice, because a version-1 genesis has reserved no witness bytes for it.
+
+## Memory and disk
+
+A record takes about 350 bytes as nodes (computed), or 9 GB on a hot shard, and about 62 bytes encoded, or 1.7 GB for each snapshot. With
+shared pages, an hour at 7,500 ids a block added 306 MB of peak memory, and the median snapshot wrote 161 MB in 1.0 s.
+Pages move to disk only with a snapshot, so applying a chunk never writes one. Rewriting a page at each insertion would let a
+scattered id cost 16 kB of disk, so a page keeps up to an eighth of its records in memory and in the snapshot.
+
+## Tests
+
+Ids in the default simulated workload failed two tests that were calibrated on nonces. The saturated ring counted refusals of used
+nonces toward its expected share, and the disk test saw the one-hour set grow. Both keep their nonce workload, and the disk test also
+runs with ids and a short window.
