@@ -42,3 +42,18 @@ fn peak_fits_links_of_500_megabits_between_regions() -> TestResult {
     assert_eq!(report.compute_included_share(), 1.0);
     Ok(())
 }
+
+#[test]
+fn overload_gives_steady_blocks() -> TestResult {
+    for (case, offered_rate, min_rate) in
+        [(LoadCase::Healthy, 90_000.0, 36_000.0), (LoadCase::SlowHostLinks, 50_000.0, 16_000.0)]
+    {
+        let report = measure_case(case, offered_rate, None)?;
+        assert!(report.transfers_per_second > min_rate && report.compute_included_share() > 0.97);
+        let sizes = Vec::from_iter(report.blocks.iter().map(|record| {
+            record.finalized.block.body.chunks.iter().map(|chunk| chunk.witness_bytes).sum::<u32>()
+        }));
+        assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
+    }
+    Ok(())
+}

@@ -94,7 +94,11 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
     let common_lead_time = choose_lead_time(observations, limits);
     let lead_time =
         if needs_own_lead(observations, limits) { limits.max_lead_time } else { common_lead_time };
-    let window = limits.compute_window(lead_time);
+    // An early block has already raised the throughput. Its whole lead would make sizes alternate.
+    let previous_lead_time =
+        observations.last().map_or(Duration::ZERO, |latest| latest.plan.common_lead_time);
+    let window =
+        limits.compute_window(lead_time - common_lead_time.saturating_sub(previous_lead_time) / 2);
     let copy_counts = observations.iter().map(|observation| observation.plan.copy_count);
     let initial_work = Work::new(
         limits.max_chunk_bytes / INITIAL_DIVISOR,

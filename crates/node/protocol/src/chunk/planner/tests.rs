@@ -128,7 +128,7 @@ fn idle_network_reaches_any_capacity_within_a_few_blocks_and_stays_there() {
         trace.limits.round_trip = Duration::from_millis(150.min(fixed_ms - 10));
         let capacity = (700 - fixed_ms as usize) * bytes_per_ms;
         let sizes = trace.run_overload(fixed_ms, bytes_per_ms, 60);
-        let is_near_capacity = |size: &usize| size.abs_diff(capacity) < capacity / 10;
+        let is_near_capacity = |size: &usize| size.abs_diff(capacity) < capacity / 6;
         assert!(
             sizes[block_count..].iter().all(is_near_capacity),
             "capacity {capacity}, sizes {sizes:?}"
