@@ -1,0 +1,42 @@
+# One planner
+
+Six controllers set the budget, its floor, the redundancy, the lead, the pacing and the relay timeout, each from the others'
+state. They guessed from blocks whether an omission meant load or missing members, and the wrong guess added copies to an
+overloaded network. Figures are from single runs of `basalt-sim --load` (`network-model.md`) unless they name a test.
+
+The replacement is a pure function of the last 16 heights, with one model: latency is a fixed time plus work divided by
+throughput. The guess is gone, because the producer sees when each member endorses and reports it. Pacing is left to the
+transport, and spare parts to standbys (`regional-relays.md`).
+
+| Case | Before | After, with regional relays |
+|---|---|---|
+| Offered 100,000/s | 37,400/s, 94.9% of chunks | 46,700/s, 100% |
+| Stragglers, 25,000/s | 15,900/s, 86.7% | 19,900/s, 94.9% |
+| A region is lost, 25,000/s | 9,700/s, 72.3% | 12,400/s, 84.1% |
+| Hot shard, debit p99 including its start | 1.9 s | 2.2 s |
+| 200 Mbit/s per host, offered 60,000/s | Not measured | 31,300/s, 100% |
+| A quarter of stake withholds endorsements (test) | 206 of 240 chunks | 238 |
+| A quarter is falsely recorded as missing (test) | Longest prefixes | No effect |
+
+The simulated hosts lack the CPU time for 25,000/s with stragglers or without a region. There, each survivor validates about
+twice as many witnesses, and slower voting leaves no lead. No plan changes that; only cheaper bytes do.
+
+## What each mechanism is for
+
+| Without it | Result |
+|---|---|
+| A lead that is common to all shards | The first version gave each full shard its own. Block times then meant nothing, blocks alternated between 135 and 191 transfers, and the healthy debit p99 was 2.33 s instead of 1.80 |
+| A fixed time from measured round trips | An assumed 150 ms made a local network overshoot: 9 of the first 13 blocks were empty in the closed-loop test |
+| Leading while chunks are full | After one failed block, capacity took 6 blocks instead of 4 |
+| Counting only half of a longer lead | Sizes alternated under overload: 98.3% and 93.3% of chunks in two seeds, against 100% |
+| A lead of its own for a hot or slow shard | A hot shard needed 6 blocks to reach its demand, with a debit p99 of 5.1 s |
+| A ceiling below a failed size | A throttled shard crossed the same limit again and again, and had 3 of 12 chunks (test) |
+| Bounds on a block's times from the report | An empty block would halve the budget, and false low times quadruple it (calculated; unit tests check the bounds) |
+
+Only the third and fourth rows were measured alone. The first came with the fix of the repair timer, the second with that of a
+share that took uniform growth for a hot shard, and the next to last with the handling of certificates before the height starts.
+
+A lead that rose by half of the excess instead of twice it gave 20,000/s with stragglers against 22,100/s.
+Two other cures for the alternation did less: the 90th percentile as a further limit (99.6%, 99.2%), and 1.3 instead of 2 shares
+after an omission (97.9%, 99.2%). Straggler runs of those variants ranged from 18,500 to 21,600/s in no clear order, so
+differences of that size are noise.
