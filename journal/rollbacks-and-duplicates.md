@@ -52,4 +52,5 @@ its honest successors skipped, by showing them its commit before its block. Ping
 |---|---|
 | A restart ended the halt | The pair of commits is stored, and only an operator deletes it |
 | The node reached the height of a higher head on another branch, and dropped that head | It compares the two |
-| Block sync banned the sender of a certified block with another parent, and so ignored its proof of the fork | That block's header is compared like a head |
+| Block sync banned the sender of a certified block with another parent | That block's header is compared like a head |
+| The branches ban each other, because their proposers and committees differ, and a ban dropped all evidence | A banned peer has one header compared every 10 s, in the background |

@@ -79,7 +79,7 @@ impl Node {
             }
             (Message::Blocks(blocks), Some(from)) => {
                 if let Some(first) = blocks.first() {
-                    self.recovery.check_fetched_block(&context.chain, peer, first);
+                    self.recovery.check_fetched_block(context, peer, first);
                 }
                 self.block_sync.handle_blocks(context, from, blocks)
             }

@@ -8,7 +8,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::{pings::Pings, quota::Quotas};
 use crate::driver::timers::Timers;
-use crate::{Event, HeightMessage, Message, driver::context::Context};
+use crate::{Event, HeightMessage, Message, SafetyMessage, driver::context::Context};
 
 const BAN_MS: u32 = 600_000;
 /// Number of random validators asked at once for a chunk whose endorsers are unknown.
@@ -42,7 +42,14 @@ impl PeerTable {
 
     /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
     /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
+    /// The messages that reveal a fork pass too, because its branches ban each other.
     pub fn is_ignored(&self, timers: &Timers, peer: PeerId, message: &Message) -> bool {
+        if let Message::Safety(
+            SafetyMessage::Check { .. } | SafetyMessage::Head(_) | SafetyMessage::Conflict(_),
+        ) = message
+        {
+            return false;
+        }
         let is_endorsement =
             matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
         self.is_banned(timers, peer) && (!is_endorsement || self.invalid_signers.contains(&peer))

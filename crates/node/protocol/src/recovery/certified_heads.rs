@@ -4,7 +4,10 @@
 //! that block. This cannot halt a chain within the fault assumptions: the honest signers have
 //! synced the block in their vote records, and its parent in their block logs.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::encode;
@@ -18,6 +21,8 @@ use crate::{Event, Lane, Message, peer::retry::Retry};
 const STALL_TIMEOUT_MS: u32 = 2000;
 /// Time between the reports of a node that stays below a certified head without advancing.
 const REPORT_INTERVAL_MS: u32 = 10_000;
+/// Time between two accepted headers of a banned peer. Each may cost a signature verification.
+const BANNED_HEAD_INTERVAL_MS: u32 = 10_000;
 
 /// How a peer's header relates to this node's chain.
 pub(crate) enum HeadComparison {
@@ -38,6 +43,8 @@ pub(super) struct CertifiedHeads {
     pub higher_head: Option<(PeerId, FinalizedHeader)>,
     /// A peer can add a header only while none of its own is queued.
     queue: VecDeque<(PeerId, FinalizedHeader)>,
+    /// When the next header of each banned peer is accepted.
+    ignored_until: BTreeMap<PeerId, Duration>,
     is_comparing: bool,
     report_retry: Retry,
 }
@@ -70,7 +77,14 @@ impl CertifiedHeads {
         }
     }
 
-    pub fn handle_head(&mut self, from: PeerId, head: FinalizedHeader) {
+    pub fn handle_head(&mut self, context: &Context, from: PeerId, head: FinalizedHeader) {
+        if context.peers.is_banned(&context.timers, from) {
+            let ignored_until = self.ignored_until.entry(from).or_default();
+            if context.timers.now() < *ignored_until {
+                return;
+            }
+            *ignored_until = context.timers.compute_deadline(BANNED_HEAD_INTERVAL_MS);
+        }
         if self.queue.iter().all(|(peer, _)| *peer != from) {
             self.queue.push_back((from, head));
         }

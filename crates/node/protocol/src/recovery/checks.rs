@@ -62,7 +62,13 @@ impl Recovery {
         let validator =
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
         match (message, validator) {
-            (SafetyMessage::Head(head), _) => self.heads.handle_head(peer, *head),
+            (SafetyMessage::Head(head), _) => self.heads.handle_head(context, peer, *head),
+            // The first header is the sender's. Its comparison does not occupy the event loop.
+            (SafetyMessage::Conflict(heads), _)
+                if context.peers.is_banned(&context.timers, peer) =>
+            {
+                self.heads.handle_head(context, peer, heads[0].clone())
+            }
             (SafetyMessage::Conflict(heads), _) => {
                 if let Some(cause) = CertifiedHeads::handle_conflict(context, peer, &heads) {
                     self.halt_node(context, cause);

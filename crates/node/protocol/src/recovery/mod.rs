@@ -148,13 +148,13 @@ impl Recovery {
     /// sender, although a valid commit proves a fork.
     pub fn check_fetched_block(
         &mut self,
-        chain: &HeightContext,
+        context: &Context,
         from: PeerId,
         finalized: &FinalizedBlock,
     ) {
-        let header = &finalized.block.header;
+        let (chain, header) = (&context.chain, &finalized.block.header);
         if header.height == chain.height() && header.parent_hash != chain.head.hash() {
-            self.heads.handle_head(from, finalized.to_finalized_header());
+            self.heads.handle_head(context, from, finalized.to_finalized_header());
         }
     }
 

@@ -82,7 +82,7 @@ fn halts_if_it_reaches_the_height_of_a_higher_head_with_another_block() {
     }
 }
 
-/// Block sync bans the sender, whose later proof of the fork would therefore be ignored.
+/// An observer sends no checks, so such a block may be its only evidence.
 #[test]
 fn halts_on_a_fetched_block_of_another_branch() {
     let conflict = HaltCause::ConflictingCommits { height: HEIGHT, peer: PEER.into() };
@@ -96,6 +96,27 @@ fn halts_on_a_fetched_block_of_another_branch() {
         voter.advance_time(Duration::from_secs(1));
         voter.receive_message(PEER, Message::Blocks(vec![child]));
         assert_eq!(find_halt_cause(&voter), expected);
+    }
+}
+
+/// The proposals and witnesses of one branch are invalid on the other, so its validators are banned.
+#[test]
+fn banned_peer_can_prove_a_fork_but_has_one_header_compared_in_ten_seconds() {
+    let [own, other] = [1000, 1001].map(|time| certify_block(&GENESIS, time));
+    let heads = [&other, &own].map(FinalizedBlock::to_finalized_header);
+    for proof in [
+        SafetyMessage::Head(heads[0].clone().into()),
+        SafetyMessage::Conflict(heads.clone().into()),
+    ] {
+        let mut voter = TestNode::open(NODE);
+        voter.node.advance_head(own.clone(), GENESIS.apply_block(&own.block).unwrap().into());
+        voter.node.context.ban_peer(PEER, "invalid witness");
+        voter.receive_message(PEER, Message::Safety(SafetyMessage::Head(heads[1].clone().into())));
+        for (delay_ms, expected) in [(9999, false), (1, true)] {
+            voter.advance_time(Duration::from_millis(delay_ms));
+            voter.receive_message(PEER, Message::Safety(proof.clone()));
+            assert_eq!(voter.node.recovery.is_halted, expected);
+        }
     }
 }
 
