@@ -121,7 +121,8 @@ async fn main() -> Result<()> {
     let peers: Vec<_> = (0..arguments.peer_count).map(PeerId::from_observer_index).collect();
     match arguments.mode {
         Mode::Echo => {
-            let tasks = peers.iter().map(|peer| echo_messages(build_config(&arguments, peer.0)));
+            let tasks = (1..=arguments.peer_count)
+                .map(|index| echo_messages(build_config(&arguments, index)));
             tokio::task::JoinSet::from_iter(tasks).join_next().await.context("no peers")??
         }
         Mode::Measure => measure_costs(&build_config(&arguments, 0), &peers).await,

@@ -1,7 +1,7 @@
 //! All QUIC connections of a node, as a state machine without a socket or a clock.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashSet, VecDeque},
     io,
     net::SocketAddr,
     sync::Arc,
@@ -15,6 +15,7 @@ use quinn_proto::{
     Transmit,
 };
 use quinn_udp::RecvMeta;
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
 use super::{
@@ -55,7 +56,7 @@ struct Region {
 pub(super) struct Engine {
     endpoint: Endpoint,
     settings: Settings,
-    entries: HashMap<ConnectionHandle, Box<Entry>>,
+    entries: FxHashMap<ConnectionHandle, Box<Entry>>,
     pacer: NodePacer,
     regions: Vec<Region>,
     /// The regions take turns, starting after this one.
@@ -75,7 +76,7 @@ impl Engine {
         Self {
             endpoint: settings.build_endpoint(is_listening),
             settings,
-            entries: HashMap::new(),
+            entries: FxHashMap::default(),
             pacer: NodePacer::new(now),
             regions: Vec::new(),
             last_region_index: 0,

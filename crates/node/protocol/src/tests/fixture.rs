@@ -66,11 +66,16 @@ impl TestNode {
 
     /// Like [`Self::open`], for another chain with the validators and shards of [`LEDGER`].
     pub fn open_with_spec(id: ValidatorId, spec: Arc<ChainSpec>) -> Self {
+        Self::open_with_ledger(id, spec, &LEDGER)
+    }
+
+    /// Like [`Self::open`], for a chain with the validators and shards of `ledger`.
+    pub fn open_with_ledger(id: ValidatorId, spec: Arc<ChainSpec>, ledger: &TestLedger) -> Self {
         let role = build_role(id);
         let (disk, shards) = (Arc::new(MemoryFileSystem::new()), role.get_shards(&spec));
         let store = Store::open(disk, spec.chain_id(), shards, StoreOptions::default()).unwrap();
         for stored in store.iter_shards() {
-            stored.snapshots().write(&LEDGER.states[stored.shard().as_index()].freeze()).unwrap();
+            stored.snapshots().write(&ledger.states[stored.shard().as_index()].freeze()).unwrap();
         }
         store.votes().write_synced(&[]).unwrap();
         Self::open_with_store(id, spec, store)

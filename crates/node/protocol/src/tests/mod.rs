@@ -5,4 +5,5 @@ mod endorser;
 mod fixture;
 mod producer;
 mod safety;
+mod start_up;
 mod upgrade;

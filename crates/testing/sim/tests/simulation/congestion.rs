@@ -191,3 +191,15 @@ fn randomly_omitted_chunks_conserve_the_supply() -> TestResult {
     simulation.set_interceptor(None);
     simulation.run_until_recovered()
 }
+
+#[test]
+fn snapshot_download_finishes_although_every_part_exceeds_its_timeout() -> TestResult {
+    let observers = vec![vec![ShardId(0)]];
+    let mut scenario = Scenario { account_count: 160_000, observers, ..Scenario::new(1, 8, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let slow_link = FaultKind::SlowLink { bytes_per_second: 100_000 };
+    simulation.inject_fault(slow_link, (0..8).map(PeerId), 100 * SECOND);
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [PeerId(8)], SECOND);
+    simulation.run_until(30 * SECOND, |state| state.counters().get("node.snapshot_installed") > 0)
+}
