@@ -1,5 +1,7 @@
 # QUIC against TCP
 
+`congestion.md` and `quic-engine.md` describe what has since replaced the controller and the tasks below.
+
 With an MTU of 1500 the quarter network finalized only 4,800 to 5,100 of 6,250 transfers a second
 (`distribution.md`). The suspects were slow start after idle and the planner's pacing.
 
