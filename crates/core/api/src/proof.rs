@@ -115,7 +115,7 @@ pub struct AbsenceProof {
     /// Proves the payment set at the height of the response, or at a later one.
     pub shard: ShardProof,
     /// The set's multiproof of all requested payments of the shard, used or not.
-    #[serde(with = "hex::serde")]
+    #[serde(with = "hex::serde::no_prefix")]
     #[schema(value_type = schema::Encoded)]
     pub records: Vec<u8>,
 }

@@ -24,8 +24,10 @@ const MIN_ROUNDED_NUMBER: f64 = 1e11;
 /// compute it differently do not exclude each other's concurrent runs.
 pub fn normalize_reference(reference: &str) -> String {
     // A wrong encoding replaces accented Latin letters with other ones or with punctuation.
+    // Explicit ranges are equal in every language and Unicode version, unlike character classes.
     let is_stable = |character: char| {
-        character.is_alphanumeric() && !('\u{80}'..='\u{2ff}').contains(&character)
+        character.is_ascii_alphanumeric()
+            || matches!(character, '\u{370}'..='\u{1fff}' | '\u{2c00}'..='\u{fffc}' | '\u{fffe}'..)
     };
     let text = reference.nfc().collect::<String>().to_lowercase();
     match text.parse::<f64>() {
