@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -38,12 +39,29 @@ def basalt_binary() -> Path:
 
 @pytest.fixture(scope="session")
 def localnet(basalt_binary: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
-    """Run `basalt localnet` on free ports until the test session ends."""
-    parent_directory = tmp_path_factory.mktemp("localnet")
+    """Run a healthy network until the test session ends."""
+    with run_localnet(basalt_binary, tmp_path_factory.mktemp("localnet")) as network:
+        yield network
+
+
+@pytest.fixture
+def start_localnet(
+    basalt_binary: Path, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Callable[..., Localnet]]:
+    """Return a function that runs a network with further options until the test ends."""
+    with ExitStack() as stack:
+        yield lambda *options: stack.enter_context(
+            run_localnet(basalt_binary, tmp_path_factory.mktemp("localnet"), *options)
+        )
+
+
+@contextmanager
+def run_localnet(basalt_binary: Path, parent_directory: Path, *options: str) -> Iterator[Localnet]:
+    """Run `basalt localnet` on free ports."""
     directory = parent_directory / "network"
     network_file = directory / "network.json"
     log_file = parent_directory / "localnet.log"
-    options = ["--validators=8", "--shards=2", "--accounts=1000", "--base-port=0"]
+    options += ("--validators=8", "--shards=2", "--accounts=1000", "--base-port=0")
     with log_file.open("wb") as log:
         process = subprocess.Popen(
             [basalt_binary, "localnet", "--dir", directory, *options], stdout=log, stderr=log

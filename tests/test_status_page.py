@@ -1,7 +1,13 @@
-"""Drives the status page of a local network in headless Chromium."""
+"""Drives the status page of local networks in headless Chromium.
 
+Each test leaves screenshots in its temporary directory.
+"""
+
+import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -13,53 +19,191 @@ expect.set_options(timeout=60_000)
 
 
 @pytest.fixture
-def page(localnet):
-    """Open the page, and check afterwards that it ran without errors or outside requests."""
+def open_page():
+    """Return a function that opens a node's page, which must use no other host and not fail."""
     executable_path = shutil.which("chromium")
     if executable_path is None:
         pytest.skip("chromium is not on PATH")
-    base_url = f"{localnet.api_urls[0]}/"
-    requested_urls, script_errors = [], []
+    hosts, script_errors = set(), []
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=executable_path).new_page()
-        page.on("request", lambda request: requested_urls.append(request.url))
+        page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
         page.on("pageerror", lambda error: script_errors.append(error))
-        page.goto(base_url)
-        yield page
-    assert script_errors == []
-    assert [url for url in requested_urls if not url.startswith(base_url)] == []
+        yield lambda api_url: page.goto(f"{api_url}/") and page
+        page.unroute_all(behavior="ignoreErrors")
+    assert (script_errors, len(hosts)) == ([], 1)
+
+
+@pytest.fixture
+def page(open_page, localnet):
+    return open_page(localnet.api_urls[0])
 
 
 def submit_lookup(page, text):
-    page.get_by_label("Transaction or account").fill(text)
+    page.get_by_label("Account, transaction or payment").fill(text)
     page.get_by_role("button", name="Look up").click()
     return page.locator("#lookup-result")
+
+
+def check_layout(page, path):
+    """Check that no text is cut off at the width of a phone or a laptop, and save screenshots."""
+    list_overflows = """() => [...document.querySelectorAll("html, section, li, dd, td, div")]
+        .filter((item) => !item.querySelector(":scope > svg"))
+        .filter((item) => item.scrollWidth > item.clientWidth)
+        .map((item) => item.outerHTML.slice(0, 100))"""
+    for width in (390, 1280):
+        page.set_viewport_size({"width": width, "height": 720})
+        page.screenshot(path=f"{path}-{width}.png", full_page=True)
+        assert page.evaluate(list_overflows) == []
+
+
+def edit_responses(page, pattern, edit_body):
+    def handle_route(route):
+        response = route.fetch()
+        route.fulfill(response=response, json=edit_body(response.json()))
+
+    page.route(pattern, handle_route)
+
+
+def run_wallet(basalt_binary, localnet, *arguments):
+    network = [f"--network={localnet.network_file}", f"--node={localnet.api_urls[0]}", "--json"]
+    return json.loads(subprocess.check_output([basalt_binary, *arguments, *network]))
 
 
 def test_charts_follow_the_chain(page):
     expect(page.get_by_role("status")).to_have_text("Live")
     height = page.locator("#height")
     expect(height).not_to_have_text(height.inner_text())
+    expect(page.locator("#online-stake")).to_have_text("100%")
+    expect(page.get_by_label("Problems")).to_be_hidden()
     expect(page.locator("#chunk-grid")).to_contain_text(re.compile(r"Shard 1, height \d+: \d+ tr"))
     expect(page.locator("#endorsement-chart")).to_contain_text("600 ms timeout")
     expect(page.locator("#witness-chart polyline")).to_have_count(2)
     expect(page.locator("#inbox-chart rect")).to_have_count(2)
 
 
-def test_lookup_shows_a_reference_as_text(page, localnet, basalt_binary):
-    options = ["--from=BP92-2", "--to=BP95-1", "--amount=12.50", f"--reference={MARKUP}"]
-    network = [f"--network={localnet.network_file}", f"--node={localnet.api_urls[0]}"]
-    subprocess.run([basalt_binary, "transfer", *options, *network], check=True)
+def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path):
+    nodes = start_localnet("--block-interval-ms=500").network["nodes"]
+    page = open_page(nodes[0]["api_url"])
+    condition, problems = page.get_by_role("status"), page.get_by_label("Problems")
+    expect(page.locator("#height")).to_have_text(re.compile(r"\d"))
+
+    os.kill(nodes[7]["pid"], signal.SIGKILL)
+    share = 1 - nodes[7]["stake"] / sum(node["stake"] for node in nodes)
+    expect(problems).to_contain_text(re.compile(r"Validator 7 in region \S+ is missing"))
+    expected = f"{round(100 * share, 2):g}% of stake is online, and blocks need more than 66.67%"
+    expect(problems).to_contain_text(expected)
+    expect(condition).to_have_text("Degraded")
+    check_layout(page, tmp_path / "degraded")
+
+    for node in nodes[3:7]:
+        os.kill(node["pid"], signal.SIGKILL)
+    for _ in ("observed", "opened during the halt"):
+        expect(condition).to_have_text("Halted")
+        expect(problems).to_contain_text(re.compile(r"No block has been finalized for \d+ s"))
+        expect(problems).to_contain_text("Validators 3, 4, 5, 6, and 7 in")
+        expect(problems).to_contain_text("Too little stake is online")
+        expect(page.locator("#throughput, #inclusion-rate")).to_have_text(["\N{EN DASH}"] * 2)
+        expect(page.locator("section:has(#chunk-grid)")).to_have_css("opacity", "0.5")
+        check_layout(page, tmp_path / "halted")
+        page.reload()
+
+    expect(condition).to_have_text("Halted")
+    os.kill(nodes[0]["pid"], signal.SIGKILL)
+    expect(problems).to_contain_text("The node that serves this page does not answer")
+    expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
+
+
+def test_reports_a_stalled_shard_and_omitted_chunks(page, tmp_path):
+    def omit_chunks(body):
+        for block in body["blocks"]:
+            for field in ("transaction_counts", "witness_bytes", "certified_after_ms"):
+                block[field] = [None, None if block["height"] % 2 else 0]
+        return body
+
+    def stall_first_shard(body):
+        body["shards"][0] |= {"is_stalled": True, "last_chunk_height": 2}
+        return body
+
+    edit_responses(page, "**/v1/blocks?*", omit_chunks)
+    edit_responses(page, "**/v1/shards?*", stall_first_shard)
+    problems, chart = page.get_by_label("Problems"), page.locator("#endorsement-chart")
+    expect(page.get_by_role("status")).to_have_text("Shard stalled")
+    expect(problems).to_contain_text("Shard 0 has been stalled since height 2")
+    expect(problems).to_contain_text(re.compile(r"\d\d[.\d]*% of chunks were omitted.* of shard 1"))
+    expect(chart).to_contain_text(re.compile(r"Height \d+: 1 omitted.*Height \d+: 2 omitted"))
+    # Neither an omission nor a time of 0 may lower the median. The y axis points downward.
+    assert chart.evaluate("""(chart) => [...chart.querySelector("polyline.primary").points]
+        .slice(-2)
+        .every((point) => point.y <= chart.querySelector("line.error").y1.baseVal.value + 0.01)""")
+    check_layout(page, tmp_path / "stalled")
+
+
+@pytest.mark.parametrize("change", [{"chain_id": "00" * 32}, {"head_height": 0}])
+def test_loads_a_new_chain_on_the_same_port(page, change):
+    expect(page.locator("#height")).to_have_text(re.compile(r"\d"))
+    changes = [change]
+    edit_responses(page, "**/v1/genesis?*", lambda body: body | {"name": "second chain"})
+    edit_responses(page, "**/v1/status?*", lambda body: body | (changes.pop() if changes else {}))
+    expect(page.locator("#node-description")).to_contain_text("second chain")
+
+
+def test_lookup_shows_parties_time_ids_and_reference_as_text(
+    page, localnet, basalt_binary, tmp_path
+):
+    options = [
+        "--from=BP92-2",
+        "--to=BP95-1",
+        "--amount=1234567.50",
+        f"--reference={MARKUP}\u202e1",
+    ]
+    receipt = run_wallet(basalt_binary, localnet, "transfer", *options)
 
     result = submit_lookup(page, "BP95-1")
-    row = result.get_by_role("row").filter(has_text=MARKUP)
-    expect(row).to_contain_text("12.50 USD")
+    row = result.get_by_role("row").filter(has_text=MARKUP + r"\u{202e}1")
+    expect(row).to_contain_text("from BP92-2+1,234,567.50 USD")
     row.get_by_role("link").last.click()
-    expect(result).to_contain_text("Credited at height")
-    expect(result).to_contain_text(MARKUP)
-    expect(result.locator("img, b")).to_have_count(0)
+    for _ in ("by transaction id", "by payment id"):
+        expect(result).to_contain_text(re.compile(r"Time[-\d]{10} [:\d]{8} UTCSenderBP92-2"))
+        expect(result).to_contain_text("RecipientBP95-1")
+        expect(result).to_contain_text(f"Payment id{receipt['payment_id'][:36]}")
+        expect(result).to_contain_text(f"Transaction id{receipt['id']}")
+        expect(result).to_contain_text(MARKUP + r"\u{202e}1")
+        expect(result.locator("img, b")).to_have_count(0)
+        check_layout(page, tmp_path / "transfer")
+        submit_lookup(page, f"BP92-2 {receipt['payment_id']}")
 
 
-def test_lookup_explains_a_mistyped_id(page):
+def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):
+    rows = "".join(f"4,{100_000 + index}.00,USD,invoice {index}\n" for index in range(23))
+    (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
+    run_wallet(basalt_binary, localnet, "payout", tmp_path / "rows.csv", "--from=3")
+    result = submit_lookup(page, "BP89-3")
+    rows, button = result.locator("tbody tr"), result.get_by_text("Show older transfers")
+    expect(rows).to_have_count(10)
+    check_layout(page, tmp_path / "statement")
+    for row_count in (20, 23):
+        button.click()
+        expect(rows).to_have_count(row_count)
+    expect(result).to_contain_text("No older transfers")
+    assert len(set(rows.all_inner_texts())) == 23
+
+    problem = {"code": "not_retained", "missing_heights": {"first": 1, "last": 40}}
+    page.route("**/statement?*", lambda route: route.fulfill(status=410, json=problem))
+    expected = "The list is incomplete. Heights 1 through 40 are missing."
+    expect(submit_lookup(page, "BP89-3")).to_contain_text(expected)
+
+
+def test_slow_lookup_removes_the_previous_result(page):
+    expect(submit_lookup(page, "BP95-1")).to_contain_text("BP95-1 on shard 1")
+    page.route("**/v1/accounts/BP92-2?*", lambda _route: None)
+    assert submit_lookup(page, "BP92-2").inner_text() == "Looking up\N{HORIZONTAL ELLIPSIS}"
+
+
+def test_lookup_explains_errors(page):
     expect(submit_lookup(page, "BP94-1")).to_contain_text("check digits")
-    expect(submit_lookup(page, "../head")).to_contain_text("Expected a transaction id")
+    expect(submit_lookup(page, "../head%")).to_contain_text("Expected a transaction id")
+    expect(submit_lookup(page, "1" * 104)).to_contain_text("Check the id")
+    expect(submit_lookup(page, "BP98-97000")).to_have_text("This account has not been opened.")
+    page.route("**/v1/accounts/*", lambda route: route.fulfill(status=502, body="<html>"))
+    expect(submit_lookup(page, "BP95-1")).to_contain_text("a proxy answered with HTTP status 502")

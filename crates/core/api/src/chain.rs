@@ -107,7 +107,7 @@ pub struct BlockResponse {
     pub omitted_shards: Vec<ShardId>,
 }
 
-/// A block in compact form. The lists are indexed by shard, with null for an omitted chunk.
+/// A block in compact form. Lists of chunk values are indexed by shard, with null for an omission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockSummary {
     /// Position in the chain.
@@ -124,6 +124,10 @@ pub struct BlockSummary {
     pub witness_bytes: Vec<Option<u32>>,
     /// Time from the start of the height to the certificate.
     pub certified_after_ms: Vec<Option<u16>>,
+    /// The validators whose acknowledgement of the parent block is not in this block. Null if it
+    /// has no acknowledgements.
+    #[schema(value_type = Option<Vec<u16>>)]
+    pub absent_validators: Option<Vec<ValidatorId>>,
 }
 
 /// Consecutive blocks.

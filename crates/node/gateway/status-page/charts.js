@@ -51,16 +51,22 @@ function drawAxes(svg, labels, maxValue) {
   return { ...columnAxis, getY };
 }
 
-// Draws the median and the maximum of each column's samples, ignoring null samples.
+// Draws the median and the maximum of each column's samples, ignoring null samples. An infinite
+// sample has missed `threshold`: it counts as the highest value, and its column is marked.
 export function drawDistribution(svg, labels, samplesByColumn, threshold) {
-  const columns = samplesByColumn.map((samples) =>
-    samples.filter((sample) => sample !== null).sort((left, right) => left - right),
-  );
-  const maxValue = Math.max(threshold?.value ?? 0, ...columns.map((samples) => samples.at(-1) ?? 0));
-  const { getX, getY, right } = drawAxes(svg, labels, maxValue);
+  const maxValue = Math.max(threshold?.value ?? 0, ...samplesByColumn.flat().filter(Number.isFinite));
+  const columns = samplesByColumn.map((samples) => Float64Array.from(samples.filter((sample) => sample !== null)).sort());
+  const { getX, getY, columnWidth, right } = drawAxes(svg, labels, maxValue);
+  columns.forEach((samples, column) => {
+    const omittedCount = samples.filter((sample) => sample === Infinity).length;
+    if (!omittedCount) return;
+    const bounds = { x: getX(column), y: MARGIN.top, width: columnWidth, height: CHART_HEIGHT };
+    const mark = appendShape(svg, "rect", { ...bounds, class: "error", "fill-opacity": 0.2 });
+    appendShape(mark, "title", {}, `Height ${labels[column]}: ${omittedCount} omitted`);
+  });
   for (const [className, quantile] of [["secondary", 1], ["primary", 0.5]]) {
     const points = columns.flatMap((samples, column) => {
-      const value = samples[Math.floor((samples.length - 1) * quantile)];
+      const value = Math.min(maxValue, samples[Math.floor((samples.length - 1) * quantile)]);
       return samples.length ? [`${getX(column + 0.5)},${getY(value)}`] : [];
     });
     appendShape(svg, "polyline", { points: points.join(" "), class: className });
@@ -104,8 +110,8 @@ export function drawChunkGrid(svg, heights, blocks) {
       });
       const description = isOmitted
         ? "omitted"
-        : `${count} transactions, witness of ${block.witness_bytes[shard]} bytes, ` +
-          `certified after ${block.certified_after_ms[shard]} ms`;
+        : `${count} transactions, witness of ${block.witness_bytes[shard]} bytes` +
+          (block.certified_after_ms[shard] ? `, certified after ${block.certified_after_ms[shard]} ms` : "");
       appendShape(cell, "title", {}, `Shard ${shard}, height ${block.height}: ${description}`);
     });
   });

@@ -95,6 +95,11 @@ fn summarize_block(
             .collect(),
         witness_bytes: chunks.iter().map(|&chunk| Some(chunk?.witness_bytes)).collect(),
         certified_after_ms: chunks.iter().map(|&chunk| Some(chunk?.certified_after_ms)).collect(),
+        absent_validators: block.body.acknowledgements.as_ref().map(|acknowledgements| {
+            let signers = &acknowledgements.aggregate.signers;
+            let validators = spec.get_validator_set(block.header.height);
+            validators.iter_validators().filter(|id| !signers.contains(id.as_index())).collect()
+        }),
     }
 }
 

@@ -8,29 +8,32 @@ use basalt_api::{
     ErrorCode, NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus, routes,
 };
 use basalt_store::subtract_ranges;
+use basalt_types::ValidatorId;
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult};
 use crate::{Gateway, NodeHealth};
 
+macro_rules! embed_file {
+    ($name:literal, $media_type:literal) => {
+        (
+            concat!("/status-page/", $name),
+            concat!($media_type, "; charset=utf-8"),
+            include_str!(concat!("../../status-page/", $name)),
+        )
+    };
+}
+
 /// Path, media type and content of each file of the status page.
-const STATUS_PAGE_FILES: [(&str, &str, &str); 4] = [
+const STATUS_PAGE_FILES: [(&str, &str, &str); 8] = [
     (routes::STATUS_PAGE, "text/html; charset=utf-8", include_str!("../../status-page/index.html")),
-    (
-        "/status-page/style.css",
-        "text/css; charset=utf-8",
-        include_str!("../../status-page/style.css"),
-    ),
-    (
-        "/status-page/main.js",
-        "text/javascript; charset=utf-8",
-        include_str!("../../status-page/main.js"),
-    ),
-    (
-        "/status-page/charts.js",
-        "text/javascript; charset=utf-8",
-        include_str!("../../status-page/charts.js"),
-    ),
+    embed_file!("style.css", "text/css"),
+    embed_file!("api.js", "text/javascript"),
+    embed_file!("charts.js", "text/javascript"),
+    embed_file!("format.js", "text/javascript"),
+    embed_file!("health.js", "text/javascript"),
+    embed_file!("lookup.js", "text/javascript"),
+    embed_file!("main.js", "text/javascript"),
 ];
 const STATUS_PAGE_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -70,11 +73,20 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         is_ready,
         phase,
         connected_peer_count,
+        unreachable_validators: list_unreachable_validators(&gateway),
         head_height: gateway.chain.get_head_height(),
         first_block_height: gateway.store.blocks().get_first_key(),
         shards: shards.collect(),
         history: list_stored_history(&gateway),
     })
+}
+
+fn list_unreachable_validators(gateway: &Gateway) -> Option<Vec<ValidatorId>> {
+    let own_id = gateway.validator?;
+    let validators = gateway.spec.get_validator_set(gateway.chain.get_head_height());
+    let is_unreachable =
+        |&id: &ValidatorId| id != own_id && !gateway.backend.is_peer_connected(id.into());
+    Some(validators.iter_validators().filter(is_unreachable).collect())
 }
 
 /// Returns the node's reports, and the same for the index of each shard's chunks.

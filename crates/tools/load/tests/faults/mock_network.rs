@@ -150,6 +150,7 @@ async fn get_node_status(State(network): Network) -> Json<NodeStatusResponse> {
         is_ready: true,
         phase: String::new(),
         connected_peer_count: 0,
+        unreachable_validators: None,
         head_height: *network.head.borrow(),
         first_block_height: None,
         shards: Vec::new(),
