@@ -6,6 +6,7 @@ Prints a Markdown table of medians. Run it with PYTHONPATH=clients/python/src, a
 
 import argparse
 import json
+import os
 import shutil
 import statistics
 import subprocess
@@ -14,12 +15,21 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import chdir, suppress
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
 
-from basalt_ledger import Attempt, Client, Receipt, SigningKey, Transfer, format_account_id
+from basalt_ledger import (
+    Attempt,
+    Client,
+    OpenAccount,
+    Receipt,
+    SigningKey,
+    Transfer,
+    format_account_id,
+)
 from basalt_ledger.encoding import encode_list
 
 T = TypeVar("T")
@@ -108,8 +118,8 @@ def encode_batch(client: Client, transfer_count: int, media_type: str) -> bytes:
         )
     operation = {"type": "transfer", "to": format_account_id(21), "currency": "USD", "amount": "1"}
     transactions = [
-        {"from": item.sender, "nonce": str(item.nonce), "expiry_height": item.expiry_height}
-        | {"operation": operation, "signature": item.signature_hex}
+        {"from": item.sender, "expiry_height": item.expiry_height, "operation": operation}
+        | {"payment_id": str(item.payment_id), "signature": item.signature_hex}
         for item in attempts
     ]
     return json.dumps({"chain_id": chain_id.hex(), "transactions": transactions}).encode()
@@ -149,14 +159,40 @@ def time_http(network: Network, client: Client, last_height: int) -> None:
 
 
 def time_python(client: Client) -> None:
-    def execute_batch(transfer_count: int) -> None:
-        for result in client.submit_attempts(sign_transfers(client, transfer_count)):
+    registrars = list(map(client.genesis.get_registrar_account, range(client.genesis.shard_count)))
+    senders = [(account, SigningKey.from_test_registrar_seed(1)) for account in registrars]
+    receipts: list[Receipt] = []
+
+    def submit_attempts(attempts: list[Attempt]) -> None:
+        receipts.clear()
+        for result in client.submit_attempts(attempts):
             if not isinstance(result, Receipt):
                 raise result
+            receipts.append(result)
+
+    def execute_transfers(transfer_count: int) -> None:
+        submit_attempts(sign_transfers(client, transfer_count))
+
+    def open_accounts(openings: list[OpenAccount]) -> None:
+        pairs = zip(cycle(senders), openings)
+        submit_attempts([client.prepare_attempt(*sender, opening) for sender, opening in pairs])
+
+    def read_events(heights: list[int]) -> None:
+        last_height = max(heights)
+        next(block for block in client.iter_events(min(heights)) if block.height >= last_height)
+
+    def look_up_payment(receipt: Receipt) -> None:
+        client.get_payment(receipt.sender, str(receipt.payment_id))
 
     measure_calls("Python: proved account", client.get_account, map(format_account_id, range(101)))
     for count in (1, 4096):
-        measure_calls(f"Python: batch of {count}", execute_batch, [count] * 3)
+        measure_calls(f"Python: batch of {count}", execute_transfers, [count] * 3)
+    measure_calls("Python: proved payment", look_up_payment, receipts[:101])
+    for count in (1, 50_000):
+        openings = [OpenAccount(SigningKey(os.urandom(32)).public_key) for _ in range(count)]
+        measure_calls(f"Python: opening of {count} accounts", open_accounts, [openings] * 3)
+        heights = [receipt.debit_height for receipt in receipts]
+        measure_calls(f"Python: replay of {count} events", read_events, [heights] * 3)
 
 
 def time_wallet(network: Network, row_count: int) -> None:

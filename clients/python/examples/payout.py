@@ -1,163 +1,252 @@
 """Pay each row of a CSV file (to,amount,currency,reference) once, however often it is run.
 
-The reference identifies a payment. Its signed attempt is committed to SQLite before it is
-submitted, and replaced only after the client has proved that it can never execute. Against
-runs with another journal, the sender's statement shows finalized payments, and nonces that follow
-from the rows exclude concurrent ones.
+The reference identifies a row in the journal, which has each attempt before it is sent. Rows get
+the same payment ids as in `basalt payout`, so the ledger excludes concurrent runs of either
+program. The sender's statement shows what earlier runs without this journal paid.
 """
 
 import argparse
 import csv
-import hashlib
+import itertools
 import sqlite3
 import sys
+from collections import defaultdict
+from dataclasses import dataclass
+from datetime import UTC, date, datetime, time
 from pathlib import Path
+from uuid import UUID
 
 from basalt_ledger import (
-    Account,
     Attempt,
     BasaltError,
     Client,
     NotAcceptedError,
+    PaymentConflictError,
     Receipt,
     RejectedError,
     SigningKey,
-    Transaction,
     Transfer,
 )
+from basalt_ledger.payment_ids import get_created_ms
+from basalt_ledger.payout_ids import IdSeries, RowKey
 
-BATCH_SIZE = 2048
-MAX_ATTEMPT_COUNT = 3
+COLUMNS = ["to", "amount", "currency", "reference"]
+PAID_STATES = ("credited", "paid_by_another_run")
+BATCH_SIZE = 8192
+MAX_IDLE_ROUNDS = 3
 SCHEMA = """
     PRAGMA locking_mode = EXCLUSIVE;  -- The lock lasts until exit, which excludes a second run.
     PRAGMA synchronous = EXTRA;
     BEGIN EXCLUSIVE;
     CREATE TABLE IF NOT EXISTS payments (reference TEXT PRIMARY KEY, terms, attempt, state);
+    CREATE TABLE IF NOT EXISTS payment_ids (reference TEXT PRIMARY KEY, payment_id, is_repeat);
     COMMIT;
 """
+
+
+@dataclass(eq=False)
+class Row:
+    transfer: Transfer
+    key: RowKey
+    terms: str
+    attempt: str | None = None
+    state: str = "new"
+    payment_id: str | None = None
+    is_repeat: bool = False
+
+    def is_unsent(self) -> bool:
+        return self.state in ("new", "not_sent")
 
 
 def read_transfers(client: Client, path: Path) -> list[Transfer]:
     transfers: dict[str, Transfer] = {}
     with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = csv.reader(file)
-        if next(rows, None) != ["to", "amount", "currency", "reference"]:
-            raise ValueError("the header must be to,amount,currency,reference")
+        reader, line = csv.reader(file, strict=True), 1
         try:
-            for to, amount, currency, reference in filter(None, rows):
+            if (header := next(reader, None)) != COLUMNS:
+                raise ValueError(f"the header is {header}, expected {COLUMNS}")
+            while (line := reader.line_num + 1) and (fields := next(reader, None)) is not None:
+                if not fields:
+                    continue
+                if len(fields) != len(COLUMNS):
+                    raise ValueError(f"the row has {len(fields)} fields, expected {len(COLUMNS)}")
+                to, amount, currency, reference = fields
+                if len(reference.splitlines()) > 1 and reference.count(",") >= len(COLUMNS) - 1:
+                    raise ValueError("a stray quote joins this row with the next one")
                 if not reference or reference in transfers:
                     raise ValueError(f"reference {reference!r} is empty or repeated")
                 minor_units = client.genesis.parse_amount(amount, currency)
                 transfers[reference] = Transfer(to.upper(), currency, minor_units, reference)
-        except ValueError as error:
-            raise ValueError(f"line {rows.line_num}: {error}") from error
+        except (csv.Error, ValueError) as error:
+            raise ValueError(f"line {line}: {error}") from error
     return [transfers[reference] for reference in sorted(transfers)]
 
 
-class RepeatGuard:
-    """Keeps this run from paying a row that a run with another journal pays."""
-
-    def __init__(self, transfers: list[Transfer], from_height: int) -> None:
-        first_residue = int.from_bytes(hashlib.sha256(repr(transfers).encode()).digest()[:4])
-        self.residues = {row: first_residue + index for index, row in enumerate(transfers)}
-        self.from_height = from_height
-        self.debits: set[Transfer] = set()
-
-    def read_debits(self, client: Client, sender: str, key: SigningKey) -> Account:
-        """Return the sender's account, after adding all debits through its height to `debits`."""
-        account = client.get_account(sender)
-        if account is None or account.public_key != key.public_key:
-            raise ValueError(f"account {sender} is not opened or has another key")
-        if self.from_height > account.height + 1:
-            limit = f"at most the next height, {account.height + 1}"
-            raise ValueError(f"--unpaid-below-height must be {limit}")
-        has_sent = any(account.used_nonces)
-        try:
-            for entry in client.iter_statement(sender, self.from_height) if has_sent else ():
-                if entry["direction"] == "debit":
-                    to, amount = entry["counterparty"], int(entry["amount"])
-                    self.debits.add(Transfer(to, entry["currency"], amount, entry["reference"]))
-        except BasaltError as error:
-            advice = "use an archive node, or pass --unpaid-below-height"
-            message = f"the ledger cannot show that the rows are unpaid; {advice}: {error}"
-            raise ValueError(message) from error
-        self.from_height = account.height + 1
-        return account
-
-
 class Payout:
-    def __init__(
-        self,
-        client: Client,
-        sender: str,
-        key: SigningKey,
-        journal_file: Path,
-        guard: RepeatGuard | None,
-    ) -> None:
-        self.client, self.sender, self.key, self.guard = client, sender, key, guard
-        self.journal = sqlite3.connect(journal_file)
-        self.journal.row_factory = sqlite3.Row
+    def __init__(self, client: Client, arguments: argparse.Namespace) -> None:
+        self.client, self.sender = client, arguments.sender
+        self.key, self.paid_now_count = SigningKey.from_file(arguments.key), 0
+        transfers = read_transfers(client, arguments.file)
+        self.from_height = arguments.unpaid_below_height
+        self.from_time_ms: int | None = None
+        self.start_height = height = client.get_head_height() + 1
+        if self.from_height > height:
+            raise ValueError(f"--unpaid-below-height must be at most the next height, {height}")
+        self.journal = sqlite3.connect(arguments.journal)
         self.journal.executescript(SCHEMA)
+        self.rows = list(map(self.load_row, transfers))
 
-    def get_record(self, transfer: Transfer) -> dict[str, str]:
-        query = "SELECT * FROM payments WHERE reference = ?"
-        return dict(self.journal.execute(query, [transfer.reference]).fetchone())
+    def load_row(self, transfer: Transfer) -> Row:
+        terms = f"{transfer.amount} {transfer.currency} from {self.sender} to {transfer.to}"
+        terms += f" on chain {self.client.genesis.chain_id.hex()}"
+        query = """SELECT terms, attempt, state, payment_id, is_repeat
+            FROM payments LEFT JOIN payment_ids USING (reference) WHERE reference = ?"""
+        record = self.journal.execute(query, [transfer.reference]).fetchone() or [terms]
+        if record[0] != terms:
+            raise ValueError(f"payment {transfer.reference!r} differs from the journal")
+        return Row(transfer, RowKey.from_transfer(transfer), *record)
 
-    def register_transfers(self, transfers: list[Transfer]) -> None:
+    def save_rows(self, rows: list[Row]) -> None:
+        records = [{**vars(row), "reference": row.transfer.reference} for row in rows]
         with self.journal:
-            for transfer in transfers:
-                terms = f"{transfer.amount} {transfer.currency} from {self.sender} to {transfer.to}"
-                terms += f" on chain {self.client.genesis.chain_id.hex()}"
-                statement = "INSERT OR IGNORE INTO payments VALUES (?, ?, NULL, 'not_sent')"
-                self.journal.execute(statement, [transfer.reference, terms])
-                if self.get_record(transfer)["terms"] != terms:
-                    raise ValueError(f"payment {transfer.reference!r} differs from the journal")
+            for table in (
+                "payments VALUES (:reference, :terms, :attempt, :state)",
+                "payment_ids VALUES (:reference, :payment_id, :is_repeat)",
+            ):
+                self.journal.executemany(f"REPLACE INTO {table}", records)
 
-    def sign_transfers(self, transfers: list[Transfer]) -> None:
-        client, guard, genesis = self.client, self.guard, self.client.genesis
-        account = guard.read_debits(client, self.sender, self.key) if guard else None
-        expiry_height = client.choose_expiry_height()
-        statement = "UPDATE payments SET attempt = ?, state = ? WHERE reference = ?"
-        with self.journal:
-            for transfer in transfers:
-                if not (guard and account):
-                    attempt = client.prepare_attempt(self.sender, self.key, transfer)
-                elif transfer in guard.debits:
-                    self.journal.execute(
-                        statement, [None, "paid_by_another_run", transfer.reference]
-                    )
-                    continue
-                else:
-                    nonce = account.find_usable_nonce(guard.residues[transfer])
-                    attempt = Transaction(self.sender, nonce, expiry_height, transfer).sign(
-                        genesis.chain_id, genesis.currency_codes, self.key, account.height
-                    )
-                self.journal.execute(statement, [attempt.to_json(), "unknown", transfer.reference])
+    def start_repeat(self) -> None:
+        """Pay every row again, or only the remaining ones if the journal is unfinished."""
+        is_finished = all(row.state in ("new", *PAID_STATES) for row in self.rows)
+        for row in self.rows:
+            if is_finished or row.is_unsent():
+                row.state, row.is_repeat = "not_sent", True
+        self.save_rows(self.rows)
 
-    def send_transfers(self, transfers: list[Transfer]) -> None:
-        if unsent := [row for row in transfers if self.get_record(row)["state"] == "not_sent"]:
-            self.sign_transfers(unsent)
-        attempts = {
-            record["reference"]: Attempt.from_json(record["attempt"])
-            for record in map(self.get_record, transfers)
-            if record["state"] == "unknown"
-        }
-        states = map(describe_result, self.client.submit_attempts(list(attempts.values())))
-        with self.journal:
-            statement = "UPDATE payments SET state = ? WHERE reference = ?"
-            self.journal.executemany(statement, zip(states, attempts, strict=True))
+    def select_date(self, payout_date: date) -> None:
+        """Count only the payments from `payout_date` on."""
+        midnight = datetime.combine(payout_date, time(), UTC)
+        self.from_time_ms = 1000 * int(midnight.timestamp())
+        for row in self.rows:
+            created_ms = get_created_ms(UUID(row.payment_id)) if row.payment_id else 0
+            if row.state != "unknown" and created_ms < self.from_time_ms:
+                row.state, row.is_repeat = "not_sent", False
 
+    def pay_rows(self) -> None:
+        open_rows = [row for row in self.rows if row.state == "unknown"]
+        # No payment id protects an attempt with a nonce, so it must expire before it is sent again.
+        for row in open_rows:
+            if row.attempt and not row.payment_id:
+                self.client.wait_for_height(Attempt.from_json(row.attempt).expiry_height)
+        self.submit_rows(open_rows)
+        idle_round_count = 0
+        while any(map(Row.is_unsent, self.rows)) and idle_round_count < MAX_IDLE_ROUNDS:
+            self.client.get_head_height()
+            # The statement is read at or after this time, when no earlier window's id can execute.
+            chain_time_ms = self.client.verified_timestamp_ms
+            self.adopt_debits()
+            batch = self.sign_rows(chain_time_ms)
+            self.submit_rows(batch)
+            if any(row.state == "unknown" for row in batch):
+                return
+            idle_round_count = idle_round_count + 1 if all(map(Row.is_unsent, batch)) else 0
 
-def describe_result(result: Receipt | BasaltError) -> str:
-    match result:
-        case Receipt():
-            return result.state
-        case RejectedError():
-            return f"declined: {result}"
-        case NotAcceptedError():
-            return "not_sent"
-        case _:
-            return "unknown"
+    def adopt_debits(self) -> None:
+        """Mark the unsent rows that the sender's statement has. Refuse a likely repeat."""
+        client, sender, transfers = self.client, self.sender, {row.transfer for row in self.rows}
+        unsent = {row.transfer: row for row in self.rows if row.is_unsent() and not row.is_repeat}
+        next_height, entries, other_ids = client.verified_height + 1, {}, {}
+        statement = client.iter_statement(sender, self.from_height, from_time_ms=self.from_time_ms)
+        try:
+            for entry in statement if unsent else ():
+                to, amount = entry["counterparty"], int(entry["amount"])
+                transfer = Transfer(to, entry["currency"], amount, entry["reference"])
+                if entry["direction"] == "debit" and transfer in unsent:
+                    entries[unsent.pop(transfer)] = entry
+                elif entry["direction"] == "debit" and transfer not in transfers:
+                    other_ids[RowKey.from_transfer(transfer)] = entry["id"]
+        except BasaltError as error:
+            advice = "pass the payout's --date or --unpaid-below-height, or use an archive node"
+            raise ValueError(f"the rows may have been paid; {advice}: {error}") from error
+        for row in unsent.values():
+            if other_id := other_ids.get(row.key) or other_ids.get(row.key._replace(reference="")):
+                message = f"{row.transfer.reference!r} is a likely repeat of transfer {other_id}"
+                raise ValueError(f"{message}; use the original file, or pass --allow-repeat")
+        # A statement has no proof.
+        ids = [entry["payment_id"] for entry in entries.values() if "payment_id" in entry]
+        statuses = iter(client.get_payments(sender, ids))
+        for row, entry in entries.items():
+            has_id = "payment_id" in entry
+            receipt = next(statuses).receipt if has_id else client.get_receipt(entry["id"])
+            terms = receipt and (receipt.sender, receipt.operation, receipt.decline_reason)
+            if terms != (sender.upper(), row.transfer, None):
+                raise ValueError(f"a node listed transfer {entry['id']}, which has no proof")
+            row.state, row.payment_id = "paid_by_another_run", entry.get("payment_id")
+        self.save_rows(list(entries))
+        self.from_height = next_height
+
+    def assign_ids(self, chain_time_ms: int) -> dict[Row, UUID | None]:
+        """Return the payment id of each row of the next batch. A repeat gets a random one."""
+        groups, slots = defaultdict(list), {}
+        for row in self.rows:
+            groups[row.key].append(row)
+        batch = list(itertools.islice(filter(Row.is_unsent, self.rows), BATCH_SIZE))
+        for key in {row.key for row in batch}:
+            series = IdSeries(self.client.genesis, key, chain_time_ms)
+            sent = {row for row in groups[key] if row.state in ("unknown", *PAID_STATES)}
+            used = {series.find_slot(UUID(row.payment_id)) for row in sent if row.payment_id}
+            # The payments of earlier windows stand for the first slots.
+            candidates = itertools.count(len(sent) - len(used - {None}))
+            for row in groups[key]:
+                if row not in sent:
+                    slots[row] = (series, next(slot for slot in candidates if slot not in used))
+        ids: dict[Row, UUID | None] = dict.fromkeys(batch)
+        rows, decline_count = [row for row in batch if not row.is_repeat], 0
+        while rows:
+            next_ids = {row: slots[row][0].get_id(slots[row][1], decline_count) for row in rows}
+            statuses = zip(
+                rows, self.client.get_payments(self.sender, next_ids.values()), strict=True
+            )
+            rows = [row for row, status in statuses if status.state == "declined"]
+            ids, decline_count = ids | next_ids, decline_count + 1
+        return ids
+
+    def sign_rows(self, chain_time_ms: int) -> list[Row]:
+        ids, window_ms = self.assign_ids(chain_time_ms), self.client.genesis.payment_id_window_ms
+        for row, payment_id in ids.items():
+            try:
+                attempt = self.client.prepare_attempt(
+                    self.sender, self.key, row.transfer, payment_id=payment_id
+                )
+            except RejectedError:
+                if (
+                    self.client.verified_timestamp_ms // window_ms
+                    > (chain_time_ms - 1) // window_ms
+                ):
+                    break  # The next round uses the ids of the new window.
+                raise
+            row.attempt, row.payment_id = attempt.to_json(), str(attempt.payment_id)
+            row.state = "unknown"
+        rows = [row for row in ids if row.state == "unknown"]
+        self.save_rows(rows)
+        return rows
+
+    def submit_rows(self, rows: list[Row]) -> None:
+        results = self.client.submit_attempts(
+            [Attempt.from_json(row.attempt or "") for row in rows]
+        )
+        for row, result in zip(rows, results, strict=True):
+            match result:
+                case Receipt(is_repeat=True):
+                    row.state = "paid_by_another_run"
+                case Receipt():
+                    row.state = "credited"
+                    self.paid_now_count += result.debit_height >= self.start_height
+                case NotAcceptedError() | PaymentConflictError():
+                    row.state = "not_sent"
+                case RejectedError():
+                    row.state = f"declined: {result}" if result.receipt else "not_sent"
+        self.save_rows(rows)
 
 
 def main() -> int:
@@ -170,25 +259,31 @@ def main() -> int:
     parser.add_argument("--create-journal", action="store_true", help="for the first run only")
     parser.add_argument("--allow-repeat", action="store_true", help="pay rows again on purpose")
     parser.add_argument(
+        "--date", type=date.fromisoformat, help="payments before this UTC date are other payouts"
+    )
+    parser.add_argument(
         "--unpaid-below-height", type=int, default=1, help="no row was paid below this height"
     )
     arguments = parser.parse_args()
     if not (arguments.create_journal or arguments.journal.exists()):
         parser.error(f"{arguments.journal} does not exist; a first run needs --create-journal")
+    if arguments.date and (arguments.allow_repeat or arguments.unpaid_below_height != 1):
+        parser.error("--date excludes --allow-repeat and --unpaid-below-height")
     with Client.from_network_file(arguments.network) as client:
-        transfers = read_transfers(client, arguments.file)
-        key = SigningKey.from_file(arguments.key)
-        from_height = arguments.unpaid_below_height
-        guard = None if arguments.allow_repeat else RepeatGuard(transfers, from_height)
-        payout = Payout(client, arguments.sender, key, arguments.journal, guard)
-        payout.register_transfers(transfers)
-        for start in range(0, len(transfers), BATCH_SIZE):
-            for _ in range(MAX_ATTEMPT_COUNT):
-                payout.send_transfers(transfers[start : start + BATCH_SIZE])
-    states = {transfer.reference: payout.get_record(transfer)["state"] for transfer in transfers}
-    for reference, state in states.items():
-        print(f"{reference!r} {state}")
-    return 0 if set(states.values()) <= {"credited"} else 1
+        payout = Payout(client, arguments)
+        if arguments.allow_repeat:
+            payout.start_repeat()
+        elif arguments.date:
+            payout.select_date(arguments.date)
+        payout.pay_rows()
+    for row in payout.rows:
+        print(f"{row.transfer.reference!r} {'not_sent' if row.is_unsent() else row.state}")
+    sys.stdout.flush()
+    unpaid_count = sum(row.state not in PAID_STATES for row in payout.rows)
+    earlier_count = len(payout.rows) - unpaid_count - payout.paid_now_count
+    summary = f"{payout.paid_now_count} paid now, {earlier_count} already paid"
+    print(f"{summary}, {unpaid_count} unpaid or unknown", file=sys.stderr)
+    return 0 if all(row.state == "credited" for row in payout.rows) else 1
 
 
 if __name__ == "__main__":

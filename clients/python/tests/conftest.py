@@ -1,9 +1,24 @@
 import json
+import threading
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from uuid import UUID
 
 import pytest
 
-from basalt_ledger import Genesis
+from basalt_ledger import (
+    Client,
+    Genesis,
+    OpenAccount,
+    RotateKey,
+    SigningKey,
+    Transaction,
+    Transfer,
+    format_account_id,
+)
+
+OPENING_BALANCE = 1_000_000_000
 
 
 @pytest.fixture
@@ -14,3 +29,101 @@ def vectors():
 @pytest.fixture
 def genesis(vectors):
     return Genesis(vectors["genesis"])
+
+
+@pytest.fixture
+def sign_vector(vectors, genesis):
+    """Return a function that signs the transaction of a vector, with `changes` to its fields."""
+
+    def sign_transaction(vector, **changes):
+        signed, terms = vector["signed"], dict(vector["signed"]["operation"])
+        if (name := terms.pop("type")) == "transfer":
+            operation = Transfer(**terms | {"amount": int(terms["amount"])})
+        else:
+            operation_type = OpenAccount if name == "open_account" else RotateKey
+            operation = operation_type(bytes.fromhex(terms["public_key"]))
+        fields = {
+            "sender": signed["from"],
+            "nonce": int(signed.get("nonce", 0)),
+            "expiry_height": signed["expiry_height"],
+            "operation": operation,
+            "payment_id": UUID(signed["payment_id"]) if "payment_id" in signed else None,
+        }
+        key = SigningKey(bytes.fromhex(vectors["key_seed"]))
+        transaction = Transaction(**fields | changes)
+        return transaction.sign(genesis.chain_id, genesis.currency_codes, key, created_after=2)
+
+    return sign_transaction
+
+
+class MockHandler(BaseHTTPRequestHandler):
+    """Answers with the route whose key starts the path: JSON, bytes, or a callback."""
+
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.paths.append(path := self.path.removeprefix("/v1/"))
+        reply = next(reply for key, reply in self.server.routes.items() if path.startswith(key))
+        with suppress(ConnectionError):
+            if (reply := reply(self) if callable(reply) else reply) is not None:
+                self.send_response(reply.get("status", 200) if isinstance(reply, dict) else 200)
+                self.end_headers()
+                self.wfile.write(json.dumps(reply).encode() if isinstance(reply, dict) else reply)
+
+    def do_POST(self):
+        self.do_GET()
+
+    def log_message(self, *_arguments):
+        pass
+
+
+@pytest.fixture
+def start_mock_node(vectors):
+    """Return a function that serves `routes`, and otherwise the vectors' head and account 0."""
+
+    def start_node(routes=None):
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), MockHandler))
+        server.routes, server.paths = dict(routes or {}), []
+        server.routes.setdefault("head", vectors["head"])
+        server.routes.setdefault("accounts/", vectors["accounts"][0])
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        stack.callback(server.shutdown)
+        return server
+
+    with ExitStack() as stack:
+        yield start_node
+
+
+@pytest.fixture
+def create_client(genesis):
+    with ExitStack() as stack:
+        yield lambda *nodes, **options: stack.enter_context(
+            Client(genesis, [node.url for node in nodes], **options)
+        )
+
+
+@pytest.fixture(scope="session")
+def client(localnet):
+    with Client.from_network_file(localnet.network_file) as client:
+        yield client
+
+
+@pytest.fixture
+def derive_sender(localnet):
+    """Return a function that gives the id and the key of a funded account's number."""
+    seed = localnet.network["test_accounts"]["seed"]
+    return lambda number: (
+        sender := format_account_id(number),
+        SigningKey.from_test_seed(seed, sender),
+    )
+
+
+@pytest.fixture
+def get_received_amount(localnet):
+    """Return a function that gives the growth of an account's balance, behind a read barrier."""
+
+    def get_amount(account_id):
+        with Client.from_network_file(localnet.network_file) as client:
+            return client.get_account(account_id).balances["USD"] - OPENING_BALANCE
+
+    return get_amount

@@ -1,86 +1,172 @@
-"""Runs the client and the example program against real nodes."""
+"""Runs the client against real nodes."""
 
-import os
-import subprocess
-import sys
-from pathlib import Path
+import multiprocessing
+import time
+from dataclasses import replace
+from itertools import takewhile
 
 import pytest
 
 from basalt_ledger import (
-    Client,
     NotAcceptedError,
+    OpenAccount,
+    PaymentConflictError,
+    ProofVerifier,
     Receipt,
     RejectedError,
     RotateKey,
     SigningKey,
+    Transaction,
     Transfer,
+    create_payment_id,
     format_account_id,
 )
 
-PACKAGE_DIRECTORY = Path(__file__).parents[1]
-OPENING_BALANCE = 1_000_000_000
+EXCESSIVE_AMOUNT = 2_000_000_000
 
 
-@pytest.fixture(scope="module")
-def client(localnet):
-    with Client.from_network_file(localnet.network_file) as client:
-        yield client
+def start_forked_workers(target):
+    workers = [multiprocessing.get_context("fork").Process(target=target) for _ in range(4)]
+    for worker in workers:
+        worker.start()
+    return workers
 
 
-def derive_sender(localnet, number):
-    account_id = format_account_id(number)
-    seed = localnet.network["test_accounts"]["seed"]
-    return account_id, SigningKey.from_test_seed(seed, account_id)
+def wait_for_exit_codes(workers):
+    return [worker.join() or worker.exitcode for worker in workers]
 
 
-def get_received_amount(client, account_id):
-    return client.get_account(account_id).balances["USD"] - OPENING_BALANCE
-
-
-def test_resubmission_pays_once_across_shards(localnet, client):
+def test_resubmission_pays_once_across_shards(client, derive_sender, get_received_amount):
     recipient = format_account_id(901)
-    attempt = client.prepare_attempt(*derive_sender(localnet, 900), Transfer(recipient, "USD", 25))
+    opening_balances = client.get_account(recipient).balances
+    attempt = client.prepare_attempt(*derive_sender(900), Transfer(recipient, "USD", 25))
     receipt = client.submit_attempt(attempt)
-    assert receipt.credit_height > receipt.debit_height
     assert client.submit_attempt(attempt) == receipt
-    assert get_received_amount(client, recipient) == 25
-    assert client.get_account(recipient, receipt.debit_height).balances["USD"] == OPENING_BALANCE
+    assert get_received_amount(recipient) == 25
+    assert client.get_account(recipient, receipt.credit_height - 1).balances == opening_balances
+    assert client.get_account(recipient, receipt.credit_height).balances != opening_balances
 
 
-def test_proves_unopened_account_and_decline(localnet, client):
+def test_payment_id_has_one_outcome_with_terms_and_time(client, derive_sender):
+    (sender, key), payment_id = derive_sender(920), client.generate_payment_id()
+    transfer = Transfer(format_account_id(921), "USD", 25, "order 88")
+
+    def execute_payment(operation):
+        attempt = client.prepare_attempt(sender, key, operation, payment_id=payment_id)
+        return client.submit_attempt(attempt)
+
+    assert client.get_payment(sender, payment_id).state == "pending"
+    receipt = execute_payment(transfer)
+    assert (receipt.sender, receipt.operation, receipt.payment_id) == (sender, transfer, payment_id)
+    assert receipt.timestamp_ms == pytest.approx(1000 * time.time(), abs=600_000)
+    assert client.get_payment(sender, payment_id).receipt == receipt
+    assert list(client.iter_statement(sender, until_time_ms=receipt.timestamp_ms)) == []
+    [entry] = client.iter_statement(sender, from_time_ms=receipt.timestamp_ms)
+    assert (entry["timestamp_ms"], entry["payment_id"]) == (receipt.timestamp_ms, str(payment_id))
+    saved_receipt = client.export_receipt(receipt.id)
+    assert ProofVerifier(client.genesis).verify_receipt(saved_receipt) == receipt
+
+    rotation = RotateKey(SigningKey(bytes(32)).public_key)
+    client.submit_attempt(client.prepare_attempt(sender, key, rotation))
+    assert execute_payment(transfer) == replace(receipt, is_repeat=True)
+    with pytest.raises(PaymentConflictError) as conflict:
+        execute_payment(replace(transfer, amount=26))
+    assert conflict.value.receipt.operation == transfer
+
+
+def test_rejects_unusable_ids_and_keys(client, derive_sender):
+    (sender, key), transfer = derive_sender(922), Transfer(format_account_id(923), "USD", 1)
+    old_id, future_id = create_payment_id(1000), create_payment_id(1 << 47)
+    assert client.get_payment(sender, old_id).state == "expired"
+    for payment_id, expected in [(old_id, "too old"), (future_id, "expected a UUIDv7")]:
+        with pytest.raises(RejectedError, match=expected):
+            client.prepare_attempt(sender, key, transfer, payment_id=payment_id)
+    with pytest.raises(RejectedError, match=f"but account {sender} has {key.public_key.hex()}"):
+        client.prepare_attempt(sender, SigningKey(bytes(32)), transfer)
+    for operation, expected in [
+        (OpenAccount(key.public_key), "the sender of an opening"),
+        (RotateKey(bytes(32)), "small order"),
+        (RotateKey(bytes([2]) + bytes(31)), "not a curve point"),
+    ]:
+        with pytest.raises(RejectedError, match=expected):
+            client.submit_attempt(client.prepare_attempt(sender, key, operation))
+
+
+def test_equal_payments_of_forked_workers_are_separate(client, derive_sender, get_received_amount):
+    transfer = Transfer(format_account_id(925), "USD", 500)
+
+    def execute_transfer():
+        client.submit_attempt(client.prepare_attempt(*derive_sender(924), transfer))
+
+    execute_transfer()
+    assert wait_for_exit_codes(start_forked_workers(execute_transfer)) == [0] * 4
+    execute_transfer()
+    assert get_received_amount(transfer.to) == 3000
+
+
+def test_killed_stateless_workers_pay_each_order_once(client, derive_sender, get_received_amount):
+    (sender, key), transfer = derive_sender(926), Transfer(format_account_id(927), "USD", 1)
+    payment_ids = [client.generate_payment_id() for _ in range(300)]
+
+    def send_orders():
+        for start in range(0, len(payment_ids), 100):
+            attempts = [
+                client.prepare_attempt(sender, key, transfer, payment_id=payment_id)
+                for payment_id in payment_ids[start : start + 100]
+            ]
+            assert {receipt.state for receipt in client.submit_attempts(attempts)} == {"credited"}
+
+    workers = start_forked_workers(send_orders)
+    while client.get_payment(sender, payment_ids[0]).state == "pending" and workers[0].is_alive():
+        client.wait_for_height(client.verified_height + 1)
+    for worker in workers:
+        worker.kill()
+    assert wait_for_exit_codes(start_forked_workers(send_orders)) == [0] * 4
+    assert get_received_amount(transfer.to) == 300
+
+
+def test_proves_unopened_account_and_decline(client, derive_sender):
     recipient = format_account_id(10**7)
     assert client.get_account(recipient) is None
-    attempt = client.prepare_attempt(*derive_sender(localnet, 902), Transfer(recipient, "USD", 1))
+    attempt = client.prepare_attempt(*derive_sender(902), Transfer(recipient, "USD", 1))
     with pytest.raises(RejectedError, match="unknown_recipient"):
         client.submit_attempt(attempt)
 
 
-def test_proves_expiry(localnet, client):
+def test_proves_expiry(client, derive_sender):
     transfer = Transfer(format_account_id(903), "USD", 1)
-    attempt = client.prepare_attempt(*derive_sender(localnet, 904), transfer, expiry_blocks=0)
+    attempt = client.prepare_attempt(*derive_sender(904), transfer, expiry_blocks=0)
     with pytest.raises(NotAcceptedError):
         client.submit_attempt(attempt)
 
 
-def test_batch_has_one_result_per_attempt_and_pays_once(localnet, client):
-    sender, recipient = derive_sender(localnet, 908), format_account_id(909)
-    attempts = [
-        client.prepare_attempt(*sender, Transfer(recipient, "USD", amount), expiry_blocks)
-        for amount, expiry_blocks in [(5, 48), (2 * OPENING_BALANCE, 48), (7, 0), (11, 48)]
-    ]
+@pytest.mark.parametrize("has_nonces", [False, True])
+def test_batch_has_one_result_per_attempt_and_pays_once(
+    client, derive_sender, get_received_amount, has_nonces
+):
+    (sender, key), recipient = derive_sender(908), format_account_id(905 + 4 * has_nonces)
+    genesis, height = client.genesis, client.get_head_height()
+
+    def prepare_attempt(amount, expiry_blocks=48):
+        transfer = Transfer(recipient, "USD", amount)
+        if not has_nonces:
+            return client.prepare_attempt(sender, key, transfer, expiry_blocks)
+        transaction = Transaction(sender, amount, height + expiry_blocks, transfer)
+        return transaction.sign(genesis.chain_id, genesis.currency_codes, key, height)
+
+    attempts = [*map(prepare_attempt, [5, EXCESSIVE_AMOUNT, 11]), prepare_attempt(7, 0)]
     for _ in range(2):
         result_types = list(map(type, client.submit_attempts(attempts)))
-        assert result_types == [Receipt, RejectedError, NotAcceptedError, Receipt]
-    assert get_received_amount(client, recipient) == 16
-    with pytest.raises(ValueError, match="4097 attempts exceed"):
-        client.submit_attempts(attempts[:1] * 4097)
+        assert result_types == [Receipt, RejectedError, Receipt, NotAcceptedError]
+    assert get_received_amount(recipient) == 16
+    with pytest.raises(ValueError, match="65537 attempts exceed"):
+        client.submit_attempts(attempts[:1] * 65_537)
 
 
-def test_large_batch_has_the_results_of_separate_proofs(localnet, client):
-    sender, key = derive_sender(localnet, 910)
+def test_large_batch_has_the_results_of_separate_proofs(client, derive_sender):
+    sender, key = derive_sender(910)
     operations = [Transfer(format_account_id(911 + index % 2), "USD", 1) for index in range(100)]
-    operations[50] = Transfer(format_account_id(911), "USD", 2 * OPENING_BALANCE)
+    operations[50] = Transfer(format_account_id(911), "USD", EXCESSIVE_AMOUNT)
     operations[60] = RotateKey(key.public_key)
     attempts = [client.prepare_attempt(sender, key, operation) for operation in operations]
     results = client.submit_attempts(attempts)
@@ -88,46 +174,29 @@ def test_large_batch_has_the_results_of_separate_proofs(localnet, client):
     assert results == [client.submit_attempt(attempt) for attempt in attempts[:50] + attempts[51:]]
 
 
-def prepare_example(localnet, client, tmp_path, sender_number, row_count):
-    """Return the recipient of a new payout file, and the command and options that pay it."""
-    sender, key = derive_sender(localnet, sender_number)
-    recipient = format_account_id(sender_number + 1)
-    (tmp_path / "key").write_text("11" * 32)
-    rotation = RotateKey(SigningKey.from_file(tmp_path / "key").public_key)
-    client.submit_attempt(client.prepare_attempt(sender, key, rotation))
-    rows = "".join(f"{recipient},0.02,USD,row {index}\n" for index in range(row_count))
-    (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
-    command = [sys.executable, PACKAGE_DIRECTORY / "examples/payout.py", "rows.csv", "--key=key"]
-    command += ["--journal=journal", "--sender", sender, "--network", localnet.network_file]
-    options = {"cwd": tmp_path, "env": {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}}
-    return recipient, command, options
+def test_resumed_consumer_sees_each_opening_of_a_large_batch_once(client, localnet):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    registrars = map(client.genesis.get_registrar_account, range(2))
+    senders = [(account, key) for account in registrars]
+    opening, height = OpenAccount(senders[0][1].public_key), client.get_head_height()
+    accounts, events = [], []
+    for counts in ([4097, 3], [1, 2]):
+        attempts = [
+            client.prepare_attempt(*sender, opening)
+            for sender, count in zip(senders, counts, strict=True)
+            for _ in range(count)
+        ]
+        accounts += [receipt.opened_account for receipt in client.submit_attempts(attempts)]
+    assert len(set(accounts)) == 4103
 
-
-def test_example_pays_once_with_separate_journals(localnet, client, tmp_path):
-    recipient, command, options = prepare_example(localnet, client, tmp_path, 914, 50)
-    command.append("--create-journal")
-    processes = [subprocess.Popen([*command, f"--journal={name}"], **options) for name in "ab"]
-    for process in processes:
-        process.wait()
-    rerun = subprocess.run(command, capture_output=True, text=True, check=False, **options)
-    assert (rerun.returncode, rerun.stdout.count("paid_by_another_run")) == (1, 50)
-    future_command = [*command, "--journal=d", "--unpaid-below-height=1000000"]
-    refusal = subprocess.run(future_command, capture_output=True, text=True, check=False, **options)
-    assert (refusal.returncode, "at most the next height" in refusal.stderr) == (1, True)
-    subprocess.check_call([*command, "--journal=c", "--allow-repeat"], **options)
-    with Client.from_network_file(localnet.network_file) as fresh_client:
-        assert get_received_amount(fresh_client, recipient) == 200
-
-
-def test_example_pays_once_after_it_is_killed(localnet, client, tmp_path):
-    recipient, command, options = prepare_example(localnet, client, tmp_path, 906, 5000)
-    refusal = subprocess.run(command, capture_output=True, text=True, check=False, **options)
-    assert (refusal.returncode, "journal does not exist" in refusal.stderr) == (2, True)
-    with subprocess.Popen([*command, "--create-journal"], **options) as process:
-        while get_received_amount(client, recipient) == 0:
-            assert process.poll() is None
-        process.kill()
-    for _ in range(2):
-        assert subprocess.check_output(command, text=True, **options).count("credited") == 5000
-    with Client.from_network_file(localnet.network_file) as fresh_client:
-        assert get_received_amount(fresh_client, recipient) == 10_000
+    last_height = client.verified_height
+    blocks = list(
+        takewhile(lambda block: block.height <= last_height, client.iter_events(height + 1))
+    )
+    while height < last_height:
+        block = next(client.iter_events(height + 1))
+        height, events = block.height, events + block.events
+    assert events == [event for block in blocks for event in block.events]
+    openings = [event for event in events if event["kind"] == "account_opened"]
+    assert sorted(event["opened_account"] for event in openings) == sorted(accounts)
+    assert all(event["timestamp_ms"] for event in openings)

@@ -1,44 +1,25 @@
 """Checks the client against the vectors that the Rust implementation generates."""
 
-from dataclasses import asdict
+import json
+from uuid import UUID
 
-import httpx
 import pytest
 
 from basalt_ledger import (
-    Client,
-    NotAcceptedError,
-    OpenAccount,
-    OutcomeUnknownError,
     ProofError,
     ProofVerifier,
-    RotateKey,
-    SigningKey,
-    Transaction,
     Transfer,
-    UnavailableError,
+    create_payment_id,
+    format_payment_id,
+    parse_payment_id,
 )
-from basalt_ledger.encoding import Domain, compute_hash
+from basalt_ledger.transactions import format_operation, parse_transaction_id
 
-SENDER = "BP98-0"
-CREATED_AFTER = 2
-
-
-def sign_transaction(vectors, genesis, transaction):
-    key = SigningKey(bytes.fromhex(vectors["key_seed"]))
-    return transaction.sign(genesis.chain_id, genesis.currency_codes, key, CREATED_AFTER)
+STATUS_FIELDS = ["id", "state", "debit_height", "credit_height", "decline_reason", "opened_account"]
 
 
-def parse_transaction(signed):
-    fields = signed["operation"]
-    if fields["type"] == "transfer":
-        operation = Transfer(
-            fields["to"], fields["currency"], int(fields["amount"]), fields["reference"]
-        )
-    else:
-        operation_type = OpenAccount if fields["type"] == "open_account" else RotateKey
-        operation = operation_type(bytes.fromhex(fields["public_key"]))
-    return Transaction(signed["from"], int(signed["nonce"]), signed["expiry_height"], operation)
+def list_lookup_keys(vectors):
+    return [(key["from"], UUID(key["payment_id"])) for key in vectors["payment_lookup"]["payments"]]
 
 
 def generate_mutations(value):
@@ -47,7 +28,8 @@ def generate_mutations(value):
         for key, item in value.items():
             yield from ({**value, key: mutation} for mutation in generate_mutations(item))
     elif isinstance(value, list):
-        yield [*value, "00" * 32]
+        if all(isinstance(item, str) for item in value):
+            yield [*value, "00" * 32]
         for index, item in enumerate(value):
             for mutation in generate_mutations(item):
                 yield [*value[:index], mutation, *value[index + 1 :]]
@@ -62,9 +44,9 @@ def test_computes_chain_id(vectors, genesis):
     assert genesis.chain_id.hex() == vectors["head"]["chain_id"]
 
 
-def test_reproduces_ids_and_signatures(vectors, genesis):
-    for vector in vectors["transactions"]:
-        attempt = sign_transaction(vectors, genesis, parse_transaction(vector["signed"]))
+def test_reproduces_ids_and_signatures(vectors, sign_vector):
+    for vector in vectors["transactions"] + vectors["payments"]:
+        attempt = sign_vector(vector)
         assert attempt.id == vector["response"]["id"]
         assert attempt.signature_hex == vector["signed"]["signature"]
 
@@ -82,15 +64,56 @@ def test_verifies_accounts(vectors, genesis):
         )
 
 
-def test_verifies_outcomes(vectors, genesis):
-    for vector in vectors["transactions"]:
-        expected = vector["response"]
-        receipt = asdict(
-            ProofVerifier(genesis).verify_transaction(expected["id"], expected["proof"])
-        )
-        chunk_header = bytes.fromhex(expected["proof"]["debit"]["chunk_header"])
-        assert receipt.pop("debit_chunk_hash") == compute_hash(Domain.CHUNK_HEADER, chunk_header)
-        assert receipt == {field: expected.get(field) for field in receipt}
+def test_verifies_outcomes_and_terms(vectors, genesis):
+    for vector in vectors["transactions"] + vectors["payments"]:
+        expected, signed = vector["response"], vector["signed"]
+        receipt = ProofVerifier(genesis).verify_receipt(json.dumps(expected))
+        for field in STATUS_FIELDS:
+            assert getattr(receipt, field) == expected.get(field)
+        assert format_operation(receipt.operation) == signed["operation"]
+        assert receipt.sender == signed["from"]
+        assert str(receipt.payment_id) == str(signed.get("payment_id"))
+
+
+def test_edited_receipt_has_the_proved_terms(vectors, genesis):
+    verifier, saved = ProofVerifier(genesis), vectors["payments"][0]["response"]
+    expected = Transfer("BP83-5", saved["operation"]["currency"], 75, "order 9")
+    edited = saved | {"operation": saved["operation"] | {"amount": "7500", "to": "BP95-1"}}
+    assert verifier.verify_transaction(edited["id"], edited["proof"]).operation == expected
+    for document, message in [
+        (edited, "but the proof has .*'BP83-5'.*'75'"),
+        (saved | {"timestamp_ms": 1}, "timestamp_ms is 1, but the proof has"),
+        (vectors["payments"][1]["response"] | {"state": "credited"}, "the proof has 'declined'"),
+        (saved | {"proof": None}, "malformed or has no proof"),
+        ([], "malformed or has no proof"),
+    ]:
+        with pytest.raises(ProofError, match=message):
+            verifier.verify_receipt(json.dumps(document))
+
+
+def test_verifies_presence_and_absence_of_payments(vectors, genesis):
+    response = vectors["payment_lookup"]["response"]
+    statuses = ProofVerifier(genesis).verify_payments(list_lookup_keys(vectors), response)
+    assert [status.state for status in statuses] == ["credited", "declined", "expired", "pending"]
+    assert statuses[0].receipt.id == vectors["payments"][0]["response"]["id"]
+
+
+def test_accepts_only_the_same_block_credits_that_the_block_kept(vectors, genesis):
+    verifier, cases = ProofVerifier(genesis), vectors["same_block_credits"]
+    for case in cases["valid"]:
+        receipt = verifier.verify_receipt(json.dumps(case["transaction"]))
+        [status] = verifier.verify_payments([(receipt.sender, receipt.payment_id)], case["lookup"])
+        assert (status.state, status.receipt) == (case["transaction"]["state"], receipt)
+    for case in cases["forged"]:
+        with pytest.raises(ProofError):
+            verifier.verify_receipt(json.dumps(case["transaction"]))
+
+
+def test_rejects_a_change_of_any_byte_of_a_payment_proof(vectors, genesis):
+    verifier = ProofVerifier(genesis)
+    for proof in generate_mutations(vectors["payment_lookup"]["response"]["proof"]):
+        with pytest.raises(ProofError):
+            verifier.verify_payments(list_lookup_keys(vectors), {"proof": proof})
 
 
 def test_rejects_a_change_of_any_proof_byte(vectors, genesis):
@@ -123,48 +146,22 @@ def test_rejects_mistyped_recipient():
         Transfer("BP95-2", "USD", 1)
 
 
-@pytest.fixture
-def lying_node_client(vectors, genesis):
-    """A client of a node that calls every transaction expired and serves only account 0."""
-
-    def handle_request(request):
-        if request.method == "POST":
-            return httpx.Response(422, json={"code": "expired", "detail": "mock"})
-        if "/chunks/" in request.url.path:
-            chunk = vectors["shard_0_chunks"][int(request.url.path.split("/")[-1]) - 1]
-            return httpx.Response(200, content=bytes.fromhex(chunk))
-        is_head = request.url.path == "/v1/head"
-        return httpx.Response(200, json=vectors["head"] if is_head else vectors["accounts"][0])
-
-    http_client = httpx.Client(transport=httpx.MockTransport(handle_request))
-    timeouts = {"read_timeout_seconds": 0, "transaction_timeout_seconds": 0}
-    return Client(genesis, ["http://mock.invalid"], http_client=http_client, **timeouts)
+def test_parses_a_uuid_and_the_equal_ulid():
+    expected = create_payment_id(0x0123_4567_89AB, b"\xff" * 10)
+    assert parse_payment_id("01234567-89AB-7fff-bfff-ffffffffffff") == expected
+    assert parse_payment_id("014D2PF2DBFZZVZZZZZZZZZZZZ") == expected
+    for text in ["", "order-17", "81ARZ3NDEKTSV4RRFFQ69G5FAV"]:
+        with pytest.raises(ValueError, match="expected a UUIDv7 or ULID"):
+            parse_payment_id(text)
 
 
-def test_rejects_the_proof_of_another_account(lying_node_client):
-    with pytest.raises(UnavailableError, match="Merkle path"):
-        lying_node_client.get_account("BP92-2")
-
-
-@pytest.mark.parametrize("is_removed_from_chunk", [False, True])
-def test_ignores_false_expiry(vectors, genesis, lying_node_client, is_removed_from_chunk):
-    attempt = sign_transaction(
-        vectors, genesis, parse_transaction(vectors["transactions"][0]["signed"])
-    )
-    if is_removed_from_chunk:
-        chunks = vectors["shard_0_chunks"]
-        chunks[CREATED_AFTER] = chunks[CREATED_AFTER].replace(attempt.transaction_hex, "")
-    with pytest.raises(OutcomeUnknownError):
-        lying_node_client.submit_attempt(attempt)
-
-
-@pytest.mark.parametrize(
-    ("nonce", "expiry_height", "expected"),
-    [(1, 9, NotAcceptedError), (50, 4, NotAcceptedError), (50, 5, OutcomeUnknownError)],
-)
-def test_proves_non_execution_by_conflict_or_expiry(
-    vectors, genesis, lying_node_client, nonce, expiry_height, expected
-):
-    transaction = Transaction(SENDER, nonce, expiry_height, Transfer("BP95-1", "USD", 1))
-    with pytest.raises(expected):
-        lying_node_client.submit_attempt(sign_transaction(vectors, genesis, transaction))
+def test_rejects_an_id_with_any_digit_changed(vectors):
+    response = vectors["payments"][0]["response"]
+    for parse_id, text in [
+        (parse_transaction_id, response["id"]),
+        (parse_payment_id, format_payment_id(UUID(response["payment_id"]))),
+    ]:
+        parse_id(text)
+        for index in (index for index, digit in enumerate(text) if digit.isalnum()):
+            with pytest.raises(ValueError, match="check the id"):
+                parse_id(f"{text[:index]}{int(text[index], 16) ^ 1:x}{text[index + 1 :]}")

@@ -5,12 +5,17 @@ from .errors import (
     BasaltError,
     NotAcceptedError,
     OutcomeUnknownError,
+    PaymentConflictError,
     ProofError,
     RejectedError,
     UnavailableError,
 )
+from .events import BlockEvents
 from .genesis import Genesis
-from .proofs import Account, ProofVerifier, Receipt
+from .node import Endpoint
+from .payment_ids import create_payment_id, format_payment_id, parse_payment_id
+from .proofs import Account, ProofVerifier
+from .receipts import PaymentStatus, Receipt
 from .transactions import (
     Attempt,
     OpenAccount,
@@ -26,11 +31,15 @@ __all__ = [
     "Account",
     "Attempt",
     "BasaltError",
+    "BlockEvents",
     "Client",
+    "Endpoint",
     "Genesis",
     "NotAcceptedError",
     "OpenAccount",
     "OutcomeUnknownError",
+    "PaymentConflictError",
+    "PaymentStatus",
     "ProofError",
     "ProofVerifier",
     "Receipt",
@@ -40,6 +49,9 @@ __all__ = [
     "Transaction",
     "Transfer",
     "UnavailableError",
+    "create_payment_id",
     "format_account_id",
+    "format_payment_id",
     "parse_account_id",
+    "parse_payment_id",
 ]

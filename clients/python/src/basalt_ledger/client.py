@@ -1,177 +1,196 @@
-"""Verified reads and at-most-once submission, with failover between nodes."""
+"""The synchronous interface. Each call runs on the event loop, under one deadline."""
 
+import asyncio
 import json
-import secrets
-import threading
+import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
+from uuid import UUID
 
-import httpx
-
-from .chunks import decode_applied_transfers
-from .encoding import Domain, Reader, compute_hash, encode_list
-from .errors import (
-    BasaltError,
-    NotAcceptedError,
-    OutcomeUnknownError,
-    ProofError,
-    RejectedError,
-    UnavailableError,
-)
+from .batch import MAX_GROUP_SIZE, submit_batch
+from .encoding import Json
+from .errors import BasaltError, OutcomeUnknownError, RejectedError, UnavailableError
+from .event_loop import get_event_loop, run_coroutine
+from .events import BlockEvents, EventStream, read_next_block
 from .genesis import Genesis
-from .proofs import Account, ChunkHeader, ProofVerifier, Receipt
-from .transactions import Attempt, Operation, SigningKey, Transaction, parse_account_id
+from .node import Endpoint, Node, create_ssl_context, parse_api_url
+from .node_pool import NodePool, apply_deadline, system_random
+from .payment_ids import create_payment_id, get_created_ms, parse_payment_id
+from .proofs import Account, ProofVerifier
+from .receipts import PaymentStatus, Receipt
+from .sender import check_sender_key
+from .session import Session
+from .submission import Submission
+from .transactions import (
+    Attempt,
+    Operation,
+    SigningKey,
+    Transaction,
+    parse_account_id,
+    parse_transaction_id,
+)
 
 T = TypeVar("T")
 
-REQUEST_TIMEOUT_SECONDS = 5.0
-MAX_RETRY_AFTER_SECONDS = 5.0
-MAX_BACKOFF_SECONDS = 1.0
-MAX_STALENESS_SECONDS = 1.0
-MAX_RESPONSE_BYTES = 64 << 20
-MAX_BATCH_SIZE = 4096
-MAX_STATEMENT_ENTRIES = 1000
-# For fewer attempts, separate proofs cost less than a chunk of a busy shard.
-MIN_ATTEMPTS_FOR_CHUNK = 32
-RESUBMISSION_BLOCKS = 4
 DEFAULT_EXPIRY_BLOCKS = 48
-# A random distance above the used nonces keeps processes that share an account from colliding.
-MAX_NONCE_DISTANCE = 1 << 24
-MAX_RANGES_FOR_DISTANCE = 512
-
-
-class _ProblemError(Exception):
-    """A node's unverified error response."""
-
-    def __init__(self, problem: dict[str, Any]) -> None:
-        super().__init__(f"{problem['code']}: {problem['detail']}")
-        self.problem = problem
-        self.retry_after_seconds = min(
-            MAX_RETRY_AFTER_SECONDS, problem.get("retry_after_ms", 0) / 1000
-        )
-
-
-# The built-in errors result from JSON of an unexpected shape.
-_SHAPE_ERRORS = (
-    ArithmeticError,
-    AttributeError,
-    LookupError,
-    RecursionError,
-    TypeError,
-    ValueError,
-)
-_NODE_ERRORS = (_ProblemError, ProofError, UnavailableError, httpx.HTTPError, *_SHAPE_ERRORS)
-
-
-def _encode_signed(attempt: Attempt) -> bytes:
-    return bytes.fromhex(attempt.transaction_hex + attempt.signature_hex)
+# More attempts could expire before a shard has executed them.
+MAX_BATCH_SIZE = 65_536
+MAX_CHECKED_KEYS = 65_536
+# A generated id's creation time is at most this far after the latest verified block.
+MAX_CLOCK_LEAD_MS = 5000
+# A supplied id that is further in the future is a mistake, such as a random UUID.
+MAX_SUPPLIED_LEAD_MS = 600_000
 
 
 class Client:
-    """A thread-safe client that trusts no single node."""
+    """A client that trusts no single node. Threads and forked processes may share it."""
 
     def __init__(
         self,
         genesis: Genesis,
-        api_urls: Sequence[str],
+        api_urls: Sequence[str | Endpoint],
         *,
         read_timeout_seconds: float = 15,
         transaction_timeout_seconds: float = 120,
-        http_client: httpx.Client | None = None,
+        ssl_context: ssl.SSLContext | None = None,
     ) -> None:
+        """Create a client that prefers earlier `api_urls`, without sending a request."""
         if isinstance(api_urls, str) or not api_urls:
             raise ValueError("api_urls must be a non-empty list")
+        self._endpoints = [Endpoint(url) if isinstance(url, str) else url for url in api_urls]
+        for index, endpoint in enumerate(self._endpoints):
+            if not (url := parse_api_url(endpoint.api_url)):
+                # The password of a malformed URL cannot be located, so the URL is not quoted.
+                raise ValueError(f"the node at index {index} has no valid http or https URL")
+            if url.scheme == "https":
+                ssl_context = ssl_context or create_ssl_context()
         self.genesis = genesis
-        self.verified_height = 0
-        self._api_urls = [url.rstrip("/") for url in api_urls]
+        self._ssl_context = ssl_context or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._read_timeout_seconds = read_timeout_seconds
         self._transaction_timeout_seconds = transaction_timeout_seconds
-        self._http_client = http_client or httpx.Client(trust_env=False, limits=httpx.Limits())
         self._verifier = ProofVerifier(genesis)
-        self._node_index = 0
-        self._head_expires_at = 0.0
-        self._next_nonces: dict[tuple[str, bytes], int] = {}
-        self._height_lock, self._head_lock, self._nonce_lock = (threading.Lock() for _ in range(3))
+        self._sessions_by_loop: dict[asyncio.AbstractEventLoop, Session] = {}
+        self._checked_keys: set[tuple[str, bytes]] = set()
 
     @classmethod
-    def from_network_file(cls, path: str | Path) -> Self:
+    def from_network_file(cls, path: str | Path, **options: Any) -> Self:
         """Create a client of the nodes and the genesis that a `network.json` names."""
         network = json.loads(Path(path).read_bytes())
-        api_urls = [node["api_url"] for node in network["nodes"]]
-        secrets.SystemRandom().shuffle(api_urls)
-        return cls(Genesis.from_file(Path(path).parent / network["genesis"]), api_urls)
+        endpoints = [Endpoint(node["api_url"], node.get("shards", ())) for node in network["nodes"]]
+        system_random.shuffle(endpoints)
+        return cls(Genesis.from_file(Path(path).parent / network["genesis"]), endpoints, **options)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_exception: object) -> None:
-        self._http_client.close()
+        run_coroutine(self._session.pool.close_connections())
+
+    @property
+    def verified_height(self) -> int:
+        """The greatest height whose commit this client has verified, or 0."""
+        return self._verifier.latest_header.height
+
+    @property
+    def verified_timestamp_ms(self) -> int:
+        """The chain's time: the timestamp of the block at `verified_height`."""
+        return self._verifier.latest_header.timestamp_ms
 
     def get_head_height(self) -> int:
         """Return the finalized height according to two nodes, or one if no other answers."""
-        with self._head_lock:
-            if time.monotonic() >= self._head_expires_at:
-                first_url = self._call_any(self._fetch_head, self._read_timeout_seconds)
-                other_urls = [url for url in self._api_urls if url != first_url]
-                secrets.SystemRandom().shuffle(other_urls)
-                deadline = time.monotonic() + self._read_timeout_seconds
-                while other_urls and time.monotonic() < deadline:
-                    with suppress(*_NODE_ERRORS):
-                        self._fetch_head(other_urls.pop())
-                        break
-                self._head_expires_at = time.monotonic() + MAX_STALENESS_SECONDS
-        return self.verified_height
+        return run_coroutine(self._session.refresh_head(requires_barrier=True))
+
+    def wait_for_height(self, height: int) -> int:
+        """Wait until `height` is finalized, and return the verified height."""
+        timeout_seconds = self._transaction_timeout_seconds
+        return run_coroutine(self._session.wait_for_height(height, timeout_seconds))
 
     def get_account(self, account_id: str, height: int | None = None) -> Account | None:
         """Return the proved account, now or at a retained `height`; None if it is not opened."""
         parse_account_id(account_id)
-        min_height = self.get_head_height()
-        query = {"min_height": min_height} if height is None else {"height": height}
+        return self._read_at_head(partial(self._session.fetch_account, account_id, height))
 
-        def fetch_account(api_url: str) -> Account | None:
-            try:
-                body = self._fetch_body(f"{api_url}/v1/accounts/{account_id}", proof=True, **query)
-                account = self._verifier.verify_account(account_id, json.loads(body)["proof"])
-                proved_height = account.height
-            except _ProblemError as error:
-                if error.problem["code"] != "account_not_found":
-                    raise
-                account, proof = None, error.problem["proof"]
-                proved_height = self._verifier.verify_unopened_account(account_id, proof)
-            if height not in (None, proved_height):
-                raise ProofError(f"height is {proved_height}, expected {height}")
-            self._accept_height(proved_height, height or min_height)
-            return account
+    def get_payment(self, sender: str, payment_id: UUID | str) -> PaymentStatus:
+        """Return the proved status of the payment that `sender` made under `payment_id`."""
+        return self.get_payments(sender, [payment_id])[0]
 
-        return self._call_any(fetch_account, self._read_timeout_seconds)
+    def get_payments(self, sender: str, payment_ids: Iterable[UUID | str]) -> list[PaymentStatus]:
+        """Like `get_payment`, with one read for each 4,096 `payment_ids`."""
+        parse_account_id(sender)
+        keys = [(sender.upper(), parse_payment_id(payment_id)) for payment_id in payment_ids]
+        statuses: list[PaymentStatus] = []
+        for start in range(0, len(keys), MAX_GROUP_SIZE):
+            group = keys[start : start + MAX_GROUP_SIZE]
+            statuses += self._read_at_head(partial(self._session.fetch_payments, group))
+        return statuses
 
-    def iter_statement(self, account_id: str, from_height: int) -> Iterator[dict[str, Any]]:
-        """Yield the API's statement entries since `from_height`, newest first. They have no proof.
+    def get_receipt(self, transaction_id: str) -> Receipt:
+        """Return the final receipt of an executed transaction, or raise `OutcomeUnknownError`."""
+        return self._fetch_receipt(transaction_id)[0]
 
-        Raises `UnavailableError` if no node retains all of those heights.
+    def export_receipt(self, transaction_id: str) -> str:
+        """Like `get_receipt`, as JSON with its proof, for `ProofVerifier.verify_receipt`."""
+        return json.dumps(self._fetch_receipt(transaction_id)[1], indent=2)
+
+    def iter_statement(
+        self,
+        account_id: str,
+        from_height: int | None = None,
+        *,
+        to_height: int | None = None,
+        from_time_ms: int | None = None,
+        until_time_ms: int | None = None,
+    ) -> Iterator[Json]:
+        """Yield the API's statement entries, newest first. They have no proof.
+
+        `to_height` is inclusive and `until_time_ms` is exclusive.
+        Raises `UnavailableError`, which names the heights, at a range that no node retains.
         """
         parse_account_id(account_id)
-        query: dict[str, Any] = {"from_height": from_height, "min_height": self.get_head_height()}
-
-        def fetch_page(api_url: str) -> tuple[list[dict[str, Any]], str | None]:
-            url = f"{api_url}/v1/accounts/{account_id}/statement"
-            body = self._fetch_body(url, order="descending", limit=MAX_STATEMENT_ENTRIES, **query)
-            page = json.loads(body)
-            return page["entries"], page.get("next_cursor")
-
+        bounds = {"from_height": from_height, "to_height": to_height}
+        bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
+        cursor = None
         while True:
-            entries, query["cursor"] = self._call_any(fetch_page, self._read_timeout_seconds)
+            entries, cursor = self._read_at_head(
+                partial(self._session.fetch_statement_page, account_id, bounds, cursor)
+            )
             yield from entries
-            if query["cursor"] is None:
+            if cursor is None:
                 return
+
+    def iter_events(
+        self, from_height: int | None = None, account_id: str | None = None
+    ) -> Iterator[BlockEvents]:
+        """Yield the events of all shards, or of `account_id`, one block at a time and without end.
+
+        It starts at `from_height`, by default after the head, and may skip blocks without events.
+        Raises `UnavailableError` if the next block is not retained or takes longer than the
+        transaction timeout. Events have no proof.
+        """
+        session, shards = self._session, range(self.genesis.shard_count)
+        queries: dict[int, Json] = {shard: {"shard": shard} for shard in shards}
+        if account_id is not None:
+            queries = {self.genesis.get_shard(account_id): {"account": account_id}}
+        height = self.get_head_height() + 1 if from_height is None else max(1, from_height)
+        streams = [EventStream(session, shard, query, height) for shard, query in queries.items()]
+        timeout_seconds = self._transaction_timeout_seconds
+        return iter(lambda: run_coroutine(read_next_block(streams, timeout_seconds)), None)
+
+    def generate_payment_id(self) -> UUID:
+        """Return a random UUIDv7 with the local time, corrected by the chain's time."""
+        self._refresh_head()
+        chain_ms = self.verified_timestamp_ms
+        lead_ms = min(max(0, time.time_ns() // 10**6 - chain_ms), MAX_CLOCK_LEAD_MS)
+        return create_payment_id(chain_ms + lead_ms)
 
     def choose_expiry_height(self, expiry_blocks: int = DEFAULT_EXPIRY_BLOCKS) -> int:
         """Return the height `expiry_blocks` above the head, limited by `max_expiry_blocks`."""
-        return self.get_head_height() + min(expiry_blocks, self.genesis.max_expiry_blocks // 2)
+        self._refresh_head()
+        return self.verified_height + min(expiry_blocks, self.genesis.max_expiry_blocks // 2)
 
     def prepare_attempt(
         self,
@@ -179,13 +198,31 @@ class Client:
         key: SigningKey,
         operation: Operation,
         expiry_blocks: int = DEFAULT_EXPIRY_BLOCKS,
+        *,
+        payment_id: UUID | str | None = None,
     ) -> Attempt:
-        """Sign `operation` with an unused nonce, without submitting it."""
-        height = self.get_head_height()
-        expiry_height = self.choose_expiry_height(expiry_blocks)
-        transaction = Transaction(
-            sender, self._allocate_nonce(sender, key), expiry_height, operation
-        )
+        """Sign `operation` under `payment_id` or a new id, without submitting it.
+
+        Of all attempts with one sender and id, from any process, at most one executes, and each
+        gets that one's outcome. Raises `RejectedError` for a wrong key or an unusable id.
+        """
+        parse_account_id(sender)
+        supplied_id = None if payment_id is None else parse_payment_id(payment_id)
+        with apply_deadline(self._read_timeout_seconds):
+            try:
+                self._check_sender_key(sender, key)
+                self._refresh_head()
+                if supplied_id:
+                    self._check_creation_time(supplied_id)
+            except RejectedError:
+                # A repeat gets its first outcome even after a key rotation or its window's end.
+                if supplied_id is None or self._is_proved_unused(sender, supplied_id):
+                    raise
+            payment_id = supplied_id or self.generate_payment_id()
+            height, expiry_height = self.verified_height, self.choose_expiry_height(expiry_blocks)
+        # With random expiries, processes that race for one id can usually tell which of them won.
+        expiry_height -= system_random.randint(0, max(0, expiry_height - height) // 3)
+        transaction = Transaction(sender, 0, expiry_height, operation, payment_id)
         return transaction.sign(self.genesis.chain_id, self.genesis.currency_codes, key, height)
 
     def submit_attempt(self, attempt: Attempt) -> Receipt:
@@ -193,206 +230,71 @@ class Client:
 
         Raises `RejectedError`, `NotAcceptedError` or `OutcomeUnknownError`.
         """
-        try:
-            receipt = self._call_any(
-                lambda url: self._submit_to_node(url, attempt), self._transaction_timeout_seconds
-            )
-        except UnavailableError as error:
-            raise OutcomeUnknownError(f"transaction {attempt.id}: {error}") from error
-        if receipt.state == "declined":
-            raise RejectedError(receipt.decline_reason)
-        return receipt
+        submission = Submission(self._session, attempt)
+        result = run_coroutine(submission.submit_until_final(self._transaction_timeout_seconds))
+        if isinstance(result, BasaltError):
+            raise result
+        return result
 
     def submit_attempts(self, attempts: Sequence[Attempt]) -> list[Receipt | BasaltError]:
-        """Submit up to 4,096 `attempts` in one request, and prove the outcome of each.
+        """Submit up to 65,536 `attempts` of any senders, and prove the outcome of each.
 
-        Each result is what `submit_attempt` returns or raises. After one `OutcomeUnknownError`,
-        the remaining attempts get that error without a further wait.
+        Each result is what `submit_attempt` returns or raises. They may execute in any order.
         """
         if len(attempts) > MAX_BATCH_SIZE:
             raise ValueError(f"{len(attempts)} attempts exceed the limit of {MAX_BATCH_SIZE}")
-        results: list[Receipt | BasaltError] = []
-        resubmission_seconds = RESUBMISSION_BLOCKS * self.genesis.block_interval_ms / 1000
-        resubmit_at = time.monotonic()
-        # Transfers with one debit chunk and destination shard are credited together.
-        batch_ids: dict[str, tuple[bytes, int]] = {}
-        batch_receipts: dict[tuple[bytes, int], Receipt] = {}
-        for index, attempt in enumerate(attempts):
-            batch_id = batch_ids.get(attempt.transaction_hex)
-            receipt = batch_receipts.get(batch_id) if batch_id else None
-            if receipt:
-                results.append(replace(receipt, id=attempt.id))
-                continue
-            if time.monotonic() >= resubmit_at:
-                self._post_batch(attempts[index:])
-                resubmit_at = time.monotonic() + resubmission_seconds
-            try:
-                results.append(receipt := self.submit_attempt(attempt))
-            except (RejectedError, NotAcceptedError) as error:
-                results.append(error)
-            except OutcomeUnknownError as error:
-                return results + [
-                    OutcomeUnknownError(f"transaction {unresolved.id}: {error.__cause__}")
-                    for unresolved in attempts[index:]
-                ]
-            if receipt and receipt.state == "credited":
-                is_new_chunk = attempt.transaction_hex not in batch_ids
-                if is_new_chunk and len(attempts) - index >= MIN_ATTEMPTS_FOR_CHUNK:
-                    batch_ids |= self._fetch_batch_ids(attempt.sender, receipt)
-                if batch_id := batch_ids.get(attempt.transaction_hex):
-                    batch_receipts[batch_id] = receipt
-        return results
+        timeout_seconds = self._transaction_timeout_seconds
+        return run_coroutine(submit_batch(self._session, list(attempts), timeout_seconds))
 
-    def _fetch_batch_ids(self, sender: str, receipt: Receipt) -> dict[str, tuple[bytes, int]]:
-        """Map each transfer debited with `receipt` to the chunk hash and its destination shard."""
-        shard_count, chunk_hash = self.genesis.shard_count, receipt.debit_chunk_hash
-        shard, pointer = parse_account_id(sender) % shard_count, (receipt.debit_height, chunk_hash)
+    @property
+    def _session(self) -> Session:
+        """The connections of this process. A forked child must not use those of its parent."""
+        sessions, loop = self._sessions_by_loop, get_event_loop()
+        if loop not in sessions:
+            pool = NodePool([Node(endpoint, self._ssl_context) for endpoint in self._endpoints])
+            session = Session(self.genesis, self._verifier, pool, self._read_timeout_seconds)
+            sessions.setdefault(loop, session)
+        return sessions[loop]
+
+    def _read_at_head(self, read: Callable[[], Awaitable[T]]) -> T:
+        async def refresh_and_read() -> T:
+            with apply_deadline(self._read_timeout_seconds):
+                await self._session.refresh_head(requires_barrier=True)
+                return await read()
+
+        return run_coroutine(refresh_and_read())
+
+    def _refresh_head(self) -> None:
+        if not self._session.has_recent_head():
+            run_coroutine(self._session.refresh_head(requires_barrier=False))
+
+    def _fetch_receipt(self, transaction_id: str) -> tuple[Receipt, Json]:
+        parse_transaction_id(transaction_id)
         try:
-            _, body = self._fetch_chunk(shard, pointer, timeout_seconds=0)
-        except UnavailableError:
-            return {}  # Each attempt then gets its own proof.
-        recipients = decode_applied_transfers(body).items()
-        return {encoded.hex(): (chunk_hash, to % shard_count) for encoded, to in recipients}
+            return self._read_at_head(partial(self._session.fetch_receipt, transaction_id))
+        except UnavailableError as error:
+            message = f"the outcome of transaction {transaction_id} is unknown"
+            raise OutcomeUnknownError(f"{message}: {error}") from error
 
-    def _post_batch(self, attempts: Sequence[Attempt]) -> None:
-        """Queue `attempts` on one node. The reply has no proof, so it is ignored."""
-        body = self.genesis.chain_id + encode_list(list(map(_encode_signed, attempts)))
+    def _check_sender_key(self, sender: str, key: SigningKey) -> None:
+        if (sender, key.public_key) not in self._checked_keys:
+            run_coroutine(check_sender_key(self._session, sender, key.public_key))
+            if len(self._checked_keys) >= MAX_CHECKED_KEYS:
+                self._checked_keys.clear()
+            self._checked_keys.add((sender, key.public_key))
+
+    def _check_creation_time(self, payment_id: UUID) -> None:
+        if self._session.has_window_ended(payment_id):
+            raise RejectedError(
+                f"payment id {payment_id} is too old, and was never used; check the id"
+            )
+        # The chain's time lags during a halt, so the local clock must agree.
+        now_ms = max(self.verified_timestamp_ms, time.time_ns() // 10**6)
+        if get_created_ms(payment_id) > now_ms + MAX_SUPPLIED_LEAD_MS:
+            message = f"payment id {payment_id} has a creation time in the future"
+            raise RejectedError(f"{message}; expected a UUIDv7 or ULID")
+
+    def _is_proved_unused(self, sender: str, payment_id: UUID) -> bool:
         with suppress(UnavailableError):
-            min_height = self.get_head_height()
-            self._call_any(
-                lambda url: self._fetch_body(
-                    f"{url}/v1/transactions/batch", body, min_height=min_height
-                ),
-                self._read_timeout_seconds,
-            )
-
-    def _allocate_nonce(self, sender: str, key: SigningKey) -> int:
-        with self._nonce_lock:
-            nonce = self._next_nonces.get((sender, key.public_key))
-            if nonce is None:
-                account = self.get_account(sender)
-                if account is None or account.public_key != key.public_key:
-                    raise RejectedError(f"account {sender} is not opened or has another key")
-                nonce = account.used_nonces[-1].stop
-                if len(account.used_nonces) < MAX_RANGES_FOR_DISTANCE:
-                    nonce += secrets.randbelow(MAX_NONCE_DISTANCE)
-            self._next_nonces[sender, key.public_key] = nonce + 1
-            return nonce
-
-    def _submit_to_node(self, api_url: str, attempt: Attempt) -> Receipt:
-        try:
-            body = self._fetch_body(
-                f"{api_url}/v1/transactions",
-                self.genesis.chain_id + _encode_signed(attempt),
-                min_height=max(self.verified_height, attempt.created_after),
-                wait="credit",
-                timeout_ms=RESUBMISSION_BLOCKS * self.genesis.block_interval_ms,
-                proof=True,
-            )
-            response = json.loads(body)
-            if "proof" not in response:
-                raise UnavailableError(f"the state is {response['state']!r}")
-            receipt = self._verifier.verify_transaction(attempt.id, response["proof"])
-            self._accept_height(receipt.debit_height, attempt.created_after + 1)
-        except _NODE_ERRORS as error:
-            if self._prove_never_executes(attempt):
-                raise NotAcceptedError(f"transaction {attempt.id} can never execute") from error
-            raise
-        if receipt.state == "debited":
-            raise UnavailableError("the debit is final, but the credit is not yet")
-        self._accept_height(receipt.credit_height or 0, 0)
-        return receipt
-
-    def _prove_never_executes(self, attempt: Attempt) -> bool:
-        account = self.get_account(attempt.sender)
-        if account is None:
-            return False
-        if not any(attempt.nonce in nonces for nonces in account.used_nonces):
-            return account.height >= attempt.expiry_height
-        # The nonce is gone, so the transaction is either in a chunk already or never will be.
-        with self._nonce_lock:
-            counter_key = (attempt.sender, account.public_key)
-            if any(self._next_nonces.get(counter_key, 0) in used for used in account.used_nonces):
-                self._next_nonces.pop(counter_key, None)
-        if account.height > attempt.expiry_height + self.genesis.max_expiry_blocks:
-            account = self.get_account(attempt.sender, attempt.expiry_height) or account
-        shard = parse_account_id(attempt.sender) % self.genesis.shard_count
-        pointer = account.shard_summary.last_chunk
-        while pointer[0] > attempt.created_after:
-            pointer, body = self._fetch_chunk(shard, pointer, self._read_timeout_seconds)
-            # A body contains the encoding of each of its transactions.
-            if bytes.fromhex(attempt.transaction_hex) in body:
-                return False
-        return True
-
-    def _fetch_chunk(
-        self, shard: int, pointer: tuple[int, bytes], timeout_seconds: float
-    ) -> tuple[tuple[int, bytes], bytes]:
-        """Return the pointer to the previous chunk, and the verified body."""
-
-        def fetch_from_node(api_url: str) -> tuple[tuple[int, bytes], bytes]:
-            url = f"{api_url}/v1/shards/{shard}/chunks/{pointer[0]}"
-            reader = Reader(self._fetch_body(url, None, "application/octet-stream"))
-            header = ChunkHeader.from_reader(reader, pointer)
-            body = reader.data[reader.offset :]
-            if compute_hash(Domain.CHUNK_BODY, body) != header.body_hash:
-                raise ProofError("the chunk body does not match its header")
-            return header.previous, body
-
-        return self._call_any(fetch_from_node, timeout_seconds)
-
-    def _fetch_head(self, api_url: str) -> str:
-        min_height = self.verified_height
-        # The first read has no min_height, so that the node uses a read barrier.
-        query = {"min_height": min_height} if min_height else {}
-        head = json.loads(self._fetch_body(f"{api_url}/v1/head", **query))
-        self._accept_height(self._verifier.verify_header(head), min_height)
-        return api_url
-
-    def _accept_height(self, proved_height: int, min_height: int) -> None:
-        if proved_height < min_height:
-            raise ProofError(f"height {proved_height} is below min_height {min_height}")
-        with self._height_lock:
-            self.verified_height = max(self.verified_height, proved_height)
-
-    def _fetch_body(
-        self,
-        url: str,
-        content: bytes | None = None,
-        accept: str = "application/json",
-        /,
-        **query: Any,
-    ) -> bytes:
-        with self._http_client.stream(
-            "GET" if content is None else "POST",
-            url,
-            params=query,
-            content=content,
-            headers={"Accept": accept, "Content-Type": "application/octet-stream"},
-            timeout=REQUEST_TIMEOUT_SECONDS + query.get("timeout_ms", 0) / 1000,
-        ) as response:
-            body = bytearray()
-            for part in response.iter_bytes():
-                body += part
-                if len(body) > MAX_RESPONSE_BYTES:
-                    raise ProofError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
-        if not response.is_success:
-            raise _ProblemError(json.loads(body))
-        return bytes(body)
-
-    def _call_any(self, request: Callable[[str], T], timeout_seconds: float) -> T:
-        """Call `request` with one API URL after another until it succeeds or times out."""
-        deadline, backoff_seconds = time.monotonic() + timeout_seconds, 0.005
-        node_index = self._node_index
-        while True:
-            try:
-                return request(self._api_urls[node_index])
-            except _NODE_ERRORS as error:
-                delay_seconds = backoff_seconds
-                if isinstance(error, _ProblemError):
-                    delay_seconds = max(delay_seconds, error.retry_after_seconds)
-                if time.monotonic() + delay_seconds > deadline:
-                    raise UnavailableError(f"{self._api_urls[node_index]}: {error!r}") from error
-            time.sleep(delay_seconds)
-            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
-            self._node_index = node_index = (node_index + 1) % len(self._api_urls)
+            return self.get_payment(sender, payment_id).state in ("pending", "expired")
+        return False

@@ -1,14 +1,15 @@
 """The canonical encoding, hashes and Merkle paths of docs/ledger.md."""
 
-import re
 from enum import IntEnum
+from typing import Any
 
 from blake3 import blake3
 
 from .errors import ProofError
 
+Json = dict[str, Any]
+
 HASH_BYTES = 32
-VARINT_PATTERN = re.compile(rb"[\x80-\xff]{0,9}[\x00-\x7f]")
 INNER_NODE_KEY = b"basalt merkle trie inner node v1"
 
 
@@ -27,6 +28,9 @@ class Domain(IntEnum):
     ACCOUNT_LEAF = 16
     ACCOUNT_AUTHORITY = 17
     DERIVED_KEY = 18
+    PAYMENT_KEY = 40
+    PAYMENT_LEAF = 41
+    PAYMENT_BRANCH = 42
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:
@@ -37,18 +41,22 @@ def compute_padded_hash(domain: Domain, data: bytes) -> bytes:
     return compute_hash(domain, data + bytes(-(1 + len(data)) % 64))
 
 
-def verify_path(root: bytes, leaf_count: int, index: int, leaf: bytes, path: list[str]) -> None:
-    """Check that `leaf` is at `index` of the trie with `root`."""
-    if not 0 <= index < leaf_count:
-        raise ProofError(f"index {index} must be below leaf_count {leaf_count}")
-    node, siblings = leaf, Reader(bytes.fromhex("".join(path)))
+def verify_path(root: bytes, leaf_count: int, leaves: dict[int, bytes], path: list[str]) -> None:
+    """Check that each of `leaves` is at its index of the trie with `root`."""
+    if not leaves or not all(type(index) is int and 0 <= index < leaf_count for index in leaves):
+        raise ProofError(f"a proof must have leaves, with indexes below leaf_count {leaf_count}")
+    level, siblings = dict(sorted(leaves.items())), Reader(bytes.fromhex("".join(path)))
     while leaf_count > 1:
-        sibling = siblings.read_hash() if index ^ 1 < leaf_count else bytes(HASH_BYTES)
-        node = blake3(sibling + node if index & 1 else node + sibling, key=INNER_NODE_KEY).digest()
-        index, leaf_count = index // 2, (leaf_count + 1) // 2
+        level[leaf_count], parents = bytes(HASH_BYTES), {}
+        for index in level:
+            if index < leaf_count and index // 2 not in parents:
+                left = level.get(index & ~1) or siblings.read_hash()
+                right = level.get(index | 1) or siblings.read_hash()
+                parents[index // 2] = blake3(left + right, key=INNER_NODE_KEY).digest()
+        level, leaf_count = parents, (leaf_count + 1) // 2
     siblings.check_end()
-    if node != root:
-        raise ProofError(f"the Merkle path yields root {node.hex()}, expected {root.hex()}")
+    if level[0] != root:
+        raise ProofError(f"the Merkle path yields root {level[0].hex()}, expected {root.hex()}")
 
 
 def encode_varint(value: int) -> bytes:
@@ -90,20 +98,14 @@ class Reader:
 
     def read_varint(self) -> int:
         value = 0
-        for shift in range(0, 64, 7):
-            byte = self.read_integer(1)
-            if (shift > 0 and byte == 0) or (shift == 63 and byte > 1):
+        for index, byte in enumerate(self.data[self.offset : self.offset + 10]):
+            if (index > 0 and byte == 0) or (index == 9 and byte > 1):
                 break
-            value |= (byte & 0x7F) << shift
+            value |= (byte & 0x7F) << 7 * index
             if byte < 0x80:
+                self.offset += index + 1
                 return value
-        raise ProofError("a varint is padded or exceeds 64 bits")
-
-    def skip_varints(self, varint_count: int) -> None:
-        for _ in range(varint_count):
-            if not (match := VARINT_PATTERN.match(self.data, self.offset)):
-                raise ProofError(f"there is no varint at offset {self.offset}")
-            self.offset = match.end()
+        raise ProofError("a varint is truncated, padded or exceeds 64 bits")
 
     def read_varints(self) -> list[int]:
         return [self.read_varint() for _ in range(self.read_varint())]

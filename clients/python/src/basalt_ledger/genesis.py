@@ -5,9 +5,11 @@ import re
 import struct
 from pathlib import Path
 from typing import Any, Self
+from uuid import UUID
 
 from .encoding import Domain, compute_hash, encode_list, encode_string, encode_varint
-from .transactions import parse_account_id
+from .payment_ids import get_created_ms
+from .transactions import format_account_id, parse_account_id
 
 GENESIS_VERSIONS = (1, 2)
 VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
@@ -33,11 +35,26 @@ class Genesis:
         self.consensus_keys = [
             bytes.fromhex(entry["consensus_key"]) for entry in document["validators"]
         ]
+        self._first_registrar = parse_account_id(document["first_registrar_account"])
         self._decimals = {entry["code"]: entry["decimals"] for entry in document["currencies"]}
 
     @classmethod
     def from_file(cls, path: str | Path) -> Self:
         return cls(json.loads(Path(path).read_bytes()))
+
+    def get_shard(self, account_id: str) -> int:
+        return parse_account_id(account_id) % self.shard_count
+
+    def get_registrar_account(self, shard: int) -> str:
+        """Return the account that opens the accounts of `shard`."""
+        if not 0 <= shard < self.shard_count:
+            raise ValueError(f"shard is {shard}, expected 0 to {self.shard_count - 1}")
+        offset = (shard - self._first_registrar) % self.shard_count
+        return format_account_id(self._first_registrar + offset)
+
+    def has_window_ended(self, payment_id: UUID, timestamp_ms: int) -> bool:
+        """Return whether `payment_id` is too old to execute after a block with `timestamp_ms`."""
+        return timestamp_ms > get_created_ms(payment_id) + self.payment_id_window_ms
 
     def parse_amount(self, text: str, currency: str) -> int:
         """Convert major units such as `12.50` to minor units, without rounding."""

@@ -7,18 +7,32 @@ import zlib
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Self
+from uuid import UUID
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .encoding import Domain, compute_hash, encode_varint
+from .encoding import Domain, Json, Reader, compute_hash, encode_varint
 
 MAX_REFERENCE_BYTES = 64
+PUBLIC_KEY_BYTES = 32
+PAYMENT_ID_TAG = b"\x80"
+SIGNATURE_PREFIX = b"\x06basalt"
 
 
 def format_transaction_id(expiry_height: int, sender: int, transaction_hash: bytes) -> str:
-    """Returns 96 hexadecimal digits of the fields and 8 check digits."""
+    """Return 96 hexadecimal digits of the fields and 8 check digits."""
     fields = struct.pack(">QQ", expiry_height, sender) + transaction_hash
     return f"{fields.hex()}{zlib.crc32(fields):08x}"
+
+
+def parse_transaction_id(transaction_id: str) -> tuple[int, int, bytes]:
+    """Return the expiry height, the sender and the hash. The check digits are optional."""
+    if not re.fullmatch("[0-9a-f]{96}([0-9a-f]{8})?", text := transaction_id.lower()):
+        raise ValueError(f"transaction id is {transaction_id!r}, expected 104 hexadecimal digits")
+    expiry_height, sender, transaction_hash = struct.unpack_from(">QQ32s", bytes.fromhex(text))
+    if not format_transaction_id(expiry_height, sender, transaction_hash).startswith(text):
+        raise ValueError(f"the check digits of transaction id {text} do not match; check the id")
+    return expiry_height, sender, transaction_hash
 
 
 def format_account_id(number: int) -> str:
@@ -52,8 +66,13 @@ class SigningKey:
         data = struct.pack("<QBQ", seed, 0, parse_account_id(account_id))
         return cls(compute_hash(Domain.DERIVED_KEY, data))
 
+    @classmethod
+    def from_test_registrar_seed(cls, seed: int) -> Self:
+        """Derive the key of all registrar accounts of the test network with `seed`."""
+        return cls(compute_hash(Domain.DERIVED_KEY, struct.pack("<QBQ", seed, 1, 0)))
+
     def sign_hash(self, transaction_hash: bytes) -> bytes:
-        return self._private_key.sign(b"\x06basalt" + transaction_hash)
+        return self._private_key.sign(SIGNATURE_PREFIX + transaction_hash)
 
 
 @dataclass(frozen=True)
@@ -78,7 +97,7 @@ class _KeyOperation:
     public_key: bytes
 
     def __post_init__(self) -> None:
-        if len(self.public_key) != 32:
+        if len(self.public_key) != PUBLIC_KEY_BYTES:
             raise ValueError(f"public_key has {len(self.public_key)} bytes, expected 32")
 
 
@@ -93,9 +112,24 @@ class RotateKey(_KeyOperation):
 Operation = Transfer | OpenAccount | RotateKey
 
 
+def format_operation(operation: Operation) -> Json:
+    """Return `operation` as the HTTP API represents it."""
+    if isinstance(operation, Transfer):
+        return {"type": "transfer", **asdict(operation), "amount": str(operation.amount)}
+    name = "open_account" if isinstance(operation, OpenAccount) else "rotate_key"
+    return {"type": name, "public_key": operation.public_key.hex()}
+
+
+def _read_common_fields(reader: Reader) -> tuple[int, int, int, UUID | None]:
+    """Read a transaction's sender, nonce, expiry height and payment id."""
+    sender, nonce, expiry_height = reader.read_varint(), reader.read_varint(), reader.read_varint()
+    has_id = reader.data.startswith(PAYMENT_ID_TAG, reader.offset)
+    return sender, nonce, expiry_height, UUID(bytes=reader.read_bytes(17)[1:]) if has_id else None
+
+
 @dataclass(frozen=True)
 class Attempt:
-    """A signed transaction whose outcome can be proved later. Persist it before submitting it."""
+    """A signed transaction. Persist it before submitting it, unless its payment id is stored."""
 
     id: str
     sender: str
@@ -105,6 +139,11 @@ class Attempt:
     """A height that was finalized before the transaction was created."""
     transaction_hex: str
     signature_hex: str
+
+    @property
+    def payment_id(self) -> UUID | None:
+        """None if the transaction uses its nonce instead."""
+        return _read_common_fields(Reader(bytes.fromhex(self.transaction_hex)))[3]
 
     def to_json(self) -> str:
         return json.dumps(asdict(self))
@@ -116,26 +155,46 @@ class Attempt:
 
 @dataclass(frozen=True)
 class Transaction:
-    """The fields that an account signs."""
+    """The fields that an account signs. `nonce` is 0 if there is a `payment_id`."""
 
     sender: str
     nonce: int
     expiry_height: int
     operation: Operation
+    payment_id: UUID | None = None
+
+    @classmethod
+    def decode(cls, encoded: bytes, currency_codes: list[str]) -> Self:
+        reader = Reader(encoded)
+        sender, nonce, expiry_height, payment_id = _read_common_fields(reader)
+        operation: Operation
+        if tag := reader.read_integer(1):
+            operation = (OpenAccount, RotateKey)[tag - 1](reader.read_bytes(PUBLIC_KEY_BYTES))
+        else:
+            to, currency, amount = reader.read_varint(), reader.read_varint(), reader.read_varint()
+            reference = reader.read_bytes(reader.read_integer(1)).decode()
+            operation = Transfer(format_account_id(to), currency_codes[currency], amount, reference)
+        reader.check_end()
+        return cls(format_account_id(sender), nonce, expiry_height, operation, payment_id)
 
     def encode(self, currency_codes: list[str]) -> bytes:
         fields = [parse_account_id(self.sender), self.nonce, self.expiry_height]
+        prefix = b"".join(map(encode_varint, fields))
+        if self.payment_id:
+            if self.nonce:
+                raise ValueError(f"nonce is {self.nonce}, expected 0 with a payment_id")
+            prefix += PAYMENT_ID_TAG + self.payment_id.bytes
         match self.operation:
             case Transfer(to, currency, amount, reference):
                 if currency not in currency_codes:
                     raise ValueError(f"currency is {currency!r}, expected one of {currency_codes}")
-                fields += [0, parse_account_id(to), currency_codes.index(currency), amount]
+                fields = [0, parse_account_id(to), currency_codes.index(currency), amount]
                 suffix = bytes([len(reference.encode())]) + reference.encode()
+                return prefix + b"".join(map(encode_varint, fields)) + suffix
             case OpenAccount(public_key):
-                suffix = b"\x01" + public_key
+                return prefix + b"\x01" + public_key
             case RotateKey(public_key):
-                suffix = b"\x02" + public_key
-        return b"".join(map(encode_varint, fields)) + suffix
+                return prefix + b"\x02" + public_key
 
     def sign(
         self, chain_id: bytes, currency_codes: list[str], key: SigningKey, created_after: int

@@ -1,0 +1,129 @@
+"""Merges the event streams of shards into whole blocks, so that one height is the position."""
+
+import asyncio
+import json
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from dataclasses import dataclass
+
+from .encoding import Json
+from .errors import SHAPE_ERRORS, ProofError
+from .node import MAX_BULK_BYTES, REQUEST_TIMEOUT_SECONDS, Node, NodeError, limit_duration
+from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
+from .session import BARRIER_BLOCKS, Session, check_min_height, parse_cursor
+
+MAX_EVENT_BYTES = 64 << 10
+
+
+@dataclass(frozen=True)
+class BlockEvents:
+    """All events of the finalized block at `height`, by shard and then in execution order."""
+
+    height: int
+    events: list[Json]
+
+
+_Connection = tuple[Node, AsyncGenerator[BlockEvents, None]]
+
+
+class EventStream:
+    """The events of one shard or account, with failover. Its finalization closes the connection."""
+
+    def __init__(self, session: Session, shard: int, query: Json, from_height: int) -> None:
+        self._session, self._shard, self._query = session, shard, query
+        self._from_height = from_height
+        self._connection: _Connection | None = None
+        self.next_block: BlockEvents | None = None
+
+    async def peek_block(self, timeout_seconds: float) -> BlockEvents:
+        """Return `next_block`, after reading it if necessary. Skipped heights have no events."""
+        session = self._session
+        with apply_deadline(timeout_seconds):
+            if not self.next_block and self._connection:
+                try:
+                    async with limit_duration(timeout_seconds):
+                        self.next_block = await self._read_block(self._connection)
+                except (NodeError, ProofError, *SHAPE_ERRORS):
+                    session.pool.demote_node(self._connection[0])
+            if not self.next_block:
+                hedge_delay = HEDGE_DELAY_SECONDS + BARRIER_BLOCKS * session.block_interval_seconds
+                self._connection, self.next_block = await session.pool.call_any(
+                    self._connect_to_node, timeout_seconds, self._shard, hedge_delay
+                )
+        self._from_height = self.next_block.height + 1
+        return self.next_block
+
+    async def _connect_to_node(self, node: Node) -> tuple[_Connection, BlockEvents]:
+        connection = (node, _iter_blocks(node, self._query, self._from_height))
+        return connection, await self._read_block(connection)
+
+    async def _read_block(self, connection: _Connection) -> BlockEvents:
+        node, blocks = connection
+        async with limit_duration(REQUEST_TIMEOUT_SECONDS + self._session.block_interval_seconds):
+            block = await anext(blocks)
+        # Otherwise one node could move the consumer's position past blocks that do not exist yet.
+        await self._session.confirm_height(node, block.height)
+        return block
+
+
+async def read_next_block(streams: list[EventStream], timeout_seconds: float) -> BlockEvents:
+    """Return the lowest unread block that is complete in all `streams`."""
+    tasks = [asyncio.create_task(stream.peek_block(timeout_seconds)) for stream in streams]
+    try:
+        blocks = await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+    merged = BlockEvents(min(block.height for block in blocks), [])
+    for stream, block in zip(streams, blocks, strict=True):
+        if block.height == merged.height:
+            merged.events.extend(block.events)
+            stream.next_block = None
+    return merged
+
+
+async def _iter_blocks(
+    node: Node, query: Json, from_height: int
+) -> AsyncGenerator[BlockEvents, None]:
+    """Yield the events of each height once a later message shows that they are complete."""
+    events: list[Json] = []
+    position, byte_count = (from_height, 0), 0
+    async with aclosing(_iter_messages(node, {**query, "from_height": from_height})) as messages:
+        async for name, data in messages:
+            if name == b"problem":
+                raise NodeError.from_problem(json.loads(data))
+            if name not in (b"transaction", b"height"):
+                continue
+            message = json.loads(data)
+            check_min_height(height := int(message["height"]), position[0])
+            if events and height > position[0]:
+                yield BlockEvents(position[0], events)
+                events, byte_count = [], 0
+            if name == b"height":
+                yield BlockEvents(height, events)
+                events, position, byte_count = [], (height + 1, 0), 0
+                continue
+            cursor, byte_count = parse_cursor(message["cursor"]), byte_count + len(data)
+            if cursor <= position or cursor[0] != height:
+                raise ProofError(f"the event with cursor {message['cursor']} is out of order")
+            if byte_count > MAX_BULK_BYTES:
+                raise ProofError(f"the events of height {height} exceed {MAX_BULK_BYTES} bytes")
+            position = cursor
+            events.append(message)
+    raise NodeError("no response: the event stream ended", is_temporary=True)
+
+
+async def _iter_messages(node: Node, query: Json) -> AsyncGenerator[tuple[bytes, bytes], None]:
+    """Yield the name and the data of each server-sent event. The API's data is always one line."""
+    async with node.open_stream("events", None, "text/event-stream", query) as response:
+        remainder = name = b""
+        async for part in response.aiter_raw():
+            *lines, remainder = (remainder + part).split(b"\n")
+            for line in lines:
+                field, _, value = line.partition(b":")
+                if field == b"event":
+                    name = value.strip()
+                elif field == b"data":
+                    yield name, value
+            if len(remainder) > MAX_EVENT_BYTES:
+                raise ProofError(f"an event exceeds {MAX_EVENT_BYTES} bytes")

@@ -1,0 +1,199 @@
+"""Node selection, failover, hedging and deadlines.
+
+A call makes passes over the nodes, the best first. The next node is asked when a request fails or
+stays unanswered for the hedge delay. A node that failed or was overtaken ranks last in later calls.
+"""
+
+import asyncio
+import math
+import random
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from time import monotonic
+from typing import Generic, TypeVar
+
+from .errors import SHAPE_ERRORS, ProofError, UnavailableError
+from .node import Node, NodeError
+
+T = TypeVar("T")
+
+HEDGE_DELAY_SECONDS = 0.5
+# For this long after a failure, a replica also ranks below nodes that must route its requests.
+DEMOTION_SECONDS = 30.0
+MIN_BACKOFF_SECONDS = 0.005
+MAX_BACKOFF_SECONDS = 1.0
+MAX_ROUTING_NODES = 4
+# Each this many failures add a concurrent request, so that a pass over many nodes ends soon.
+FAILURES_PER_EXTRA_REQUEST = 8
+MAX_REPORTED_CAUSES = 4
+
+_deadline = ContextVar("deadline", default=math.inf)
+# Independent of the application's seed, and of the parent's state after a fork.
+system_random = random.SystemRandom()
+
+
+@contextmanager
+def apply_deadline(timeout_seconds: float) -> Iterator[float]:
+    """End all enclosed calls of a pool within `timeout_seconds`, or by an outer deadline."""
+    token = _deadline.set(min(_deadline.get(), monotonic() + timeout_seconds))
+    try:
+        yield _deadline.get()
+    finally:
+        _deadline.reset(token)
+
+
+class NodePool:
+    """The nodes of one network, none of which is trusted."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        self.nodes = nodes
+        # A node that answered with an error code sorts before a faulty one.
+        self._failures: dict[Node, tuple[bool, float]] = {}
+
+    async def call_any(
+        self,
+        request: Callable[[Node], Awaitable[T]],
+        timeout_seconds: float,
+        shard: int | None = None,
+        hedge_delay_seconds: float = HEDGE_DELAY_SECONDS,
+        response_count: int = 1,
+    ) -> T:
+        """Return the first success of `request`, which must verify the response.
+
+        It waits for `response_count` successes, unless the other nodes fail or are slow.
+        """
+        call = _Call(self, request, hedge_delay_seconds, response_count)
+        with apply_deadline(timeout_seconds) as deadline, suppress(TimeoutError):
+            async with asyncio.timeout(deadline - monotonic()):
+                while (retry_time := await call.run_pass(self._rank_nodes(shard))) < deadline:
+                    await asyncio.sleep(retry_time - monotonic())
+        if not call.responses:
+            raise call.build_error()
+        return call.responses[0]
+
+    async def close_connections(self) -> None:
+        for node in self.nodes:
+            await node.close_connections()
+
+    def demote_node(self, node: Node, is_faulty: bool = False) -> None:
+        self._failures[node] = (is_faulty, monotonic())
+
+    def restore_node(self, node: Node) -> None:
+        self._failures.pop(node, None)
+
+    def _rank_nodes(self, shard: int | None) -> deque[Node]:
+        nodes, failures, now = self.nodes, self._failures, monotonic()
+
+        def get_rank(node: Node) -> tuple[tuple[bool, float], bool, tuple[bool, float]]:
+            failure = failures.get(node, (False, -math.inf))
+            is_recent = now < failure[1] + DEMOTION_SECONDS
+            return failure if is_recent else (False, -math.inf), shard not in node.shards, failure
+
+        if replicas := [node for node in nodes if shard in node.shards]:
+            others = [node for node in nodes if shard not in node.shards]
+            others.sort(key=lambda node: get_rank(node)[2][1])
+            # Shards that share their replicas start at different ones.
+            offset = (shard or 0) % len(replicas)
+            nodes = replicas[offset:] + replicas[:offset] + others[:MAX_ROUTING_NODES]
+        return deque(sorted(nodes, key=get_rank))
+
+
+class _Call(Generic[T]):
+    def __init__(
+        self,
+        pool: NodePool,
+        request: Callable[[Node], Awaitable[T]],
+        hedge_delay_seconds: float,
+        response_count: int,
+    ) -> None:
+        self.responses: list[T] = []
+        self._pool, self._request = pool, request
+        self._hedge_delay_seconds, self._response_count = hedge_delay_seconds, response_count
+        self._errors: dict[Node, NodeError] = {}
+        self._backoff_seconds = MIN_BACKOFF_SECONDS
+
+    async def run_pass(self, nodes: deque[Node]) -> float:
+        """Ask each node at most once. Return the time of the next pass, or infinity for none."""
+        tasks: dict[asyncio.Task[NodeError | None], tuple[Node, float]] = {}
+        hedge_delay, due_count, failure_count = self._hedge_delay_seconds, self._response_count, 0
+        last_start = earliest_start = monotonic()
+        retry_times = []
+        try:
+            while len(self.responses) < self._response_count and (nodes or tasks):
+                is_due = bool(due_count and nodes)
+                if is_due and earliest_start <= monotonic():
+                    node, last_start, due_count = nodes.popleft(), monotonic(), due_count - 1
+                    tasks[asyncio.create_task(self._send_request(node))] = (node, last_start)
+                    continue
+                delay = (earliest_start if is_due else last_start + hedge_delay) - monotonic()
+                if not tasks:
+                    await asyncio.sleep(delay)
+                    continue
+                done, _ = await asyncio.wait(tasks, timeout=delay, return_when="FIRST_COMPLETED")
+                if not done and not nodes and self.responses:
+                    break
+                if not done and not is_due:
+                    due_count, hedge_delay = due_count + 1, 2 * hedge_delay
+                for task in done:
+                    del tasks[task]
+                    if (error := task.result()) is None:
+                        continue
+                    due_count += 1
+                    retry_time = monotonic() + (error.retry_after_seconds or 0)
+                    if error.is_temporary:
+                        retry_times.append(retry_time)
+                    if error.code == "congested":
+                        # Congestion is a property of the shard, so its delay applies to every node.
+                        earliest_start = retry_time
+                    elif error.retry_after_seconds:
+                        earliest_start = self._advance_backoff()
+                    else:
+                        failure_count += 1
+                        due_count += failure_count % FAILURES_PER_EXTRA_REQUEST == 0
+        finally:
+            for task, (node, start_time) in tasks.items():
+                task.cancel()
+                self._record_cancellation(node, start_time)
+        if self.responses or not retry_times:
+            return math.inf
+        return max(*retry_times, self._advance_backoff())
+
+    def build_error(self) -> UnavailableError:
+        """List the distinct causes, the most specific first."""
+        ranked = sorted(
+            {str(error): (node, error) for node, error in self._errors.items()}.values(),
+            key=lambda cause: (cause[1].is_temporary, cause[1].code is None),
+        )
+        causes = [f"{node.api_url}: {error}" for node, error in ranked[:MAX_REPORTED_CAUSES]]
+        error = UnavailableError(f"no node gave a valid answer; {'; '.join(causes)}")
+        error.code = ranked[0][1].code
+        error.is_temporary = ranked[-1][1].is_temporary
+        return error
+
+    async def _send_request(self, node: Node) -> NodeError | None:
+        try:
+            self.responses.append(await self._request(node))
+        except NodeError as error:
+            self._errors[node] = error
+        except ProofError as error:
+            self._errors[node] = NodeError(f"invalid response: {error}")
+        except SHAPE_ERRORS as error:
+            self._errors[node] = NodeError(f"invalid response: the body is malformed: {error}")
+        else:
+            self._pool.restore_node(node)
+            return None
+        self._pool.demote_node(node, is_faulty=self._errors[node].code is None)
+        return self._errors[node]
+
+    def _record_cancellation(self, node: Node, start_time: float) -> None:
+        if monotonic() - start_time >= self._hedge_delay_seconds:
+            self._pool.demote_node(node, is_faulty=True)
+        error = NodeError("no response: the deadline of the call passed", is_temporary=True)
+        self._errors.setdefault(node, error)
+
+    def _advance_backoff(self) -> float:
+        delay = self._backoff_seconds * system_random.uniform(0.5, 1)
+        self._backoff_seconds = min(2 * self._backoff_seconds, MAX_BACKOFF_SECONDS)
+        return monotonic() + delay

@@ -1,0 +1,95 @@
+"""The payment ids that `basalt payout` gives to rows. Programs that use them pay a row only once.
+
+A row's id has the start of the current id window as its creation time, so the ledger stops
+accepting it when the next window starts. What earlier windows paid is in the sender's statement.
+"""
+
+import math
+import re
+import unicodedata
+from decimal import Decimal
+from typing import NamedTuple, Self
+from uuid import UUID
+
+from blake3 import blake3
+
+from .encoding import encode_string, encode_varint
+from .genesis import Genesis
+from .payment_ids import create_payment_id
+from .transactions import Transfer, parse_account_id
+
+MAX_DECLINE_COUNT = 255
+MONTH_NAMES = (
+    *("january", "february", "march", "april", "may", "june", "july", "august"),
+    *("september", "october", "november", "december"),
+)
+# Spreadsheets save numbers from this value on with an exponent and few digits.
+MIN_ROUNDED_NUMBER = 1e11
+NUMBER_PATTERN = re.compile(r"[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)")
+# A wrong encoding replaces accented Latin letters with other ones or with punctuation.
+WORD_PATTERN = re.compile("[0-9a-z\u0370-\u1fff\u2c00-\ufffc\ufffe-\U0010ffff]+")
+
+
+class RowKey(NamedTuple):
+    """The terms of a row, without the details of its reference that a spreadsheet can change."""
+
+    to: int
+    currency: str
+    amount: int
+    reference: str
+
+    @classmethod
+    def from_transfer(cls, transfer: Transfer) -> Self:
+        reference = normalize_reference(transfer.reference)
+        return cls(parse_account_id(transfer.to), transfer.currency, transfer.amount, reference)
+
+
+class IdSeries:
+    """The ids of the rows with one `key`, in the id window that is open at `chain_time_ms`."""
+
+    def __init__(self, genesis: Genesis, key: RowKey, chain_time_ms: int) -> None:
+        fields = (key.to, genesis.currency_codes.index(key.currency), key.amount)
+        terms = b"".join(map(encode_varint, fields)) + encode_string(key.reference) + b"\0"
+        digest = blake3(terms, derive_key_context="basalt payout row id").digest(10)
+        # An id is still executable at the last millisecond of its window.
+        window_index = (chain_time_ms - 1) // genesis.payment_id_window_ms
+        self._first_id = create_payment_id(window_index * genesis.payment_id_window_ms, digest).int
+
+    def get_id(self, slot: int, decline_count: int) -> UUID:
+        """`slot` numbers the rows with the key. Each decline of a slot uses one id."""
+        if decline_count > MAX_DECLINE_COUNT:
+            raise ValueError(f"a row was declined {decline_count} times in this id window")
+        return UUID(int=self._first_id ^ (slot << 8 | decline_count))
+
+    def find_slot(self, payment_id: UUID) -> int | None:
+        position = payment_id.int ^ self._first_id
+        return position >> 8 if position < 1 << 32 else None
+
+
+def normalize_reference(reference: str) -> str:
+    """Return equal text for references such as `000123` and `123`, or `2027-01` and `Jan-27`."""
+    text = unicodedata.normalize("NFC", reference).lower()
+    if NUMBER_PATTERN.fullmatch(text):
+        return _format_number(float(text))
+    words = WORD_PATTERN.findall(text)
+    fields = list(map(_parse_date_field, words))
+    if None in fields:
+        return " ".join(words)
+    # A date may gain the day 1 or the time 0:00, and its fields may change their order.
+    return "".join(f"/{field}" for field in sorted(filter(None, fields)) if field > 1)
+
+
+def _format_number(number: float) -> str:
+    """Format `number` as Rust does."""
+    if math.isinf(number):
+        return repr(number)
+    if abs(number) >= MIN_ROUNDED_NUMBER:
+        return f"{number:.2e}".replace("+", "")
+    return format(Decimal(repr(number)), "f").removesuffix(".0")
+
+
+def _parse_date_field(word: str) -> int | None:
+    if word.isascii() and word.isdigit():
+        return int(word) % 100 if int(word) < 100 or 1900 <= int(word) < 2100 else None
+    months = (index for index, name in enumerate(MONTH_NAMES, 1) if name.startswith(word))
+    return next(months, None) if len(word) >= 3 else None

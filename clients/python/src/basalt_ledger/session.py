@@ -1,0 +1,211 @@
+"""Verified reads with monotonic heights. A session belongs to one process and its event loop."""
+
+import asyncio
+import json
+import math
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack, suppress
+from time import monotonic
+from typing import TypeVar
+from uuid import UUID
+
+from .encoding import Json
+from .errors import ProofError, UnavailableError
+from .genesis import Genesis
+from .node import MAX_BULK_BYTES, Node, NodeError
+from .node_pool import HEDGE_DELAY_SECONDS, NodePool, apply_deadline
+from .payment_set import PaymentKey
+from .proofs import Account, ProofVerifier
+from .receipts import PaymentStatus, Receipt
+from .transactions import parse_transaction_id
+
+T = TypeVar("T")
+
+MAX_STALENESS_SECONDS = 1.0
+# The number of nodes whose heads are compared, so that one of them may be stale.
+HEAD_CONFIRMATION_COUNT = 2
+HEAD_WAIT_BLOCKS = 3
+BARRIER_BLOCKS = 2
+MAX_CREDIT_DELAY_BLOCKS = 10
+MAX_STATEMENT_ENTRIES = 1000
+
+
+def check_min_height(height: int, min_height: int) -> None:
+    if height < min_height:
+        raise ProofError(f"height {height} is below min_height {min_height}")
+
+
+def parse_cursor(cursor: str) -> tuple[int, int]:
+    height, index = cursor.split("-")
+    return int(height), int(index)
+
+
+class Session:
+    def __init__(
+        self, genesis: Genesis, verifier: ProofVerifier, pool: NodePool, read_timeout_seconds: float
+    ) -> None:
+        self.genesis, self.verifier, self.pool = genesis, verifier, pool
+        self.read_timeout_seconds = read_timeout_seconds
+        self.block_interval_seconds = genesis.block_interval_ms / 1000
+        self._head_lock = asyncio.Lock()
+        self._confirmation_locks: dict[Node, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._head_expires_at = -math.inf
+        self._has_passed_barrier = False
+
+    @property
+    def min_height(self) -> int:
+        """The greatest verified height, or 1. A request with it needs no read barrier."""
+        return max(1, self.verifier.latest_header.height)
+
+    def has_recent_head(self) -> bool:
+        return monotonic() < self._head_expires_at
+
+    def has_window_ended(self, payment_id: UUID) -> bool:
+        """Return whether `payment_id` is too old to execute after the latest verified block."""
+        return self.genesis.has_window_ended(payment_id, self.verifier.latest_header.timestamp_ms)
+
+    async def call_any(
+        self, request: Callable[[Node], Awaitable[T]], shard: int | None, wait_blocks: int = 0
+    ) -> T:
+        """Run a read that a healthy node answers within `wait_blocks` block intervals."""
+        hedge_delay = HEDGE_DELAY_SECONDS + wait_blocks * self.block_interval_seconds
+        return await self.pool.call_any(request, self.read_timeout_seconds, shard, hedge_delay)
+
+    async def refresh_head(self, *, requires_barrier: bool) -> int:
+        """Return the finalized height, after asking two nodes unless that was done recently."""
+        called_at = monotonic()
+        async with AsyncExitStack() as stack:
+            deadline = stack.enter_context(apply_deadline(self.read_timeout_seconds))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(deadline - called_at):
+                    await stack.enter_async_context(self._head_lock)
+            uses_barrier = requires_barrier and not self._has_passed_barrier
+            if uses_barrier or called_at >= self._head_expires_at:
+                min_height = None if uses_barrier else self.min_height
+                barrier_seconds = uses_barrier * BARRIER_BLOCKS * self.block_interval_seconds
+                await self.pool.call_any(
+                    lambda node: self.fetch_head(node, min_height),
+                    self.read_timeout_seconds,
+                    hedge_delay_seconds=HEDGE_DELAY_SECONDS + barrier_seconds,
+                    response_count=HEAD_CONFIRMATION_COUNT,
+                )
+                self._has_passed_barrier |= uses_barrier
+                self._head_expires_at = monotonic() + MAX_STALENESS_SECONDS
+        return self.min_height
+
+    async def wait_for_height(self, height: int, timeout_seconds: float) -> int:
+        if self.verifier.latest_header.height < height:
+            await self.pool.call_any(
+                lambda node: self.fetch_head(node, height),
+                timeout_seconds,
+                hedge_delay_seconds=HEDGE_DELAY_SECONDS + self.block_interval_seconds,
+            )
+        return self.verifier.latest_header.height
+
+    async def confirm_height(self, node: Node, height: int) -> None:
+        """Check that `height`, which `node` reported without a proof, is finalized."""
+        # The streams of all shards report a height at about the same time.
+        async with self._confirmation_locks[node]:
+            if height > self.verifier.latest_header.height:
+                await self.fetch_head(node, height)
+
+    async def fetch_head(self, node: Node, min_height: int | None) -> None:
+        timeout_ms = HEAD_WAIT_BLOCKS * self.genesis.block_interval_ms
+        head = await node.fetch_json("head", min_height=min_height, timeout_ms=timeout_ms)
+        if head["chain_id"] != (expected := self.genesis.chain_id.hex()):
+            raise ProofError(f"chain_id is {head['chain_id']}, expected {expected}")
+        check_min_height(self.verifier.verify_header(head), min_height or 1)
+
+    async def fetch_account(self, account_id: str, height: int | None = None) -> Account | None:
+        min_height = self.min_height
+        query = {"min_height": min_height} if height is None else {"height": height}
+
+        async def fetch_from_node(node: Node) -> Account | None:
+            try:
+                response = await node.fetch_json(f"accounts/{account_id}", proof=True, **query)
+                account = self.verifier.verify_account(account_id, response["proof"])
+                proved_height = account.height
+            except NodeError as error:
+                if error.code != "account_not_found":
+                    raise
+                account, proof = None, error.problem["proof"]
+                proved_height = self.verifier.verify_unopened_account(account_id, proof)
+            if height not in (None, proved_height):
+                raise ProofError(f"height is {proved_height}, expected {height}")
+            check_min_height(proved_height, height or min_height)
+            return account
+
+        return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
+
+    async def fetch_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:
+        """Look up at most 4,096 `keys`. `unknown` has no proof, so further nodes are asked."""
+        min_height, statuses = self.min_height, [PaymentStatus("unknown")] * len(keys)
+        payments = [{"from": sender, "payment_id": str(payment_id)} for sender, payment_id in keys]
+
+        async def fetch_from_node(node: Node) -> Node:
+            request, query = {"payments": payments}, {"min_height": min_height, "proof": True}
+            response = await node.fetch_json("payments/status", request, MAX_BULK_BYTES, **query)
+            for index, status in enumerate(self.verifier.verify_payments(keys, response)):
+                if status.state == "pending":
+                    check_min_height(status.height, min_height)
+                if status.state != "unknown":
+                    statuses[index] = status
+            if any(status.state == "unknown" for status in statuses):
+                raise NodeError.from_problem({"code": "not_retained", "detail": "unknown payment"})
+            return node
+
+        try:
+            node = await self.call_any(fetch_from_node, self.genesis.get_shard(keys[0][0]), 1)
+        except UnavailableError as error:
+            if error.code != "not_retained":
+                raise
+        else:
+            overdue_height = min_height - MAX_CREDIT_DELAY_BLOCKS
+            if any(item.state == "debited" and item.height < overdue_height for item in statuses):
+                self.pool.demote_node(node)  # It may be withholding the proof of a credit.
+        return statuses
+
+    async def fetch_receipt(self, transaction_id: str) -> tuple[Receipt, Json]:
+        """Return the proved final receipt of a transaction, and the response with that proof."""
+        _, sender, _ = parse_transaction_id(transaction_id)
+
+        async def fetch_from_node(node: Node) -> tuple[Receipt, Json]:
+            path = f"transactions/{transaction_id}"
+            response = await node.fetch_json(path, min_height=self.min_height, proof=True)
+            if "proof" not in response:
+                detail = "the node has no proof that the transaction executed"
+                raise NodeError.from_problem({"code": "transaction_not_found", "detail": detail})
+            receipt = self.verifier.verify_transaction(transaction_id, response["proof"])
+            if receipt.state == "debited":
+                raise NodeError("the credit is not final", is_temporary=True)
+            return self.verifier.verify_receipt(json.dumps(response)), response
+
+        return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
+
+    async def fetch_statement_page(
+        self, account_id: str, bounds: Json, cursor: str | None
+    ) -> tuple[list[Json], str | None]:
+        """Return entries in descending order, and the cursor of the next page."""
+        min_height = self.min_height
+
+        async def fetch_from_node(node: Node) -> tuple[list[Json], str | None]:
+            page = await node.fetch_json(
+                f"accounts/{account_id}/statement",
+                min_height=min_height,
+                cursor=cursor,
+                order="descending",
+                limit=MAX_STATEMENT_ENTRIES,
+                **bounds,
+            )
+            check_min_height(page["height"], min_height)
+            from_height = bounds["from_time_ms"] is None and bounds["from_height"]
+            if from_height and page["from_height"] > from_height:
+                heights = f"heights {from_height} through {page['from_height'] - 1}"
+                raise ProofError(f"the statement lacks {heights}")
+            next_cursor = page.get("next_cursor")
+            if cursor and next_cursor and parse_cursor(next_cursor) >= parse_cursor(cursor):
+                raise ProofError(f"next_cursor {next_cursor} does not advance from {cursor}")
+            return list(page["entries"]), next_cursor
+
+        return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
