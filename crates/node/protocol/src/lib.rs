@@ -18,8 +18,8 @@ mod sync;
 mod tests;
 
 pub use chunk::{
-    ChunkReport, Manifest, PartLayout, PayloadId, Route, WitnessPart, decode_witness,
-    encode_witness, initialize_coding_tables,
+    BatchOffer, ChunkReport, Manifest, PartLayout, PayloadId, PayloadKind, Route,
+    SignedReceiptsRoot, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};

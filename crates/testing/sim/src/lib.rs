@@ -34,7 +34,7 @@ pub use counters::Counters;
 pub use fault::{Fault, FaultKind, Outage};
 pub use genesis::{OPENING_BALANCE, derive_network_key};
 pub use hardware::Hardware;
-pub use load::{LoadGenerator, LoadReport};
+pub use load::{LoadGenerator, LoadReport, compute_same_block_share};
 pub use load_case::LoadCase;
 pub use mutation::mutate_message;
 pub use scenario::{MAX_REGION_COUNT, Scenario};

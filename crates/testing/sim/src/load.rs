@@ -7,7 +7,8 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Hash, Nonce, Operation, PeerId, Reference, ShardId, Transaction,
+    AccountId, Amount, BatchId, CurrencyId, Hash, Nonce, Operation, PeerId, Reference, ShardId,
+    Transaction,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -42,6 +43,7 @@ impl Scenario {
             &mut config.part_bytes,
             &mut config.max_direct_bytes,
             &mut config.max_upload_bytes,
+            &mut config.min_pipelined_bytes,
         ] {
             *size /= hardware.transaction_weight as usize;
         }
@@ -73,6 +75,8 @@ pub struct LoadGenerator {
     transfer_count: u64,
     next_nonces: BTreeMap<AccountId, u64>,
     pending: Vec<PendingTransfer>,
+    /// The batch and the scheduled time of each transfer that is only debited.
+    uncredited: Vec<(BatchId, Duration)>,
 }
 
 /// The measurements of one interval.
@@ -83,6 +87,8 @@ pub struct LoadReport {
     pub blocks: Vec<BlockRecord>,
     /// The sorted times from schedule to debit. An unfinished transfer counts with its age.
     pub debit_latencies: Vec<Duration>,
+    /// The same from schedule to credit.
+    pub credit_latencies: Vec<Duration>,
     /// The messages of one second, by kind and by whether they cross regions.
     pub traffic: BTreeMap<(&'static str, bool), Traffic>,
 }
@@ -102,6 +108,7 @@ impl LoadGenerator {
             transfer_count: 0,
             next_nonces: BTreeMap::new(),
             pending: Vec::new(),
+            uncredited: Vec::new(),
         })
     }
 
@@ -114,7 +121,7 @@ impl LoadGenerator {
         let total_count = hot_count + (self.transfers_per_second / weight - hot_count) / ratio;
         let first_index = self.simulation.blocks().len();
         self.simulation.take_traffic();
-        let mut debit_latencies = Vec::new();
+        let (mut debit_latencies, mut credit_latencies) = (Vec::new(), Vec::new());
         for _ in 0..second_count * STEPS_PER_SECOND {
             self.due_count += total_count / f64::from(STEPS_PER_SECOND);
             while self.due_count >= 1.0 {
@@ -123,10 +130,15 @@ impl LoadGenerator {
             }
             self.simulation.run_for(Duration::from_secs(1) / STEPS_PER_SECOND)?;
             self.poll_transfers(&mut debit_latencies);
+            self.poll_credits(&mut credit_latencies);
         }
         let finalized_count = debit_latencies.len() as f64;
         let now = self.simulation.now();
         debit_latencies.extend(self.pending.iter().map(|transfer| now - transfer.scheduled_at));
+        credit_latencies.extend(&debit_latencies[finalized_count as usize..]);
+        credit_latencies
+            .extend(self.uncredited.iter().map(|&(_, scheduled_at)| now - scheduled_at));
+        credit_latencies.sort();
         debit_latencies.sort();
         let factor = ratio / f64::from(second_count);
         let mut traffic = self.simulation.take_traffic();
@@ -139,6 +151,7 @@ impl LoadGenerator {
             transfers_per_second: finalized_count * weight * factor,
             blocks: self.simulation.blocks()[first_index..].to_vec(),
             debit_latencies,
+            credit_latencies,
             traffic,
         })
     }
@@ -182,11 +195,29 @@ impl LoadGenerator {
         self.simulation.submit_transaction(node, transaction.clone())
     }
 
+    fn poll_credits(&mut self, credit_latencies: &mut Vec<Duration>) {
+        self.uncredited.retain(|&(batch, scheduled_at)| {
+            let record =
+                self.simulation.blocks()[batch.height.0 as usize - 1..].iter().find(|record| {
+                    batch.source == batch.destination
+                        || record.chunks.iter().any(|chunk| chunk.header.covers_batch(batch))
+                });
+            credit_latencies.extend(record.map(|record| record.finalized_at - scheduled_at));
+            record.is_none()
+        });
+    }
+
     fn poll_transfers(&mut self, debit_latencies: &mut Vec<Duration>) {
         for transfer in std::mem::take(&mut self.pending) {
             if let Some((height, _)) = self.simulation.find_outcome(&transfer.hash) {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
                 debit_latencies.push(record.finalized_at - transfer.scheduled_at);
+                let transaction = &transfer.transaction;
+                let to = transaction.operation.get_credit().expect("it is a transfer").account;
+                let [source, destination] =
+                    [transaction.from, to].map(|id| record.head.spec().get_shard(id));
+                self.uncredited
+                    .push((BatchId { height, source, destination }, transfer.scheduled_at));
                 continue;
             }
             let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();
@@ -203,6 +234,16 @@ fn get_percentile<T: Copy + Default>(sorted_values: &[T], percent: usize) -> T {
     sorted_values.get(index).copied().unwrap_or_default()
 }
 
+/// Returns the share of the credits sent in `blocks` that landed in the block of their debit.
+pub fn compute_same_block_share(blocks: &[BlockRecord]) -> f64 {
+    let chunks = || blocks.iter().flat_map(|record| &record.chunks);
+    let applied =
+        chunks().flat_map(|chunk| chunk.split_incoming().1).map(|batch| batch.credits.len() as f64);
+    let sent =
+        chunks().flat_map(|chunk| &chunk.header.credit_counts).map(|&count| f64::from(count));
+    applied.sum::<f64>() / sent.sum::<f64>()
+}
+
 impl LoadReport {
     /// Returns the share of chunks that the blocks include.
     pub fn compute_included_share(&self) -> f64 {
@@ -214,6 +255,11 @@ impl LoadReport {
     /// Returns a percentile of [`Self::debit_latencies`].
     pub fn get_debit_latency(&self, percent: usize) -> Duration {
         get_percentile(&self.debit_latencies, percent)
+    }
+
+    /// Returns a percentile of [`Self::credit_latencies`].
+    pub fn get_credit_latency(&self, percent: usize) -> Duration {
+        get_percentile(&self.credit_latencies, percent)
     }
 
     /// Returns a percentile of the times of each block's last certificate.
@@ -238,13 +284,16 @@ impl Display for LoadReport {
         let traffic = || self.traffic.values();
         write!(
             formatter,
-            "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, last certificate \
+            "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, credit p99 {:.2?}, \
+             {:.1}% in the same block, last certificate \
              p50 {} max {} ms, {:.0} crossing B/transfer, {} MB/s in {} messages",
             self.transfers_per_second,
             self.blocks.len(),
             100.0 * self.compute_included_share(),
             self.get_debit_latency(50),
             self.get_debit_latency(99),
+            self.get_credit_latency(99),
+            100.0 * compute_same_block_share(&self.blocks).abs(),
             self.compute_last_certificate_ms(50),
             self.compute_last_certificate_ms(100),
             self.compute_crossing_bytes(),

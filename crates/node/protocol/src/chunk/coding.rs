@@ -16,8 +16,6 @@ use bytes::Bytes;
 use super::erasure::{Interpolator, compute_recovery_parts};
 
 pub(super) const MAX_DATA_PART_COUNT: usize = 128;
-/// The number of separately signed payloads that make up a witness.
-const PAYLOAD_COUNT: u8 = 1;
 
 /// How many parts a witness has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +49,37 @@ impl PartLayout {
     }
 }
 
+/// Which of a chunk's two witnesses a payload holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PayloadKind {
+    /// The chunk's only payload: the transfer witness, followed by the credit witness if it has one.
+    Complete {
+        /// Size of the credit witness.
+        credit_bytes: u32,
+    },
+    /// The transfer witness.
+    Transfers,
+    /// The credit witness.
+    Credits,
+}
+
+impl Default for PayloadKind {
+    fn default() -> Self {
+        Self::Complete { credit_bytes: 0 }
+    }
+}
+
+impl PayloadKind {
+    /// Returns the transfer witness and the credit witness in `payload`. Either may be empty.
+    pub fn split_payload(self, payload: &[u8]) -> (&[u8], &[u8]) {
+        payload.split_at(match self {
+            Self::Complete { credit_bytes } => payload.len().saturating_sub(credit_bytes as usize),
+            Self::Transfers => payload.len(),
+            Self::Credits => 0,
+        })
+    }
+}
+
 /// Names one payload of a height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -65,7 +94,7 @@ pub struct PayloadId {
 pub struct Manifest {
     pub height: Height,
     pub shard: ShardId,
-    pub payload_index: u8,
+    pub kind: PayloadKind,
     /// Size of the committee that receives the witness.
     pub seat_count: u16,
     /// The members of that committee that get no parts. It may have no bytes if there are none.
@@ -76,7 +105,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Returns the manifest of a first payload that a whole committee gets without repairs.
+    /// Returns the manifest of a witness without credits that a whole committee gets without repairs.
     pub fn new(height: Height, shard: ShardId, seat_count: u16, layout: PartLayout) -> Self {
         Self {
             height,
@@ -84,14 +113,14 @@ impl Manifest {
             seat_count,
             skipped_members: Bitmap::default(),
             layout,
-            payload_index: 0,
+            kind: PayloadKind::default(),
             repair_delay_ms: u16::MAX,
         }
     }
 
     /// Returns the shard and the payload index.
     pub fn get_payload_id(&self) -> PayloadId {
-        PayloadId { shard: self.shard, index: self.payload_index }
+        PayloadId { shard: self.shard, index: (self.kind == PayloadKind::Credits).into() }
     }
 
     /// Returns the members that get the witness, or `None` if `duties` have no such committee.
@@ -138,7 +167,6 @@ impl WitnessPart {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
-            && self.manifest.payload_index < PAYLOAD_COUNT
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
             && spec.get_validator(producer).network_key.verify(&digest, &self.signature)
     }

@@ -1,45 +1,10 @@
-//! Validating and endorsing the chunks of this node's committees.
+//! Storing and endorsing the valid chunks of this node's committees.
 
-use std::collections::BTreeMap;
-
-use basalt_runtime::validate_witness;
 use basalt_store::Store;
 use basalt_types::{Chunk, ChunkPointer, ShardId, SignatureShare, SigningPayload};
-use bytes::Bytes;
 
-use crate::driver::context::Context;
-use crate::driver::job::{HeightJob, HeightJobResult, JobResult};
-use crate::{HeightMessage, HeightStep, Lane, Manifest, decode_witness};
-
-/// Starts the job that decodes `parts` and validates them as a witness.
-pub(crate) fn start_validation(
-    context: &mut Context,
-    manifest: Manifest,
-    parts: BTreeMap<u16, Bytes>,
-) {
-    let job = HeightJob {
-        lane: Lane::Validation,
-        name: "validate_witness",
-        input_bytes: manifest.layout.witness_bytes as usize,
-        deadline: context.get_witness_expiry(),
-    };
-    let (chunk_context, identity) =
-        (context.chain.head.get_chunk_context(), context.chain.identity().clone());
-    let work = move || {
-        let witness = decode_witness(manifest.layout, &parts).ok_or("the parts do not decode")?;
-        let chunk =
-            validate_witness(&chunk_context, &witness).map_err(|error| error.to_string())?;
-        if chunk.header.shard != manifest.shard {
-            return Err(format!("shard is {}, expected {}", chunk.header.shard, manifest.shard));
-        }
-        let pointer = chunk.header.compute_pointer();
-        let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
-        Ok(ValidatedChunk { chunk, pointer, share })
-    };
-    context
-        .outbox
-        .spawn_height_job(job, move || HeightJobResult::WitnessValidated(manifest.shard, work()));
-}
+use crate::driver::{context::Context, height_context::Identity, job::JobResult};
+use crate::{HeightMessage, HeightStep, Lane};
 
 /// Endorsements whose chunks are on disk.
 pub(crate) type DurableEndorsements = Vec<(ShardId, ChunkPointer, SignatureShare)>;
@@ -50,6 +15,15 @@ pub(crate) struct ValidatedChunk {
     share: SignatureShare,
 }
 
+impl ValidatedChunk {
+    /// Signs the endorsement of `chunk`, which must be valid.
+    pub(super) fn endorse(identity: &Identity, chunk: Chunk) -> Self {
+        let pointer = chunk.header.compute_pointer();
+        let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
+        Self { chunk, pointer, share }
+    }
+}
+
 /// Syncs validated chunks to disk, several per fsync, and then sends their endorsements.
 #[derive(Default)]
 pub(crate) struct EndorsementWriter {
@@ -58,23 +32,8 @@ pub(crate) struct EndorsementWriter {
 }
 
 impl EndorsementWriter {
-    /// Queues a valid chunk of `shard` for the next write, or bans the producer of an invalid one.
-    pub fn finish_validation(
-        &mut self,
-        context: &mut Context,
-        shard: ShardId,
-        result: Result<ValidatedChunk, String>,
-    ) {
-        match result {
-            Ok(validated) => {
-                context.report_step(HeightStep::WitnessValidated);
-                self.pending.push(validated);
-            }
-            Err(reason) => {
-                let producer = context.chain.head.duties().get_chunk_producer(shard);
-                context.ban_peer(producer, format!("invalid witness: {reason}"));
-            }
-        }
+    pub fn queue_chunk(&mut self, validated: ValidatedChunk) {
+        self.pending.push(validated);
     }
 
     pub fn poll(&mut self, context: &mut Context) {

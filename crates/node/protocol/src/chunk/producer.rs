@@ -2,31 +2,21 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::{BuildError, BuiltChunk, build_chunk};
-use basalt_types::{ShardId, ValidatorId};
+use basalt_runtime::BuildError;
+use basalt_types::{ReceiptBatch, ShardId, ValidatorId};
 
-use super::dissemination::{Dissemination, RelayAllowance, choose_layout};
-use super::recipients::Recipients;
+use super::batch_exchange::BatchExchange;
+use super::dissemination::Dissemination;
+use super::preparation::{PreparedChunk, start_transfer_build};
 use super::report::EndorsementMonitor;
 use crate::driver::context::Context;
-use crate::driver::job::{HeightJob, HeightJobResult};
 use crate::driver::timers::Timers;
 use crate::replica::Replica;
-use crate::{
-    Event, HeightMessage, HeightStep, Manifest, Message, MulticastContent, OmissionCause,
-    PartLayout, WitnessPart, encode_witness,
-};
+use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent, OmissionCause};
 
 const REBUILD_DELAY_MS: u32 = 40;
 /// Time from the start of the height at which results are sent even without a certificate.
 const RESULT_DELAY_MS: u32 = 450;
-
-/// A chunk with the parts of its witness, and their recipients.
-pub(crate) struct PreparedChunk {
-    built: BuiltChunk,
-    parts: Vec<Arc<WitnessPart>>,
-    recipients: Recipients,
-}
 
 /// This validator's turn as the chunk producer of one shard.
 pub(crate) struct Producer {
@@ -37,8 +27,9 @@ pub(crate) struct Producer {
     pub omission_cause: Option<OmissionCause>,
     /// The error of the latest attempt to build, if that failed.
     pub build_error: Option<BuildError>,
-    /// A chunk that waits for its send time.
-    prepared: Option<PreparedChunk>,
+    /// A chunk that waits for its send time, or for the batches of this height.
+    prepared: Option<Box<PreparedChunk>>,
+    pub exchange: BatchExchange,
     /// The outgoing receipts. They wait so that they do not compete with witness parts.
     results: Vec<(Vec<ValidatorId>, Message)>,
     /// The body and the applied receipts, for the replicas. They wait too.
@@ -55,7 +46,7 @@ impl Producer {
             omission_cause: Some(OmissionCause::ProducerRecovering),
             build_error: None,
             prepared: None,
-
+            exchange: BatchExchange::new(shard),
             results: Vec::new(),
             body: None,
             monitor: None,
@@ -91,11 +82,13 @@ impl Producer {
         dissemination: &mut Dissemination,
     ) {
         let send_time = context.chain.height_start.saturating_sub(replica.planner.plan().lead_time);
-        if let Some(prepared) =
-            self.prepared.take_if(|_| context.timers.poll_deadline(send_time).is_ready())
-        {
-            self.send_chunk(context, replica, dissemination, prepared);
+        if let Some(prepared) = &mut self.prepared {
+            self.exchange.send_offers(context, std::mem::take(&mut prepared.offers));
+            if context.timers.poll_deadline(send_time).is_ready() {
+                self.send_prepared(context, replica, dissemination);
+            }
         }
+        self.exchange.poll_repeats(context);
         if !self.results.is_empty()
             && context.timers.poll_delay(context.chain.height_start, RESULT_DELAY_MS).is_ready()
         {
@@ -129,64 +122,15 @@ impl Producer {
         self.omission_cause = Some(OmissionCause::ProducerBehind);
         if replica.follower.is_current(&context.chain) {
             self.next_attempt = None;
-            self.start_build(context, replica);
+            start_transfer_build(context, replica, self.shard);
         }
     }
 
-    fn start_build(&self, context: &mut Context, replica: &mut Replica) {
-        let (shard, height) = (self.shard, context.chain.height());
-        let recipients = replica.planner.update_plan(context);
-        let (plan, recipient_count) = (replica.planner.plan(), recipients.members.len());
-        let allowance = RelayAllowance::new(&context.chain, shard, recipient_count);
-        let byte_budget = plan.byte_budget.min(allowance.get_max_witness_bytes());
-        let batches = replica.receipts.list_inbox_batches();
-        let candidates = replica.ingress.mempool.select_candidates(byte_budget);
-        let (view, chunk_context) =
-            (replica.follower.view.clone(), context.chain.head.get_chunk_context());
-        let (identity, config) = (context.chain.identity().clone(), context.chain.config.clone());
-        let work = move || {
-            let guard = view.read();
-            // The state moves on if the height is finalized while the job waits for the lock.
-            let parent_summary = chunk_context.ledger.shards()[shard.as_index()];
-            let Some(view) = guard.as_ref().filter(|view| view.state.summary() == parent_summary)
-            else {
-                return HeightJobResult::Expired;
-            };
-            let result = build_chunk(
-                &chunk_context,
-                &view.state,
-                &batches,
-                &candidates,
-                byte_budget,
-                config.signature_hints,
-            );
-            drop(guard);
-            let encode_parts = |mut built: BuiltChunk| {
-                let witness = std::mem::take(&mut built.witness);
-                let repair_delay_ms = plan.compute_repair_delay(witness.len()).as_millis();
-                let manifest = Manifest {
-                    height,
-                    shard,
-                    payload_index: 0,
-                    seat_count: recipients.committee.size.seat_count,
-                    skipped_members: recipients.build_skipped_bitmap(),
-                    layout: allowance.fit_layout(choose_layout(
-                        &config,
-                        witness.len(),
-                        recipient_count,
-                    )),
-                    repair_delay_ms: repair_delay_ms.try_into().unwrap_or(u16::MAX),
-                };
-                let parts =
-                    encode_witness(&chunk_context.spec, &identity.network_key, manifest, witness);
-                PreparedChunk { built, parts, recipients }
-            };
-            HeightJobResult::ChunkBuilt(shard, result.map(encode_parts))
-        };
-        context.outbox.spawn_height_job(HeightJob::new_urgent("build_chunk"), work);
-    }
-
-    pub fn finish_build(&mut self, timers: &Timers, result: Result<PreparedChunk, BuildError>) {
+    pub fn finish_build(
+        &mut self,
+        timers: &Timers,
+        result: Result<Box<PreparedChunk>, BuildError>,
+    ) {
         match result {
             Ok(prepared) => (self.prepared, self.build_error) = (Some(prepared), None),
             Err(error) => {
@@ -202,19 +146,47 @@ impl Producer {
         }
     }
 
-    fn send_chunk(
+    /// Sends the payload that is ready. Then announces the chunk, or first adds its credits.
+    fn send_prepared(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         dissemination: &mut Dissemination,
-        PreparedChunk { built, parts, recipients }: PreparedChunk,
     ) {
-        let Manifest {
-            height, shard, seat_count, layout: PartLayout { witness_bytes, .. }, ..
-        } = parts[0].manifest;
+        let Some(mut prepared) = self.prepared.take() else { return };
+        #[cfg(feature = "byzantine")]
+        if context.chain.config.withhold_chunks {
+            return;
+        }
+        if !prepared.parts.is_empty() {
+            let parts = std::mem::take(&mut prepared.parts);
+            dissemination.send_payload(context, parts, &prepared.setup.recipients);
+        }
+        if !prepared.awaits_credits {
+            return self.announce_chunk(context, replica, *prepared);
+        }
+        match self.exchange.poll_batches(
+            context,
+            &replica.source_history,
+            &prepared.setup.recipients,
+        ) {
+            Some(batches) => prepared.start_credit_build(context, batches),
+            None => self.prepared = Some(prepared),
+        }
+    }
+
+    fn announce_chunk(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        prepared: PreparedChunk,
+    ) {
+        let (built, recipients) = (prepared.built, prepared.setup.recipients);
+        let (height, shard, seat_count) =
+            (context.chain.height(), self.shard, recipients.committee.size.seat_count);
+        let witness_bytes = prepared.witness_bytes as u32;
         self.omission_cause = None;
         self.monitor = Some(EndorsementMonitor::new(context, &recipients, witness_bytes));
-        dissemination.send_payload(context, parts, &recipients);
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.chain.head.duties().get_aggregators(shard);
         let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
@@ -228,18 +200,27 @@ impl Producer {
         });
         replica.ingress.mempool.remove(&built.invalid);
 
+        // Without same-block credits, the second producer needs a batch at once if the first one's
+        // chunk is omitted.
+        let producer_count = if context.chain.config.same_block_credits { 1 } else { 2 };
         for delivery in built.deliveries {
-            // The second producer needs the batch at once if the first one's chunk is omitted.
             let predict = |offset| {
                 context
                     .chain
                     .head
                     .predict_chunk_producer(delivery.id.destination, height.saturating_add(offset))
             };
-            self.results.push(([1, 2].map(predict).to_vec(), Message::Receipts(vec![delivery])));
+            self.results.push((
+                (1..=producer_count).map(predict).collect(),
+                Message::Receipts(vec![delivery]),
+            ));
         }
-        let (receipts, chunk) =
-            (replica.receipts.list_deliveries(&built.chunk.body.incoming), Arc::new(built.chunk));
+        let find_delivery = |&ReceiptBatch { id, .. }| {
+            let batch = self.exchange.find_batch(id).or(replica.receipts.find_verified(id))?;
+            Some(batch.delivery().clone())
+        };
+        let receipts = built.chunk.body.incoming.iter().filter_map(find_delivery).collect();
+        let chunk = Arc::new(built.chunk);
         self.results
             .push((vec![context.chain.identity().id], Message::Chunks(vec![chunk.clone()])));
         self.body = Some(MulticastContent::Chunk { chunk, receipts });

@@ -23,6 +23,15 @@ pub struct ProtocolConfig {
     /// How long before the start of its height a chunk may be sent while certificates are slow, for
     /// 1 s blocks. The endorsement deadline does not move.
     pub max_lead_ms: u16,
+    /// Exchanges batches with the other producers of a height, so that credits land in the block of
+    /// their debit. See `journal/same-block-credits.md`.
+    pub same_block_credits: bool,
+    /// A transfer witness of this size is sent before the exchange. A smaller one waits for its
+    /// credit witness, which halves the number of parts.
+    pub min_pipelined_bytes: usize,
+    /// Offers batches and sends no chunk, to measure what such a validator costs a network.
+    #[cfg(feature = "byzantine")]
+    pub withhold_chunks: bool,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -60,6 +69,10 @@ impl Default for ProtocolConfig {
             archive: false,
             max_chunk_bytes: 4 << 20,
             max_lead_ms: 400,
+            same_block_credits: true,
+            min_pipelined_bytes: 64 << 10,
+            #[cfg(feature = "byzantine")]
+            withhold_chunks: false,
             part_bytes: 58_000,
             spare_part_percent: 0,
             standby_part_percent: 40,

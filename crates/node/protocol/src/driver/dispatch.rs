@@ -5,7 +5,6 @@ use std::sync::Arc;
 use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
 
-use crate::chunk::start_validation;
 use crate::{
     Action, HeightMessage, Input, Message, Node, VotingState, driver::context::Context,
     replica::Replica,
@@ -179,7 +178,7 @@ impl Node {
                 if let Some(parts) =
                     current.dissemination.handle_part(context, from, &part, &standby_indexes)
                 {
-                    start_validation(context, part.manifest.clone(), parts);
+                    current.witnesses.handle_payload(context, part.manifest.clone(), parts);
                 }
             }
             HeightMessage::RelayPart { part, routes } => {
@@ -187,6 +186,16 @@ impl Node {
             }
             HeightMessage::PartRequest { payload_id, indexes } => {
                 current.dissemination.handle_request(context, from, payload_id, &indexes)
+            }
+            HeightMessage::BatchOffer { offer, .. } => {
+                if let Some(producer) = current.producers.get_mut(&offer.destination) {
+                    producer.exchange.handle_offer(context, from, offer);
+                }
+            }
+            HeightMessage::BrokenOffers { shard, roots } => {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.handle_broken_offers(&context.chain, from, &roots);
+                }
             }
             HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
                 if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {

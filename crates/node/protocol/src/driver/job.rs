@@ -8,7 +8,7 @@ use basalt_store::{Store, StoreError};
 use basalt_types::{Hash, Height, PeerId, ShardId, ValidatorId, Vote};
 
 use crate::Message;
-use crate::chunk::{DurableEndorsements, PreparedChunk, ValidatedChunk};
+use crate::chunk::{DurableEndorsements, PreparedChunk, Validation};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
 use crate::recovery::HeadComparison;
 use crate::replica::job::ReplicaJobResult;
@@ -114,11 +114,12 @@ pub(crate) enum JobResult {
 }
 
 /// The result of a [`HeightJob`].
+#[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
 pub(crate) enum HeightJobResult {
     /// The job was useless by the time that it ran.
     Expired,
-    ChunkBuilt(ShardId, Result<PreparedChunk, BuildError>),
-    WitnessValidated(ShardId, Result<ValidatedChunk, String>),
+    ChunkBuilt(ShardId, Result<Box<PreparedChunk>, BuildError>),
+    WitnessValidated(ShardId, Result<Validation, String>),
     EndorsementsAggregated(ShardId, Aggregation),
     AcknowledgementsAggregated(Aggregation),
     CertificatesVerified {

@@ -50,7 +50,10 @@ impl Node {
                 producer.finish_build(&context.timers, result);
             }
             HeightJobResult::WitnessValidated(shard, result) => {
-                self.endorsement_writer.finish_validation(context, shard, result)
+                if let Some(validated) = current.witnesses.finish_validation(context, shard, result)
+                {
+                    self.endorsement_writer.queue_chunk(validated);
+                }
             }
             HeightJobResult::EndorsementsAggregated(shard, output) => {
                 let aggregator = current.aggregators.get_mut(&shard).expect(HAS_DUTY);

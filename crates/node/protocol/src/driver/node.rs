@@ -6,7 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
 use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
 
-use crate::chunk::{Aggregator, Dissemination, EndorsementWriter, Producer};
+use crate::chunk::{Aggregator, Dissemination, EndorsementWriter, Producer, WitnessValidator};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::consensus::{
     AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
@@ -30,6 +30,7 @@ const MAX_PROPOSER_WRITE_MS: u32 = 300;
 pub(crate) struct CurrentHeight {
     pub producers: BTreeMap<ShardId, Producer>,
     pub dissemination: Dissemination,
+    pub witnesses: WitnessValidator,
     pub aggregators: BTreeMap<ShardId, Aggregator>,
     pub assembler: Assembler,
     pub acknowledgements: AcknowledgementPool,
@@ -59,6 +60,7 @@ impl CurrentHeight {
         Self {
             producers,
             dissemination: Dissemination::default(),
+            witnesses: WitnessValidator::default(),
             aggregators,
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementPool::new(context),
@@ -240,6 +242,10 @@ impl Node {
             .for_each(|replica| replica.observe_block(context, &finalized.block));
         self.recovery.observe_block(context, &finalized);
         self.block_sync.observe_head(&context.chain);
+        self.current
+            .producers
+            .values()
+            .for_each(|producer| producer.exchange.report_broken_offers(context));
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.outbox.push_local_messages(self.early_messages.drain());
         context.outbox.report_event(Event::BlockFinalized { block: finalized, head });

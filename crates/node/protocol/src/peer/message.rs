@@ -10,8 +10,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route, SafetyMessage,
-    VotingState, WitnessPart,
+    BatchOffer, ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route,
+    SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -66,6 +66,10 @@ pub enum HeightMessage {
     RelayPart { part: Arc<WitnessPart>, routes: Vec<Route> },
     /// Committee member to standby or chunk producer.
     PartRequest { payload_id: PayloadId, indexes: Bitmap },
+    /// Chunk producer to the producer of another shard.
+    BatchOffer { offer: Arc<BatchOffer>, is_repeat: bool },
+    /// The parent block's producer of `shard` to its replicas: offers that this block contradicts.
+    BrokenOffers { shard: ShardId, roots: Vec<SignedReceiptsRoot> },
     /// Chunk producer to aggregators.
     ChunkAnnouncement { header: Box<ChunkHeader>, seat_count: u16, witness_bytes: u32 },
     /// Committee member to aggregators.
@@ -222,7 +226,9 @@ impl Message {
         match self {
             Self::AtHeight(
                 _,
-                HeightMessage::WitnessPart { .. } | HeightMessage::RelayPart { .. },
+                HeightMessage::WitnessPart { .. }
+                | HeightMessage::RelayPart { .. }
+                | HeightMessage::BatchOffer { is_repeat: true, .. },
             ) => Priority::Witness,
             Self::AtHeight(..)
             | Self::ChunkReport { .. }

@@ -27,7 +27,7 @@ pub(super) struct FalseCredit {
 pub(super) struct CreditChecker {
     inbox: Inbox,
     inbox_height: Height,
-    /// The batches that each recent block removed from the inbox.
+    /// The batches that each recent block removed from the inbox or kept out of it.
     removed_batches: BTreeMap<Height, Inbox>,
     /// Applied batches without a verified delivery, with the height that applied each.
     unconfirmed_batches: BTreeMap<BatchId, (Height, ReceiptBatch)>,
@@ -46,13 +46,20 @@ fn compare_batch(
 }
 
 impl CreditChecker {
-    pub fn observe_ledger(&mut self, ledger: &LedgerState, shard: ShardId) {
+    /// `same_block_roots` are the batches that the latest block applied without the inbox.
+    pub fn observe_ledger(
+        &mut self,
+        ledger: &LedgerState,
+        shard: ShardId,
+        same_block_roots: &Inbox,
+    ) {
         let (height, entries) = (ledger.height(), ledger.get_inbox(shard));
         let inbox = entries.iter().map(|entry| (entry.id, entry.receipts_root)).collect();
         let mut removed = std::mem::replace(&mut self.inbox, inbox);
         // After a jump to a checkpoint, the difference belongs to several chunks.
         if std::mem::replace(&mut self.inbox_height, height).next() == height {
             removed.retain(|id, _| !self.inbox.contains_key(id));
+            removed.extend(same_block_roots);
             self.removed_batches.insert(height, removed);
         }
         let min_height = height.saturating_sub(RETENTION_BLOCKS);
@@ -112,10 +119,10 @@ mod tests {
     fn finalize_credit(ledger: &mut TestLedger) -> (CreditChecker, Chunk, Arc<VerifiedBatch>) {
         let mut checker = CreditChecker::default();
         ledger.advance(&[ledger.sign_transfer(AccountId(4), AccountId(5), 6, 0)]);
-        checker.observe_ledger(ledger.ledger(), ShardId(1));
+        checker.observe_ledger(ledger.ledger(), ShardId(1), &Inbox::new());
         let sent = ledger.batches.values().next().unwrap().clone();
         let chunk = ledger.advance(&[]).remove(1).chunk;
-        checker.observe_ledger(ledger.ledger(), ShardId(1));
+        checker.observe_ledger(ledger.ledger(), ShardId(1), &Inbox::new());
         (checker, chunk, sent)
     }
 

@@ -50,8 +50,8 @@ pub(crate) struct Follower {
     /// Every chunk through this height is on disk.
     pub durable_height: Option<Height>,
     pub headers: HeaderChain,
-    /// Chunks whose bodies match their headers, with their hashes. They may not be finalized yet.
-    chunks: BTreeMap<Height, (Hash, Arc<Chunk>)>,
+    /// Chunks whose bodies match their headers. Those above the head are not finalized yet.
+    chunks: BTreeMap<Height, Arc<Chunk>>,
     retry: Retry,
     state: FollowerState,
 }
@@ -118,27 +118,29 @@ impl Follower {
 
     pub(super) fn observe_chunk(&mut self, chain: &HeightContext, header: Option<&ChunkHeader>) {
         self.headers.extend(chain, header);
-        let links = &self.headers.links;
-        self.chunks.retain(|height, (hash, _)| {
-            *height > chain.head.height()
-                || links.get(height).is_some_and(|link| link.summary.last_chunk.hash == *hash)
+        self.chunks.retain(|&height, chunk| {
+            height > chain.head.height() || self.headers.convert_to_finalized(chunk)
         });
     }
 
     /// Keeps a finalized chunk, or one that its producer offers for the next two heights.
-    pub fn handle_chunk(&mut self, context: &mut Context, from: ValidatorId, chunk: Arc<Chunk>) {
-        let pointer @ ChunkPointer { height, hash } = chunk.header.compute_pointer();
-        let is_finalized =
-            self.headers.links.get(&height).is_some_and(|link| link.summary.last_chunk == pointer);
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        mut chunk: Arc<Chunk>,
+    ) {
+        let height = chunk.header.height;
         if self.chunks.contains_key(&height)
-            || !(is_finalized || context.chain.is_upcoming_producer(from, self.shard, height))
+            || !(self.headers.convert_to_finalized(&mut chunk)
+                || context.chain.is_upcoming_producer(from, self.shard, height))
         {
             return;
         }
         if chunk.body.compute_hash() != chunk.header.body_hash {
             return context.ban_peer(from, "chunk body does not match body_hash");
         }
-        self.chunks.insert(height, (hash, chunk));
+        self.chunks.insert(height, chunk);
         if self.chunks.len() > MAX_REQUEST_ITEMS {
             self.chunks.pop_last();
         }
@@ -155,11 +157,7 @@ impl Follower {
             return;
         }
         let links = &self.headers.links;
-        let ready: Vec<_> = links
-            .keys()
-            .map_while(|height| self.chunks.remove(height))
-            .map(|(_, chunk)| chunk)
-            .collect();
+        let ready: Vec<_> = links.keys().map_while(|height| self.chunks.remove(height)).collect();
         let first_missing = links.keys().nth(ready.len()).copied();
         let view_height =
             first_missing.map_or(context.chain.head.height(), |height| height.saturating_sub(1));

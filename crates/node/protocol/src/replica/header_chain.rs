@@ -1,8 +1,8 @@
 //! The authenticated chunk headers between a replica's state and the head of the chain.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_types::{ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
+use basalt_types::{Chunk, ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
 
 use crate::driver::height_context::HeightContext;
 use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
@@ -65,6 +65,19 @@ impl HeaderChain {
             self.insert(header);
             self.retry = Retry::default();
         }
+    }
+
+    /// Returns whether a form of `chunk` is in the chain, and if so converts it to that form.
+    pub(super) fn convert_to_finalized(&self, chunk: &mut Arc<Chunk>) -> bool {
+        let Some(link) = self.links.get(&chunk.header.height) else { return false };
+        let finalized_hash = link.summary.last_chunk.hash;
+        if chunk.header.compute_hash() == finalized_hash {
+            return true;
+        }
+        // A faulty producer can derive a credited form with any body from the finalized header.
+        let fallback = Chunk::clone(chunk).into_form(finalized_hash);
+        let fallback = fallback.filter(|chunk| chunk.body.compute_hash() == chunk.header.body_hash);
+        fallback.map(|fallback| *chunk = Arc::new(fallback)).is_some()
     }
 
     /// Drops the chunks at or below `height`.

@@ -8,11 +8,13 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
+mod source_history;
 mod verification;
 
 use basalt_runtime::ShardState;
 use basalt_types::{Block, Chunk, ReceiptDelivery, ShardId, ValidatorId};
 
+pub(crate) use self::source_history::SourceHistory;
 use self::{
     credit_check::{CreditChecker, FalseCredit},
     credit_details::DetailsCollector,
@@ -23,7 +25,7 @@ use self::{
 };
 use crate::driver::height_context::HeightContext;
 use crate::driver::outbox::Outbox;
-use crate::{Event, ShardStatus, chunk::Planner, driver::context::Context};
+use crate::{Event, ShardStatus, SignedReceiptsRoot, chunk::Planner, driver::context::Context};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -33,6 +35,7 @@ pub(crate) struct Replica {
     pub details: DetailsCollector,
     pub ingress: Ingress,
     pub planner: Planner,
+    pub source_history: SourceHistory,
     credit_checker: CreditChecker,
 }
 
@@ -46,6 +49,7 @@ impl Replica {
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(context, shard),
+            source_history: SourceHistory::default(),
             credit_checker: CreditChecker::default(),
         };
         replica.observe_head(&context.chain);
@@ -59,13 +63,34 @@ impl Replica {
             block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
         );
         self.planner.observe_block(context, block);
+        if let Some(recent) = context.chain.recent_blocks.back() {
+            self.source_history.observe_block(recent);
+        }
         self.observe_head(&context.chain);
     }
 
     fn observe_head(&mut self, chain: &HeightContext) {
         self.receipts.observe_head(chain);
-        self.credit_checker.observe_ledger(chain.head.ledger(), self.shard);
+        self.credit_checker.observe_ledger(
+            chain.head.ledger(),
+            self.shard,
+            self.receipts.same_block_roots(),
+        );
         self.ingress.mempool.advance(chain.head.ledger(), self.planner.plan().byte_budget);
+    }
+
+    /// Takes note of `roots` if `from` produced this shard's chunk for the head's block.
+    pub fn handle_broken_offers(
+        &mut self,
+        chain: &HeightContext,
+        from: ValidatorId,
+        roots: &[SignedReceiptsRoot],
+    ) {
+        if let Some(recent) = chain.recent_blocks.back()
+            && recent.duties.get_chunk_producer(self.shard) == from
+        {
+            self.source_history.check_offers(&chain.head, recent, roots);
+        }
     }
 
     pub fn handle_delivery(

@@ -1,12 +1,10 @@
-//! The receipt batches of a shard's inbox.
+//! The receipt batches of a shard's inbox, and those that its chunks apply within their height.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{
-    BatchId, Hash, ReceiptBatch, ReceiptDelivery, ShardId, Transaction, ValidatorId,
-};
+use basalt_types::{BatchId, Hash, ReceiptDelivery, ShardId, Transaction, ValidatorId};
 
 use crate::driver::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
@@ -22,9 +20,11 @@ pub(crate) struct ReceiptPool {
     shard: ShardId,
     /// The inbox at the head, with the `receipts_root` of each batch's chunk.
     inbox: BTreeMap<BatchId, Hash>,
+    /// The same for the same-block credits of the head's chunk.
+    same_block_roots: BTreeMap<BatchId, Hash>,
     verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
-    /// Batches of chunks that are not finalized yet.
-    unverified: BTreeMap<BatchId, ReceiptDelivery>,
+    /// Batches of chunks that are not finalized yet, by id and sender.
+    unverified: BTreeMap<(BatchId, ValidatorId), ReceiptDelivery>,
     /// `None` unless this node produces one of the next two chunks and may lack a batch.
     retry: Option<Retry>,
 }
@@ -44,11 +44,26 @@ pub(super) fn request_batches(
     }
 }
 
+fn list_same_block_roots(
+    chain: &HeightContext,
+    destination: ShardId,
+) -> Option<BTreeMap<BatchId, Hash>> {
+    let (height, body) = (chain.head.height(), &chain.recent_blocks.back()?.finalized.block.body);
+    let find_root = |source| {
+        Some((
+            BatchId { height, source, destination },
+            body.find_chunk(source)?.header.receipts_root,
+        ))
+    };
+    body.find_chunk(destination)?.header.iter_credited_sources().map(find_root).collect()
+}
+
 impl ReceiptPool {
     pub(super) fn new(shard: ShardId) -> Self {
         Self {
             shard,
             inbox: BTreeMap::new(),
+            same_block_roots: BTreeMap::new(),
             verified: BTreeMap::new(),
             unverified: BTreeMap::new(),
             retry: None,
@@ -60,14 +75,11 @@ impl ReceiptPool {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
     }
 
-    pub fn list_deliveries(&self, batches: &[ReceiptBatch]) -> Vec<ReceiptDelivery> {
-        batches
-            .iter()
-            .filter_map(|batch| Some(self.verified.get(&batch.id)?.delivery().clone()))
-            .collect()
+    pub(super) fn same_block_roots(&self) -> &BTreeMap<BatchId, Hash> {
+        &self.same_block_roots
     }
 
-    pub(super) fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
+    pub fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
         self.verified.get(&id).map(Arc::as_ref)
     }
 
@@ -83,10 +95,13 @@ impl ReceiptPool {
         delivery: ReceiptDelivery,
     ) {
         let id = delivery.id;
-        if !chain.is_upcoming_producer(from, id.source, id.height) {
+        let is_producer = |shard| chain.is_upcoming_producer(from, shard, id.height);
+        if id.source.0 >= chain.spec.shard_count()
+            || !(is_producer(id.source) || is_producer(self.shard))
+        {
             self.verify_delivery(chain, delivery);
         } else if count_encoded_bytes(&delivery) <= MAX_UNVERIFIED_BYTES {
-            self.unverified.insert(id, delivery);
+            self.unverified.insert((id, from), delivery);
         }
     }
 
@@ -99,12 +114,13 @@ impl ReceiptPool {
             .iter()
             .map(|entry| (entry.id, entry.receipts_root))
             .collect();
+        self.same_block_roots = list_same_block_roots(chain, self.shard).unwrap_or_default();
         self.verified.retain(|id, _| {
             self.inbox.contains_key(id)
                 || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
         });
         let finalized: Vec<_> =
-            self.unverified.extract_if(.., |id, _| id.height <= head_height).collect();
+            self.unverified.extract_if(.., |(id, _), _| id.height <= head_height).collect();
         finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(chain, delivery));
         let is_producer = |offset| {
             Some(chain.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)))
@@ -133,7 +149,7 @@ impl ReceiptPool {
     fn verify_delivery(&mut self, chain: &HeightContext, delivery: ReceiptDelivery) {
         let id = delivery.id;
         if !self.verified.contains_key(&id)
-            && let Some(receipts_root) = self.inbox.get(&id)
+            && let Some(receipts_root) = self.inbox.get(&id).or(self.same_block_roots.get(&id))
             && let Ok(batch) = VerifiedBatch::new(&chain.spec, delivery, receipts_root)
         {
             self.verified.insert(id, Arc::new(batch));

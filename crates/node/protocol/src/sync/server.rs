@@ -221,7 +221,7 @@ fn read_chunk(
     pointer: ChunkPointer,
 ) -> Result<Option<Chunk>, StoreError> {
     let chunks = read_chunks_at(store, shard, pointer.height)?;
-    Ok(chunks.into_iter().find(|chunk| chunk.header.compute_hash() == pointer.hash))
+    Ok(chunks.into_iter().find_map(|chunk| chunk.into_form(pointer.hash)))
 }
 
 fn read_outgoing_receipts(

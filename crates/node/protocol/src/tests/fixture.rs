@@ -137,7 +137,7 @@ impl TestNode {
         }
     }
 
-    fn run_step(&mut self, step: Step) {
+    pub fn run_step(&mut self, step: Step) {
         match step {
             Step::Receive(from, message) => {
                 self.receive_message(from, Message::AtHeight(HEIGHT, message))

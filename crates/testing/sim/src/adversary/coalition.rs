@@ -40,7 +40,7 @@ impl Adversary {
                 }
                 false
             }
-            HeightMessage::WitnessPart { part, .. } => {
+            HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. } => {
                 sender == duties.get_chunk_producer(part.manifest.shard)
                     && self.perform_behavior(Behavior::WithholdChunks)
             }

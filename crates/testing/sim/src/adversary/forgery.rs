@@ -11,7 +11,7 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Operation, Reference, SecretKey, ShardSummary,
+    AccountId, Amount, ChainSpec, Chunk, CurrencyId, Operation, Reference, SecretKey, ShardSummary,
     SignedTransaction, Transaction,
 };
 
@@ -104,6 +104,25 @@ impl Forger<'_> {
             built.chunk = validate_witness(&self.context, &built.witness).ok()?;
         }
         Some(built)
+    }
+
+    /// Inflates a credit of `chunk`, which must apply no inbox batch. The header still commits to
+    /// the true roots of its sources, so a block keeps the credit.
+    pub fn inflate_same_block_credit(self, mut chunk: Chunk) -> Option<BuiltChunk> {
+        chunk.body.incoming.first_mut()?.credits[0].amount = FORGED_AMOUNT;
+        chunk.header.body_hash = chunk.body.compute_hash();
+        let error = self.state.execute_certified(&self.context.spec, &chunk).err()?;
+        let ExecutionError::StateRoot { expected, .. } = error else { return None };
+        chunk.header.state_root = expected;
+        let candidates = self.list_candidates(&self.context.spec);
+        let mut built =
+            build_chunk(&self.context, &self.state, &[], &candidates, 1 << 20, false).ok()?;
+        replace_bytes(
+            &mut built.witness,
+            &built.chunk.header.compute_hash().0,
+            &chunk.header.compute_hash().0,
+        )?;
+        Some(BuiltChunk { chunk, ..built })
     }
 
     fn list_batches(&self, ledger: &LedgerState) -> Vec<Arc<VerifiedBatch>> {

@@ -9,6 +9,7 @@ mod coalition;
 mod data;
 mod flooding;
 mod forgery;
+mod offers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -80,8 +81,12 @@ pub enum Behavior {
     /// Votes to time out honest rounds at once, and withholds their proposals, votes and
     /// certificates.
     ObstructRounds,
-    /// Sends no witness in its turns as a chunk producer.
+    /// Offers its batches and sends no witness, in its turns as a chunk producer.
     WithholdChunks,
+    /// Offers its batches under another `receipts_root` than that of its chunk.
+    EquivocateOffers,
+    /// Offers batches that its chunk does not emit.
+    InventOffers,
     /// Proposes a new block instead of a locked one, and claims the latter's prevotes for it.
     ForgedPrevotes,
     /// Answers pings with a false clock, and proposes future timestamps.

@@ -141,7 +141,12 @@ impl Checker {
         let mut chunks = Vec::new();
         for chunk in included {
             self.check_endorsements(chunk)?;
-            let body = self.pending_chunks.remove(&chunk.header.compute_hash());
+            let endorsed = self.pending_chunks.remove(&chunk.compute_endorsed_hash());
+            let body = endorsed
+                .and_then(|endorsed| {
+                    Arc::unwrap_or_clone(endorsed).into_form(chunk.header.compute_hash())
+                })
+                .map(Arc::new);
             chunks.push(
                 body.ok_or(Violation::UnavailableChunk { shard: chunk.header.shard, height })?,
             );
@@ -157,7 +162,7 @@ impl Checker {
         let committee = self.head().duties().find_committee(shard, seat_count);
         let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
         let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
-        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
         let is_signed = spec.scheme().verify_claims(&[AggregateClaim {
             digest: payload.compute_digest(spec.chain_id()),
             signers: signers.clone().map(|(_, member)| member.validator).collect(),

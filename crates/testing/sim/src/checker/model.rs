@@ -155,7 +155,7 @@ impl Model {
         let mut credit_result = Ok(());
         for chunk in chunks {
             self.last_chunk_heights[chunk.header.shard.as_index()] = self.height();
-            credit_result = credit_result.and(self.apply_credits(chunk));
+            credit_result = credit_result.and(self.apply_credits(chunk, false));
             for (index, signed) in chunk.body.transactions.iter().enumerate() {
                 let hash = self.authorize_transaction(signed, parent_timestamp_ms)?;
                 let expected = self.execute_transaction(&signed.transaction);
@@ -167,6 +167,10 @@ impl Model {
             }
             let payments = &mut self.payments[chunk.header.shard.as_index()];
             payments.check_header(self.spec.parameters(), &chunk.header, parent_timestamp_ms)?;
+        }
+        // A batch of this height funds no transaction of it, and must match debits of this block.
+        for chunk in chunks {
+            credit_result = credit_result.and(self.apply_credits(chunk, true));
         }
         self.check_supply().and(credit_result).and(self.check_credit_delays())
     }
@@ -185,11 +189,13 @@ impl Model {
         &mut self.get_shard_mut(self.spec.get_shard(id))[leaf_index as usize]
     }
 
-    fn apply_credits(&mut self, chunk: &Chunk) -> Result<(), Violation> {
+    fn apply_credits(&mut self, chunk: &Chunk, is_same_block: bool) -> Result<(), Violation> {
         let (shard, height) = (chunk.header.shard, self.height());
         // The batches after a false one apply too, so that later checks see the stated balances.
         let mut result = Ok(());
-        for batch in &chunk.body.incoming {
+        for batch in
+            chunk.body.incoming.iter().filter(|batch| (batch.id.height == height) == is_same_block)
+        {
             let mut sums = CreditSums::new();
             for credit in &batch.credits {
                 let balances = &mut self.get_account_mut(credit.account).balances;

@@ -6,7 +6,7 @@ use std::hash::Hash;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{MAX_MESSAGE_BYTES, Message, Priority};
+use basalt_protocol::{HeightMessage, MAX_MESSAGE_BYTES, Message, Priority};
 use basalt_types::PeerId;
 use basalt_types::encoding::{count_encoded_bytes, encode};
 use rand::RngExt;
@@ -93,6 +93,9 @@ pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
     match message {
         Message::Multicast { multicast, .. } => {
             multicast.clone().into_messages().iter().map(count_weighted_bytes).sum()
+        }
+        Message::AtHeight(_, HeightMessage::BatchOffer { offer, .. }) => {
+            offer.delivery.as_ref().map_or(0, |delivery| count_encoded_bytes(&delivery.transfers))
         }
         Message::Transactions { transactions, .. } => count_encoded_bytes(transactions),
         Message::Chunks(chunks) => {

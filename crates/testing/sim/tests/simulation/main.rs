@@ -19,6 +19,7 @@ mod regions;
 mod relays;
 mod rollbacks;
 mod routing;
+mod same_block;
 mod seeds;
 mod stalls;
 mod support;

@@ -1,4 +1,4 @@
-//! How many bytes the relays of one height forward for one shard.
+//! How many bytes the relays of one height forward for one payload of a shard.
 //!
 //! A relay cannot validate a witness, and sees only its own parts. So the allowance limits the
 //! number of parts and the size of each: whatever manifests a producer shows to whichever relays,
@@ -9,13 +9,15 @@
 //! parts. The producer computes it too, and sizes its chunk to fit. Both limits only grow with the
 //! number of recent blocks that a node has, so a producer that has just started is not refused.
 
-use basalt_types::ShardId;
+use basalt_types::{BlockBody, ShardId};
 
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
-use crate::{PartLayout, driver::height_context::HeightContext};
+use crate::{PartLayout, PayloadKind, driver::height_context::HeightContext};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
+/// A credit witness gets a smaller base, because the inbox takes what does not fit.
+const CREDIT_BASE_DIVISOR: usize = 4;
 /// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
 const BYTES_PER_OPERATION: usize = 1024;
 const MIN_DATA_PART_COUNT: usize = 16;
@@ -29,7 +31,8 @@ struct Demand {
     base_bytes: usize,
     /// Number of recipients in a healthy network.
     usual_recipient_count: usize,
-    /// Transactions of the shard's largest recent chunk, plus the credits in its inbox.
+    /// For a transfer witness, the transactions of the shard's largest recent chunk plus the credits
+    /// in its inbox. For a credit witness, the most credits that a recent block sent to it.
     operation_count: usize,
     /// Credits that a chunk applies whatever its byte budget.
     forced_credit_count: usize,
@@ -43,26 +46,39 @@ pub(in crate::chunk) struct RelayAllowance {
 }
 
 impl RelayAllowance {
-    /// Returns the allowance of the next chunk of `shard`, if it goes to `recipient_count` members.
-    pub fn new(chain: &HeightContext, shard: ShardId, recipient_count: usize) -> Self {
+    /// Returns the allowance of the next payload of `shard`, if it goes to `recipient_count` members.
+    pub fn new(
+        chain: &HeightContext,
+        shard: ShardId,
+        kind: PayloadKind,
+        recipient_count: usize,
+    ) -> Self {
         let (ledger, validator_count) =
             (chain.head.ledger(), chain.head.validators().validator_count());
-        let chunks = chain
-            .recent_blocks
-            .iter()
-            .filter_map(|recent| recent.finalized.block.body.find_chunk(shard));
-        let transaction_count =
-            chunks.map(|chunk| chunk.header.transaction_count).max().unwrap_or(0);
-        let inbox = ledger.get_inbox(shard);
+        let (has_transfers, has_credits) =
+            (kind != PayloadKind::Credits, kind != PayloadKind::Transfers);
+        let count_operations = |body: &BlockBody| {
+            let headers = body.chunks.iter().map(|chunk| &chunk.header);
+            let counts = headers.map(|header| {
+                usize::from(has_transfers && header.shard == shard)
+                    * header.transaction_count as usize
+                    + usize::from(has_credits) * usize::from(header.credit_counts[shard.as_index()])
+            });
+            counts.sum::<usize>()
+        };
+        let bodies = chain.recent_blocks.iter().map(|recent| &recent.finalized.block.body);
+        let recent_count = bodies.map(count_operations).max().unwrap_or(0);
+        let inbox = if has_transfers { ledger.get_inbox(shard) } else { Vec::new() };
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
         let mandatory_count =
             credit_counts().take(ledger.count_mandatory_batches(&chain.spec, shard)).sum();
         let shortest_size = chain.head.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
             base_bytes: BASE_BYTES_PER_VALIDATOR * validator_count
-                / usize::from(chain.spec.shard_count()),
+                / usize::from(chain.spec.shard_count())
+                / if has_transfers { 1 } else { CREDIT_BASE_DIVISOR },
             usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
-            operation_count: transaction_count as usize + credit_counts().sum::<usize>(),
+            operation_count: recent_count + credit_counts().sum::<usize>(),
             forced_credit_count: credit_counts().fold(mandatory_count, usize::max),
         };
         Self::from_demand(&demand, recipient_count)

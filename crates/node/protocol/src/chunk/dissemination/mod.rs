@@ -26,7 +26,7 @@ pub(super) use self::routes::{choose_layout, ping_relays};
 use self::{assembly::Assembly, queue::RelayQueue, relay::RelayState, reserve::Reserve};
 use super::recipients::Recipients;
 use crate::driver::context::Context;
-use crate::{HeightMessage, HeightStep, Manifest, PayloadId, WitnessPart};
+use crate::{HeightMessage, HeightStep, Manifest, PayloadId, PayloadKind, WitnessPart};
 
 /// The first payload with its id that the producer signed.
 struct Slot {
@@ -71,7 +71,7 @@ fn find_slot<'a>(
                 context.ban_peer(from, "invalid witness manifest");
                 return None;
             };
-            if slot.assembly.is_some() {
+            if slot.assembly.is_some() && part.manifest.kind != PayloadKind::Credits {
                 context.report_step(HeightStep::FirstPartReceived);
             }
             entry.insert(slot)
@@ -117,7 +117,9 @@ impl Dissemination {
         }
         let parts = assembly.add_part(&context.timers, part, standby_indexes)?;
         slot.assembly = None;
-        context.report_step(HeightStep::WitnessReceived);
+        if part.manifest.kind != PayloadKind::Transfers {
+            context.report_step(HeightStep::WitnessReceived);
+        }
         Some(parts)
     }
 

@@ -29,7 +29,8 @@ impl Dissemination {
         let Some(slot) = find_slot(&mut self.slots, context, from, &part) else { return };
         let (shard, layout, chain) = (part.manifest.shard, part.manifest.layout, &context.chain);
         let state = slot.relay_state.get_or_insert_with(|| {
-            let allowance = RelayAllowance::new(chain, shard, slot.recipients.len());
+            let allowance =
+                RelayAllowance::new(chain, shard, part.manifest.kind, slot.recipients.len());
             let recipients =
                 if allowance.permits_layout(layout) { &slot.recipients[..] } else { &[] };
             RelayState {

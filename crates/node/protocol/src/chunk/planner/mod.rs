@@ -20,7 +20,8 @@ use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 pub(super) use self::losses::estimate_losses;
 pub(super) use self::observation::Observation;
 use self::observation::{Certified, Limits};
-use self::plan::{Plan, compute_plan};
+pub(super) use self::plan::Plan;
+use self::plan::compute_plan;
 pub(super) use self::units::Share;
 use self::units::Work;
 use super::dissemination::ping_relays;
@@ -128,9 +129,11 @@ impl Planner {
         let mut round_trips =
             Vec::from_iter(recipients.members.iter().filter_map(|&id| context.get_round_trip(id)));
         round_trips.sort();
+        // The exchange of batches adds half a round trip.
+        let hop_count = 2 + u32::from(chain.config.same_block_credits);
         let limits = Limits {
             endorsement_timeout: Duration::from_millis(parameters.endorsement_timeout_ms.into()),
-            round_trip: get_upper_quartile(&round_trips).unwrap_or_default(),
+            round_trip: get_upper_quartile(&round_trips).unwrap_or_default() * hop_count / 2,
             max_lead_time: self.max_lead_time,
             max_chunk_bytes: chain.config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES),
             shard_count: chain.spec.shard_count().into(),

@@ -49,7 +49,7 @@ pub(in crate::chunk) struct Observation {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Limits {
     pub endorsement_timeout: Duration,
-    /// The round trip to the distant members.
+    /// The time that messages travel until distant members have endorsed a chunk.
     pub round_trip: Duration,
     pub max_lead_time: Duration,
     pub max_chunk_bytes: usize,

@@ -16,6 +16,9 @@ use super::units::{Share, Work};
 /// Factors of the distance to `LEAD_TARGET_TIME`. A lead that is too long costs much less.
 const LEAD_INCREASE_GAIN: f64 = 2.0;
 const LEAD_DECREASE_GAIN: f64 = 0.25;
+/// Credits may delay a certificate until this share of the endorsement timeout. It is above
+/// `TARGET_TIME` because their number varies, and the next chunk would have to carry them anyway.
+const CREDIT_TARGET_TIME: f64 = 0.85;
 /// A shard with this multiple of the mean work is hot.
 const HOT_SHARE_FACTOR: f64 = 1.5;
 
@@ -32,9 +35,20 @@ pub(crate) struct Plan {
     network_work: Work,
     /// The repair delays of an empty chunk and of a full one.
     repair_delays: [Duration; 2],
+    /// The size of both witnesses together, and the time that it adds to a latency.
+    credited_byte_budget: usize,
+    credited_window: Duration,
 }
 
 impl Plan {
+    /// Returns the budget of a credit witness that follows `transfer_bytes`, and leaves `delay`
+    /// after the planned send time.
+    pub fn compute_credit_budget(&self, transfer_bytes: usize, delay: Duration) -> usize {
+        let elapsed_bytes =
+            self.credited_byte_budget as f64 * delay.div_duration_f64(self.credited_window);
+        self.credited_byte_budget.saturating_sub(transfer_bytes.max(elapsed_bytes as usize))
+    }
+
     /// Returns how long members wait for the next part before they pull. It grows with the expected
     /// queues, because a pull of a part that is only queued adds load.
     pub fn compute_repair_delay(&self, witness_bytes: usize) -> Duration {
@@ -118,10 +132,16 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
     );
     let shard_work = estimate_work(1.0, &mut iter_shard_samples(observations, limits));
     let work = shard_work.min(network_work * compute_work_share(observations, limits).0);
+    let byte_budget = work
+        .count_witness_bytes(limits.copy_count)
+        .clamp(limits.max_chunk_bytes / MIN_DIVISOR, limits.max_chunk_bytes);
+    let credited_window = window + limits.convert_time(CREDIT_TARGET_TIME - TARGET_TIME);
+    let credited_bytes = byte_budget as f64 * credited_window.div_duration_f64(window);
     Plan {
-        byte_budget: work
-            .count_witness_bytes(limits.copy_count)
-            .clamp(limits.max_chunk_bytes / MIN_DIVISOR, limits.max_chunk_bytes),
+        byte_budget,
+        credited_byte_budget: limits.max_chunk_bytes.min(credited_bytes as usize),
+        // The wait for batches is a third of the fixed time, and also part of a delay.
+        credited_window: credited_window + limits.get_fixed_time() / 3,
         lead_time,
         common_lead_time,
         copy_count: limits.copy_count,
