@@ -8,12 +8,15 @@ program. The sender's statement shows what earlier runs without this journal pai
 import argparse
 import csv
 import itertools
+import json
 import sqlite3
 import sys
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, time
 from pathlib import Path
+from typing import Any
 from uuid import UUID
 
 from basalt_ledger import (
@@ -92,6 +95,12 @@ class Payout:
         self.start_height = height = client.get_head_height() + 1
         if self.from_height > height:
             raise ValueError(f"--unpaid-below-height must be at most the next height, {height}")
+        nodes = json.loads(arguments.network.read_bytes())["nodes"]
+        shard = client.genesis.get_shard(self.sender)
+        self.replicas = [
+            Client(client.genesis, [node["api_url"]], transaction_timeout_seconds=5)
+            for node in [node for node in nodes if shard in node.get("shards", ())] or nodes
+        ]
         self.journal = sqlite3.connect(arguments.journal)
         self.journal.executescript(SCHEMA)
         self.rows = list(map(self.load_row, transfers))
@@ -151,19 +160,37 @@ class Payout:
                 return
             idle_round_count = idle_round_count + 1 if all(map(Row.is_unsent, batch)) else 0
 
+    def list_debits(self) -> list[dict[str, Any]]:
+        """Merge the statements of a majority of replicas, because one node could omit a debit."""
+        debits: dict[str, dict[str, Any]] = {}
+
+        def read_statement(replica: Client) -> None:
+            replica.wait_for_height(self.client.verified_height)
+            for entry in replica.iter_statement(
+                self.sender, self.from_height, from_time_ms=self.from_time_ms
+            ):
+                if entry["direction"] == "debit":
+                    debits[repr(entry)] = entry
+
+        with ThreadPoolExecutor() as executor:
+            futures = [executor.submit(read_statement, replica) for replica in self.replicas]
+        failures = [future for future in futures if future.exception()]
+        if 2 * len(failures) >= len(futures):
+            failures[0].result()
+        return list(debits.values())
+
     def adopt_debits(self) -> None:
         """Mark the unsent rows that the sender's statement has. Refuse a likely repeat."""
         client, sender, transfers = self.client, self.sender, {row.transfer for row in self.rows}
         unsent = {row.transfer: row for row in self.rows if row.is_unsent() and not row.is_repeat}
         next_height, entries, other_ids = client.verified_height + 1, {}, {}
-        statement = client.iter_statement(sender, self.from_height, from_time_ms=self.from_time_ms)
         try:
-            for entry in statement if unsent else ():
+            for entry in self.list_debits() if unsent else ():
                 to, amount = entry["counterparty"], int(entry["amount"])
                 transfer = Transfer(to, entry["currency"], amount, entry["reference"])
-                if entry["direction"] == "debit" and transfer in unsent:
+                if transfer in unsent:
                     entries[unsent.pop(transfer)] = entry
-                elif entry["direction"] == "debit" and transfer not in transfers:
+                elif transfer not in transfers:
                     other_ids[RowKey.from_transfer(transfer)] = entry["id"]
         except BasaltError as error:
             advice = "pass the payout's --date or --unpaid-below-height, or use an archive node"

@@ -1,6 +1,7 @@
 """Runs the example program against real nodes."""
 
 import csv
+import json
 import os
 import sqlite3
 import subprocess
@@ -90,6 +91,15 @@ def test_concurrent_programs_pay_common_rows_once(
     for process in runs:
         assert ", 0 unpaid or unknown" in process.communicate()[0]
     assert get_received_amount(recipient) == 2 * 542
+
+
+def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):
+    node = {"api_url": localnet.api_urls[0], "shards": [client.genesis.get_shard(SENDER)]}
+    nodes = [node, node | {"api_url": start_mock_node({"": b""}).url}]
+    genesis_path = str(localnet.directory / localnet.network["genesis"])
+    Path("network.json").write_text(json.dumps({"genesis": genesis_path, "nodes": nodes}))
+    write_rows(711, ["rent"])
+    check_run(1, "the rows may have been paid", "--network=network.json")
 
 
 def test_pays_a_file_again_only_on_request(check_run, get_received_amount):
