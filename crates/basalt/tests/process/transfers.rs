@@ -1,9 +1,11 @@
 //! Transfers on networks without faults.
 
-use basalt_api::{AccountQuery, ErrorCode};
+use basalt_api::{AccountQuery, ErrorCode, StatementQuery};
+use basalt_client::{Client, NodeClient, Sender};
+use basalt_files::TestAccounts;
 use basalt_types::{AccountId, ShardId};
 
-use crate::harness::{ChainFollower, Network, NetworkOptions};
+use crate::harness::{ChainFollower, Network, NetworkOptions, create_transfer};
 
 #[tokio::test]
 async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
@@ -61,4 +63,36 @@ async fn serves_reads_and_writes_from_observer() {
     assert_eq!(observer.get_balance_changes([0, 1]).await, [-500, 500]);
     let result = observer.nodes[0].get_account(AccountId(5001), AccountQuery::default()).await;
     assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::AccountNotFound));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_payment_of_a_chain_spends_the_previous_credit_at_once() {
+    const PAYMENT_COUNT: u64 = 20;
+    let network = Network::start(NetworkOptions::default()).await;
+    let (ledger, opening) = (&network.ledger, TestAccounts::OPENING_BALANCE.0);
+    let keys = ledger.file.test_accounts.unwrap().get_keys();
+    let mut receipts = Vec::new();
+    for from in (0..PAYMENT_COUNT).map(AccountId) {
+        // A new client of another node knows nothing of the previous credit.
+        let api_url = ledger.nodes[3 * from.0 as usize / 2 % ledger.nodes.len()].api_url();
+        let client = Client::new(ledger.spec.clone(), [api_url], Default::default()).unwrap();
+        let sender = Sender::new(from, keys.derive_account_key(from));
+        let operation = create_transfer(from.0 + 1, if from.0 == 0 { 1 } else { opening + 1 });
+        receipts.push(client.execute_operation(&sender, operation).await.unwrap());
+    }
+
+    for (to, receipt) in (1..).map(AccountId).zip(&receipts) {
+        let height = receipt.status.credit_height;
+        let expected = if to.0 == 1 { opening + 1 } else { 2 * opening + 1 };
+        let query = AccountQuery { height, ..Default::default() };
+        assert_eq!(ledger.read_account(to, query).await.balances["USD"].0, expected, "{to}");
+        let query = StatementQuery { min_height: height, ..Default::default() };
+        let read_statement = async |node: &NodeClient| node.get_statement(to, query).await;
+        let entry = &ledger.call_any_node("the statement is read", read_statement).await.entries[0];
+        assert_eq!((entry.id, Some(entry.height), entry.balance.0), (receipt.id, height, expected));
+    }
+    // A busy machine may delay any one batch, so only benchmarks measure the share.
+    assert!(
+        receipts.iter().any(|receipt| receipt.status.credit_height == receipt.status.debit_height)
+    );
 }

@@ -69,7 +69,7 @@ impl Ledger {
     }
 
     /// Sends a request to the nodes in round-robin order until one answers it.
-    async fn call_any_node<T>(
+    pub async fn call_any_node<T>(
         &self,
         description: &str,
         send_request: impl AsyncFn(&NodeClient) -> Result<T, NodeError>,
@@ -145,7 +145,12 @@ impl Ledger {
 
     /// Returns the proved state of an existing account, from a linearizable read.
     pub async fn get_account(&self, id: AccountId) -> AccountResponse {
-        let query = AccountQuery { proof: Some(true), ..AccountQuery::default() };
+        self.read_account(id, AccountQuery::default()).await
+    }
+
+    /// Returns the proved state of an existing account at the height that `query` selects.
+    pub async fn read_account(&self, id: AccountId, query: AccountQuery) -> AccountResponse {
+        let query = AccountQuery { proof: Some(true), ..query };
         let account = self
             .call_any_node("the account is read", async |node| node.get_account(id, query).await)
             .await;
