@@ -10,6 +10,7 @@ use std::{
 };
 
 use basalt_api::{BatchItem, ReadQuery, TransactionState};
+use basalt_runtime::compute_payment_sort_key;
 use basalt_types::{Height, Operation, PaymentId, SignedTransaction};
 use rayon::prelude::*;
 use tokio::time::Instant;
@@ -79,6 +80,10 @@ impl Client {
                 BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
             }
         }
+        // In any other order, each chunk's ids are scattered among those of the earlier chunks.
+        unsigned.make_contiguous().sort_by_cached_key(|(_, payment_id)| {
+            payment_id.map(|id| compute_payment_sort_key(sender.account(), id))
+        });
         let run = BatchRun {
             client: self,
             sender,

@@ -15,9 +15,9 @@ use std::{fmt, io};
 use basalt_types::encoding::DecodeError;
 use basalt_types::{AccountId, Hash, Height, PaymentId, PaymentSetSummary};
 
-pub use node::PaymentRecord;
 pub(crate) use node::RecordKey;
 use node::{Content, Tree, join_subtrees};
+pub use node::{PaymentRecord, compute_payment_sort_key};
 pub use packing::{PageWriter, StoredPage, SubtreeDescriptor};
 pub(crate) use parts::PART_RECORDS;
 pub use parts::PaymentPart;

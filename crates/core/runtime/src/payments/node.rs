@@ -18,6 +18,12 @@ const TIME_BYTES: usize = 6;
 )]
 pub(crate) struct RecordKey(pub(super) [u8; KEY_BYTES]);
 
+/// Returns a value with the order of the payment set. Payments that are adjacent in this order share
+/// their Merkle paths, in witnesses and in proofs.
+pub fn compute_payment_sort_key(from: AccountId, payment_id: PaymentId) -> impl Ord {
+    RecordKey::new(from, payment_id)
+}
+
 impl RecordKey {
     pub fn new(from: AccountId, payment_id: PaymentId) -> Self {
         Self::from_hash(payment_id, Hash::from_value(HashDomain::PaymentKey, &(from, payment_id)))
