@@ -25,8 +25,8 @@ async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
 
     let (debit_height, credit_height) =
         (status.debit_height.unwrap(), status.credit_height.unwrap());
-    let mut chain = ChainFollower::new(ledger);
     for (height, shard) in [(debit_height, ShardId(1)), (credit_height, ShardId(5))] {
+        let mut chain = ChainFollower::new(ledger);
         while chain.get_next_duties().height() < height {
             chain.apply_next_block(ledger).await;
         }
