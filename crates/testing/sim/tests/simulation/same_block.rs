@@ -179,3 +179,25 @@ fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult 
     simulation.set_interceptor(None);
     simulation.run_until_recovered()
 }
+
+/// The inbox stays empty, so only the credits that blocks have sent can raise the relay allowance.
+#[test]
+fn the_credit_window_of_a_shard_grows_with_its_same_block_credits() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, account_count: 4000, ..Scenario::new(1, 8, 8) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let get_window = |blocks: &[BlockRecord]| {
+        list_chunks(blocks, ShardId(0)).last().unwrap().header.credit_demands[0]
+    };
+    assert!(get_window(finalize_blocks(&mut simulation, 4)?) <= 4096);
+    let replica = list_replicas(&simulation, ShardId(1))[0];
+    for nonce in 0..3 {
+        for index in 1..500 {
+            let accounts = [8 * index + 1, 8 * index].map(AccountId);
+            simulation.submit_transaction(replica, build_transfer(&simulation, accounts, nonce, 1));
+        }
+        finalize_blocks(&mut simulation, 1)?;
+    }
+    assert!(get_window(finalize_blocks(&mut simulation, 1)?) > 8000);
+    Ok(())
+}

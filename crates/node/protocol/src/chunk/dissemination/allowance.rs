@@ -31,8 +31,9 @@ struct Demand {
     base_bytes: usize,
     /// Number of recipients in a healthy network.
     usual_recipient_count: usize,
-    /// For a transfer witness, the transactions of the shard's largest recent chunk plus the credits
-    /// in its inbox. For a credit witness, the most credits that a recent block sent to it.
+    /// The most transactions and credits that a recent block had for the shard, plus the credits in
+    /// its inbox. The shard's credit window follows from this. A credit witness gets only the credits
+    /// of that block.
     operation_count: usize,
     /// Credits that a chunk applies whatever its byte budget.
     forced_credit_count: usize,
@@ -55,14 +56,13 @@ impl RelayAllowance {
     ) -> Self {
         let (ledger, validator_count) =
             (chain.head.ledger(), chain.head.validators().validator_count());
-        let (has_transfers, has_credits) =
-            (kind != PayloadKind::Credits, kind != PayloadKind::Transfers);
+        let has_transfers = kind != PayloadKind::Credits;
         let count_operations = |body: &BlockBody| {
             let headers = body.chunks.iter().map(|chunk| &chunk.header);
             let counts = headers.map(|header| {
                 usize::from(has_transfers && header.shard == shard)
                     * header.transaction_count as usize
-                    + usize::from(has_credits) * usize::from(header.credit_counts[shard.as_index()])
+                    + usize::from(header.credit_counts[shard.as_index()])
             });
             counts.sum::<usize>()
         };
