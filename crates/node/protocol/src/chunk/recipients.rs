@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use basalt_chain::{Committee, Prefix};
+use basalt_chain::{Committee, Duties, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
 use super::planner::{Observation, Share, estimate_losses};
@@ -30,16 +30,18 @@ pub(super) struct Recipients {
 impl Recipients {
     /// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
     pub fn choose(context: &Context, shard: ShardId, observations: &[Observation]) -> Self {
-        let (chain, validators) = (&context.chain, context.chain.head.validators());
+        let chain = &context.chain;
         let recorded = list_recorded_missing(chain);
         let timeout = context.timers.scale_ms(PING_TIMEOUT_MS);
         let mut unreachable = recorded.clone();
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
+        // Only this committee's members have been pinged, so its seats stand for all stake.
+        let longest = draw_longest_committee(chain.head.duties(), shard);
         let compute_share = |ids: &BTreeSet<ValidatorId>| {
-            Share(
-                validators.sum_stake(ids.iter().copied()) as f64 / validators.total_stake() as f64,
-            )
+            let members = longest.members.iter().filter(|member| ids.contains(&member.validator));
+            let seat_count: u16 = members.map(|member| member.seat_count).sum();
+            Share(f64::from(seat_count) / f64::from(longest.size.seat_count))
         };
         let unreachable_share = compute_share(&unreachable);
         let losses = estimate_losses(observations, compute_share(&recorded), unreachable_share);
@@ -78,9 +80,18 @@ fn list_recorded_missing(chain: &HeightContext) -> BTreeSet<ValidatorId> {
     missing.filter(|&id| Some(id) != chain.validator_id()).collect()
 }
 
-/// Pings the validators that recent blocks record as missing.
-pub(super) fn ping_missing_validators(context: &mut Context) {
-    list_recorded_missing(&context.chain).into_iter().for_each(|id| context.send_ping(id));
+/// Pings the possible members under `duties` that recent blocks record as missing.
+pub(super) fn ping_missing_members(context: &mut Context, duties: &Duties, shard: ShardId) {
+    let mut missing = list_recorded_missing(&context.chain);
+    for member in duties.iter_longest_committees(shard).flat_map(|committee| committee.members) {
+        if missing.remove(&member.validator) {
+            context.send_ping(member.validator);
+        }
+    }
+}
+
+fn draw_longest_committee(duties: &Duties, shard: ShardId) -> Committee {
+    duties.iter_longest_committees(shard).next().expect("a table has a size")
 }
 
 /// Returns whether the selected seats hold the quorum and spares, even without `silent_share` of them.
@@ -115,6 +126,5 @@ fn choose_committee(
     candidates
         .min_by_key(|committee| committee.iter_validators().filter(|&id| is_counted(id)).count())
         // Independent seats give every height a chance of a quorum, however much is missing.
-        .or_else(|| duties.iter_longest_committees(shard).next())
-        .expect("a table has a size")
+        .unwrap_or_else(|| draw_longest_committee(duties, shard))
 }

@@ -27,7 +27,7 @@ pub struct ChunkReport {
     pub majority_latency_ms: Option<u32>,
     /// Percentage of the recipients' seats that stayed silent for another reason than load.
     pub silent_percent: u8,
-    /// Percentage of all stake that the producer found unreachable.
+    /// Percentage of the longest committee's seats that the producer found unreachable.
     pub unreachable_percent: u8,
 }
 

@@ -25,7 +25,7 @@ use self::plan::compute_plan;
 pub(super) use self::units::Share;
 use self::units::Work;
 use super::dissemination::ping_relays;
-use super::recipients::{Recipients, ping_missing_validators};
+use super::recipients::{Recipients, ping_missing_members};
 use crate::{ChunkReport, driver::context::Context};
 
 const OBSERVATION_COUNT: usize = 16;
@@ -189,7 +189,9 @@ impl Planner {
             });
         if (is_producer || is_next_producer) && context.timers.has_passed(self.next_ping_time) {
             self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
-            ping_missing_validators(context);
+            let head = context.chain.head.clone();
+            let duties = if is_producer { head.duties() } else { head.following_duties() };
+            ping_missing_members(context, duties, self.shard);
         }
         if is_producer {
             ping_relays(context, self.shard, self.witness_bytes, &recipients.members);
