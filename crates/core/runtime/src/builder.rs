@@ -94,11 +94,11 @@ pub fn build_chunk(
     let inbox = context.ledger.get_inbox(shard);
     let mut selector = Selector::new(context, state, candidates.len(), has_hints);
     let batches = selector.select_batches(&inbox, batches, byte_budget - reserved_bytes)?;
+    selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
-    selector.declare_credit_window(byte_budget - reserved_bytes);
 
     let incoming: Vec<ReceiptBatch> = batches.iter().map(|batch| batch.batch().clone()).collect();
     let proofs: Vec<&[Hash]> = batches.iter().map(|batch| &batch.delivery().proof[..]).collect();
@@ -231,11 +231,39 @@ impl<'a> Selector<'a> {
         Ok(is_pruning)
     }
 
-    /// Offers to receive as many credits per block as fit `max_bytes`.
-    fn declare_credit_window(&mut self, max_bytes: usize) {
+    /// Offers to receive as many credits per block as fit `max_bytes`, which so far hold only the
+    /// `selected` batches. The window is below the default only after overdue credits did not fit, and
+    /// for as long as the sources demand half of it: overdue batches are mandatory at any size.
+    fn declare_credit_window(
+        &mut self,
+        inbox: &[InboxEntry],
+        selected: &[&VerifiedBatch],
+        max_bytes: usize,
+    ) {
+        let (ChunkContext { spec, ledger, .. }, shard) = (self.context, self.state.shard);
         let max_window = usize::from(self.credit_limits.get_max_declared_window());
-        let credit_bytes = estimate_credit_bytes(self.state.trie.leaf_count(), max_window);
-        self.demands[self.state.shard.as_index()] = max_window.min(max_bytes / credit_bytes) as u16;
+        let [default_window, previous_window] = [0, ledger.get_demand(shard, shard)]
+            .map(|window| self.credit_limits.clamp_window(window) as usize);
+        let inbox_count: usize = inbox.iter().map(|entry| usize::from(entry.credit_count)).sum();
+        let selected_count: usize = selected.iter().map(|batch| batch.batch().credits.len()).sum();
+        let fitting_count = match selected_count {
+            0 => max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), previous_window),
+            _ => selected_count * max_bytes / self.size.byte_count(),
+        };
+        let sources = spec.iter_shards().filter(|&source| source != shard);
+        let demand: usize =
+            sources.map(|source| usize::from(ledger.get_demand(source, shard))).sum();
+        let is_overloaded =
+            inbox_count > fitting_count && ledger.count_mandatory_batches(spec, shard) > 0;
+        let window = if is_overloaded {
+            fitting_count / 2
+        } else if previous_window < default_window && demand > fitting_count / 2 {
+            fitting_count
+        } else {
+            default_window
+                .max(max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), max_window))
+        };
+        self.demands[shard.as_index()] = max_window.min(window.max(1)) as u16;
     }
 
     fn change_balance(&mut self, key: CreditKey, amount: i128) {

@@ -5,8 +5,10 @@ use basalt_types::{Genesis, Parameters, ProtocolVersion};
 use crate::MAX_CREDIT_DELAY_BLOCKS;
 use crate::witness_size::count_max_mandatory_witness_bytes;
 
-/// The credits per block that every running shard accepts, unless `min_applied_credits` is lower.
-const MIN_CREDIT_WINDOW: u16 = 4096;
+/// The credits per block that a shard accepts while it keeps up with its inbox, and in any case.
+/// `min_applied_credits` may be lower.
+const DEFAULT_CREDIT_WINDOW: u16 = 4096;
+const MIN_CREDIT_WINDOW: u16 = 64;
 /// The default `min_applied_credits` and `max_batch_credits` of a version-1 genesis.
 const VERSION_1_DEFAULTS: (u32, u16) = (4096, 2048);
 /// The step by which default limits are lowered until the mandatory credits fit a witness.
@@ -37,7 +39,7 @@ impl CreditLimits {
     /// Returns the highest version-2 limits, up to the defaults, whose mandatory credits fit the
     /// `max_witness_bytes` of `genesis`. Many currencies make leaves larger, and the limits lower.
     pub fn fit_defaults(genesis: &Genesis) -> Option<Self> {
-        let credit_counts = (MIN_CREDIT_WINDOW..=basalt_types::DEFAULT_CREDIT_LIMIT).rev();
+        let credit_counts = (DEFAULT_CREDIT_WINDOW..=basalt_types::DEFAULT_CREDIT_LIMIT).rev();
         let mut candidates = credit_counts.step_by(FITTING_STEP).map(|credit_count| Self {
             version: ProtocolVersion::V2,
             min_applied_credits: credit_count.into(),
@@ -48,12 +50,14 @@ impl CreditLimits {
     }
 
     /// Returns the credits per block that a shard accepts if its latest chunk declared
-    /// `declared_window`. Version 1 has no declarations.
+    /// `declared_window`, where 0 stands for the default. Version 1 has no declarations.
     pub fn clamp_window(self, declared_window: u16) -> u32 {
         match self.version {
             ProtocolVersion::V1 => self.min_applied_credits,
             ProtocolVersion::V2 => {
-                self.min_applied_credits.min(declared_window.max(MIN_CREDIT_WINDOW).into())
+                let window =
+                    if declared_window == 0 { DEFAULT_CREDIT_WINDOW } else { declared_window };
+                self.min_applied_credits.min(window.max(MIN_CREDIT_WINDOW).into())
             }
         }
     }

@@ -18,7 +18,8 @@ pub(crate) fn allocate_grants(
 ) -> Vec<u16> {
     let max_grant = u32::from(limits.max_batch_credits);
     // A source that declared no demand can still send a few credits to a congested destination.
-    let base_demand = (limits.clamp_window(0) / (4 * demands.len() as u32)).max(1);
+    let base_demand =
+        (limits.clamp_window(0).min(window_credits) / (4 * demands.len() as u32)).max(1);
     let targets: Vec<u32> =
         demands.iter().map(|&demand| u32::from(demand).max(base_demand).min(max_grant)).collect();
     let shares = divide_max_min(free_credits.min(window_credits), &targets, rotation);

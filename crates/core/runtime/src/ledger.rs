@@ -217,7 +217,7 @@ impl LedgerState {
         grants
     }
 
-    fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
+    pub(crate) fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
         if self.is_stalled(source) {
             return 0;
         }

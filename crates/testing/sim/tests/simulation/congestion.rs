@@ -6,6 +6,7 @@ use basalt_types::{AccountId, IncludedChunk, PeerId, ShardId};
 use crate::support::*;
 
 const SHARD: ShardId = ShardId(0);
+const BYTES_PER_SECOND: u32 = 120_000;
 
 /// Sends about 300 transfers a second on each of two shards, between scattered accounts.
 fn build_loaded_scenario(validator_count: usize) -> Scenario {
@@ -22,14 +23,7 @@ fn count_inbox_credits(record: &BlockRecord) -> u32 {
     record.head.ledger().get_inbox(SHARD).iter().map(|entry| u32::from(entry.credit_count)).sum()
 }
 
-#[test]
-fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestResult {
-    const BYTES_PER_SECOND: u32 = 120_000;
-    let window_bytes = BYTES_PER_SECOND * 6 / 10;
-    let mut simulation =
-        start_simulation(Scenario { region_count: 1, ..build_loaded_scenario(4) })?;
-    assert!(find_max_witness_bytes(finalize_blocks(&mut simulation, 5)?) > window_bytes);
-
+fn throttle_shard(simulation: &mut Simulation) {
     simulation.set_interceptor(build_filter(|_, _, message| {
         let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
         Some(
@@ -37,6 +31,33 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
                 / BYTES_PER_SECOND,
         )
     }));
+}
+
+#[test]
+fn throttled_shard_that_is_offered_more_credits_than_it_can_carry_keeps_its_chunks() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..build_loaded_scenario(4) };
+    scenario.workload = Workload {
+        requests_per_second: 80,
+        max_batch_length: 20,
+        recipients: Recipients::Shard(SHARD),
+    };
+    let mut simulation = start_simulation(scenario)?;
+    throttle_shard(&mut simulation);
+    finalize_blocks(&mut simulation, 30)?;
+    let chunk_count = list_chunks(finalize_blocks(&mut simulation, 30)?, SHARD).len();
+    println!("{chunk_count} of 30 chunks");
+    assert!(chunk_count >= 24);
+    Ok(())
+}
+
+#[test]
+fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestResult {
+    let window_bytes = BYTES_PER_SECOND * 6 / 10;
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..build_loaded_scenario(4) })?;
+    assert!(find_max_witness_bytes(finalize_blocks(&mut simulation, 5)?) > window_bytes);
+
+    throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 8)?;
     let chunks = list_chunks(finalize_blocks(&mut simulation, 12)?, SHARD);
     assert!(chunks.len() >= 8, "{} of 12 throttled chunks were included", chunks.len());

@@ -121,9 +121,11 @@ pub(super) fn iter_shard_samples<'a>(
             || observation.plan.lead_time > observation.plan.common_lead_time;
         let is_outlier = (sample.is_loaded() || had_limit)
             && sample.latency > usual_latency + limits.convert_time(OUTLIER_TIME);
+        // A failure counts as that of the previous size if that failed too, because it holds the
+        // backlog. Otherwise it counts as just large enough for the retries to have the previous size.
+        let failure_work = sample.sent_work.max(sample.certified_work * RETRY_SHARE.recip());
         let previous_work =
-            std::mem::replace(&mut previous_outlier_work, is_outlier.then_some(sample.sent_work));
-        // The second chunk also holds the backlog of the first.
+            std::mem::replace(&mut previous_outlier_work, is_outlier.then_some(failure_work));
         sample.sent_work =
             previous_work.map_or(sample.sent_work, |work| work.min(sample.sent_work));
         Some((sample, is_outlier && previous_work.is_some()))
