@@ -5,7 +5,7 @@ only uplinks, free packets and two pool threads per validator in strict priority
 
 ## The model
 
-A message passes the sender's network thread, its host's uplink, the link between two regions, the recipient's downlink
+A message passes the sender's network thread and pacer, its host's uplink, the link between two regions, the recipient's downlink
 and its network thread. Eight validators share a host. Their threads have production's counts, and share the cores by the
 kernel's weights for niceness 0, 6 and 12.
 
@@ -34,7 +34,7 @@ reads, keep-alives and tunnels. 1.6 cores give the model the same 57%. No other 
 | Limited links between regions | 10,600/s at 1 Gbit/s | 8,900/s at 500 Mbit/s |
 | Bytes that cross regions | 34 kB a transfer, calculated | 31.8 kB |
 
-These runs had the old code's size constants divided by 32 too. Without that, its minimum part size doubled the traffic.
+These runs had no pacer yet. They had the old code's size constants divided by 32 too. Without that, its minimum part size doubled the traffic.
 
 ## What it lacks
 

@@ -40,3 +40,17 @@ A lead that rose by half of the excess instead of twice it gave 20,000/s with st
 Two other cures for the alternation did less: the 90th percentile as a further limit (99.6%, 99.2%), and 1.3 instead of 2 shares
 after an omission (97.9%, 99.2%). Straggler runs of those variants ranged from 18,500 to 21,600/s in no clear order, so
 differences of that size are noise.
+
+## A shard that is slower than its credits
+
+Overdue batches are mandatory at any size, unless the shard has stalled. A throttled shard that was offered more credits than it
+could carry therefore had 6 of 30 chunks, and no budget could help. It now declares a credit window below the usual 4,096 once
+overdue credits do not fit, and has 28 of 30. Growing that window by an eighth per block failed: it ended in one batch that was
+larger than the link, and 1 chunk of 30. It now stays at what fits the budget until the demand falls. A batch that was too large
+before the shard slowed down still stops it until its links recover.
+
+## With same-block credits
+
+The exchange of batches adds half a round trip to the fixed time, but full chunks skip it. Counting it anyway made budgets overshoot:
+95.8% of chunks under overload instead of 99.3%. A report's times also have to start at the planned send time and not at the
+second payload, or load looks like silent members: three power losses had 91 to 96% of chunks instead of 95 to 97%.

@@ -32,8 +32,11 @@ light loss, where spare seats cover a late region. They are kept for failed rela
 instead of 3 with a p99 of 2.48 s instead of 2.19, which is weak evidence, and one dead relay makes the producer send about four
 witnesses' worth. With 10% of relays dead, 4 of 6 parts reach a region with probability 98.4% (calculated).
 
-A second relay layer tied, also for a hot shard's 1.3 MB (360 ms both ways). It adds a hop that can fail, so it starts only
-where the producer's upload would exceed 2 MiB. For 2.7 MB, one layer would mean 15 MB and 100 ms at 150 MB/s (calculated).
+A second relay layer tied at first, also for a hot shard's 1.3 MB, so it started only above an upload of 2 MiB. The first run
+on real machines then showed a tenth of the parts reaching their relays after 225 ms. The simulator had lacked the transport's
+pacer, which makes a producer's 1.4 MB take 60 ms. With it, two layers gave a last certificate of 342 instead of 350 ms and
+47,300 instead of 46,200/s. They omitted 9 instead of 8 chunks in two power losses, and 7 instead of 3 with stragglers. The
+limit is now 256 KiB, about one burst of the pacer.
 
 Relays no longer confirm, because members notice a failure sooner and closer. The first version sent 86 MB/s of pulled parts
 across regions: a standby that was also a member started its repair timer before it had any part.

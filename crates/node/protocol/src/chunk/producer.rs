@@ -186,7 +186,12 @@ impl Producer {
             (context.chain.height(), self.shard, recipients.committee.size.seat_count);
         let witness_bytes = prepared.witness_bytes as u32;
         self.omission_cause = None;
-        self.monitor = Some(EndorsementMonitor::new(context, &recipients, witness_bytes));
+        self.monitor = Some(EndorsementMonitor::new(
+            context,
+            &recipients,
+            witness_bytes,
+            replica.planner.plan().lead_time,
+        ));
         let header = Box::new(built.chunk.header.clone());
         let aggregators = context.chain.head.duties().get_aggregators(shard);
         let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };

@@ -43,12 +43,18 @@ pub(super) struct EndorsementMonitor {
 }
 
 impl EndorsementMonitor {
-    pub fn new(context: &Context, recipients: &Recipients, witness_bytes: u32) -> Self {
+    /// Times count from the planned send time, as those of a block do, even if the chunk left later.
+    pub fn new(
+        context: &Context,
+        recipients: &Recipients,
+        witness_bytes: u32,
+        lead_time: Duration,
+    ) -> Self {
         let count_seats = |&id| (id, recipients.committee.count_seats(id));
         let pending_seats = BTreeMap::from_iter(recipients.members.iter().map(count_seats));
         Self {
             height: context.chain.height(),
-            sent_at: context.timers.now(),
+            sent_at: context.chain.height_start.saturating_sub(lead_time).min(context.timers.now()),
             seat_count: pending_seats.values().sum(),
             pending_seats,
             report: ChunkReport {

@@ -76,7 +76,7 @@ impl Default for ProtocolConfig {
             part_bytes: 58_000,
             spare_part_percent: 0,
             standby_part_percent: 40,
-            max_upload_bytes: 2 << 20,
+            max_upload_bytes: 256 << 10,
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
             fixed_seat_count: None,

@@ -41,6 +41,7 @@ enum Task {
         start_count: u32,
         event: ProcessEvent,
     },
+    EnterUplink(Transit),
     EnterRegionLink(Transit),
     EnterDownlink(Transit),
     ReceiveMessage(Transit),
@@ -231,6 +232,7 @@ impl Simulation {
                     self.handle_process_event(node, event)?;
                 }
             }
+            Task::EnterUplink(transit) => self.enter_uplink(transit),
             Task::EnterRegionLink(transit) => self.enter_region_link(transit),
             Task::EnterDownlink(transit) => self.enter_downlink(transit),
             Task::ReceiveMessage(transit) => self.process_message(Direction::Inbound, transit),

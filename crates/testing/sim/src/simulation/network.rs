@@ -78,6 +78,33 @@ pub(super) enum Direction {
 pub(super) struct NetworkThread {
     queues: [VecDeque<Transit>; PRIORITY_COUNT],
     is_busy: bool,
+    pacer: Pacer,
+}
+
+/// The rate limit that the QUIC transport applies to everything that a node sends.
+#[derive(Default)]
+struct Pacer {
+    average_bytes_per_second: f64,
+    updated_at: Duration,
+    drained_at: Duration,
+}
+
+impl Pacer {
+    const AVERAGING_SECONDS: f64 = 2.0;
+    const GAIN: f64 = 12.0;
+    const MIN_BYTES_PER_SECOND: f64 = 20e6;
+    const BURST_BYTES: f64 = 240e3;
+
+    /// Returns when a message of `byte_count` bytes may leave.
+    fn reserve_time(&mut self, now: Duration, byte_count: u64) -> Duration {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.average_bytes_per_second *= (-elapsed.as_secs_f64() / Self::AVERAGING_SECONDS).exp();
+        self.average_bytes_per_second += byte_count as f64 / Self::AVERAGING_SECONDS;
+        let rate = Self::MIN_BYTES_PER_SECOND.max(Self::GAIN * self.average_bytes_per_second);
+        self.drained_at =
+            self.drained_at.max(now) + Duration::from_secs_f64(byte_count as f64 / rate);
+        self.drained_at.saturating_sub(Duration::from_secs_f64(Self::BURST_BYTES / rate))
+    }
 }
 
 /// The copies of one kind of message that have left their senders.
@@ -168,8 +195,16 @@ impl Simulation {
 
     pub(super) fn finish_processing(&mut self, direction: Direction, transit: Transit) {
         let node = transit.get_node(direction);
-        if self.machines[node.as_index()].process.is_some() {
-            self.forward_message(direction, transit);
+        let machine = &mut self.machines[node.as_index()];
+        match direction {
+            _ if machine.process.is_none() => {}
+            Direction::Outbound if transit.message.get_priority() > Priority::Consensus => {
+                let time = machine.network_threads[direction as usize]
+                    .pacer
+                    .reserve_time(self.now, transit.byte_count);
+                self.schedule_task(time, Task::EnterUplink(transit));
+            }
+            _ => self.forward_message(direction, transit),
         }
         self.start_processing(node, direction);
     }
@@ -188,7 +223,7 @@ impl Simulation {
             .map(|node| self.scenario.get_region_index(self.machines[node.as_index()].identity))
     }
 
-    fn enter_uplink(&mut self, transit: Transit) {
+    pub(super) fn enter_uplink(&mut self, transit: Transit) {
         let sender = &self.machines[transit.from.as_index()];
         let rate = sender.conditions.limit_link_rate(&self.scenario.hardware);
         let uplink = &mut self.hosts[sender.host_index].uplink;

@@ -29,6 +29,7 @@ use super::recipients::{Recipients, ping_missing_members};
 use crate::{ChunkReport, driver::context::Context};
 
 const OBSERVATION_COUNT: usize = 16;
+const BACKLOG_MEMORY_BLOCKS: usize = 4;
 const MIN_BYTES_PER_TRANSACTION: usize = 100;
 
 /// A chunk that uses this share of its budget has probably left transactions behind.
@@ -129,8 +130,14 @@ impl Planner {
         let mut round_trips =
             Vec::from_iter(recipients.members.iter().filter_map(|&id| context.get_round_trip(id)));
         round_trips.sort();
-        // The exchange of batches adds half a round trip.
-        let hop_count = 2 + u32::from(chain.config.same_block_credits);
+        // The exchange of batches adds half a round trip, but full chunks do not wait for it.
+        let has_backlog = self
+            .observations
+            .iter()
+            .rev()
+            .take(BACKLOG_MEMORY_BLOCKS)
+            .any(|observation| observation.is_full);
+        let hop_count = 2 + u32::from(chain.config.same_block_credits && !has_backlog);
         let limits = Limits {
             endorsement_timeout: Duration::from_millis(parameters.endorsement_timeout_ms.into()),
             round_trip: get_upper_quartile(&round_trips).unwrap_or_default() * hop_count / 2,
