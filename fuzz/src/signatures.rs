@@ -43,7 +43,7 @@ pub fn build_batch_seeds() -> Seeds {
     claims.windows(2).flat_map(build_seeds).collect()
 }
 
-/// Compares the portable implementation with ed25519-zebra, and with commonware's on a CPU with IFMA.
+/// Compares ed25519-zebra with the portable implementation, and with the two for IFMA if the CPU has it.
 pub fn check_batch(input: &[u8]) -> Option<()> {
     let (valid_count, entries): BatchInput = decode(input).ok()?;
     let mut claims = entries.map(|(key, signature, _)| build_claim(key, signature)).to_vec();

@@ -1,27 +1,32 @@
 //! Ed25519 signatures of accounts and of validators' network keys.
 //!
 //! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
-//! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
-//! implementation, which is slow on all others. Those use the `portable` module. Secret keys
+//! ZIP-215, so they accept the same signatures. Batches use the `batch` module. Small ones use
+//! commonware's implementation with AVX-512 IFMA, and ed25519-zebra on other CPUs. Secret keys
 //! are handled by ed25519-zebra alone.
 
 #[cfg(test)]
 mod arithmetic_tests;
+mod batch;
 mod curve;
-mod portable;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 
 use std::fmt;
 
+pub use batch::{SignatureHint, compute_hints, verify_batch_without_ifma, verify_with_zebra};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-pub use portable::{SignatureHint, compute_hints, verify_batch_without_ifma, verify_with_zebra};
 
+use self::curve::Backend;
 use crate::Hash;
 
 const NAMESPACE: &[u8] = b"basalt";
+/// commonware's implementation is faster for fewer claims than this.
+const MIN_IFMA_CLAIM_COUNT: usize = 12;
 
 define_byte_array! {
     /// An Ed25519 public key.
@@ -49,7 +54,7 @@ impl SecretKey {
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&portable::build_message(digest)).to_bytes())
+        Signature(self.0.sign(&batch::build_message(digest)).to_bytes())
     }
 }
 
@@ -92,10 +97,12 @@ pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
 
 /// Like [`verify_batch`], with untrusted `hints` for the first claims.
 pub fn verify_hinted_batch(claims: &[SignatureClaim], hints: &[SignatureHint]) -> bool {
-    if has_ifma() {
+    if !has_ifma() {
+        verify_batch_without_ifma(claims, hints)
+    } else if claims.len() < MIN_IFMA_CLAIM_COUNT {
         verify_with_commonware(claims)
     } else {
-        verify_batch_without_ifma(claims, hints)
+        batch::verify_with_buckets(Backend::detect(), claims, hints)
     }
 }
 
@@ -115,17 +122,15 @@ pub fn find_invalid_indexes<T>(items: &[T], verify: &impl Fn(&[T]) -> bool) -> V
 
 /// Returns whether this CPU runs the AVX-512 IFMA implementation.
 pub fn has_ifma() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
+    Backend::detect() != Backend::Portable
 }
 
 fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
     T::decode(Copying(bytes)).expect("decoding checks only the length")
 }
 
-fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
+/// Like [`verify_batch`], but always uses commonware's implementation.
+pub fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
     let items: Vec<(commonware::VerifyingKey, commonware::Signature, Hash)> = claims
         .iter()
         .map(|claim| {
@@ -177,11 +182,12 @@ mod tests {
         let hints = compute_hints(claims);
         for hints in [&[], &hints[..], &hints[1..]] {
             assert_eq!(verify_batch_without_ifma(claims, hints), expected, "portable, {claims:?}");
+            assert_eq!(verify_hinted_batch(claims, hints), expected, "native, {claims:?}");
         }
     }
 
     fn assert_verdict(claim: SignatureClaim, expected: bool) {
-        let claim_count = portable::MIN_BUCKETED_CLAIM_COUNT;
+        let claim_count = batch::MIN_BUCKETED_CLAIM_COUNT;
         for mut claims in [Vec::new(), vec![claim; claim_count], build_claims(claim_count as u8)] {
             claims.push(claim);
             assert_batch_verdict(&claims, expected);
@@ -197,7 +203,7 @@ mod tests {
             digest: Hash([1; 32]),
             signature,
         };
-        let challenge = Scalar::from_bytes_mod_order(portable::compute_challenge(&claim).encode());
+        let challenge = Scalar::from_bytes_mod_order(batch::compute_challenge(&claim).encode());
         claim.signature.0[32..].copy_from_slice((nonce + challenge * secret).as_bytes());
         claim
     }
