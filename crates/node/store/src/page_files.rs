@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::format::Magic;
 use crate::record_file::{Extent, RecordFile, RecordWriter};
-use crate::volume::Volume;
+use crate::volume::{DiscardFile, QUARANTINE_EXTENSION, Volume};
 use crate::{Result, StoreError};
 
 const MAGIC: Magic = b"BSLTPAGE";
@@ -69,11 +69,13 @@ impl PageFiles {
         let (files, next_number) = Default::default();
         let pages =
             Self { volume: volume.clone(), directory: directory.into(), files, next_number };
-        for number in names.iter().filter_map(|name| name.strip_suffix(EXTENSION)?.parse().ok()) {
+        // The number of a quarantined file is not used again.
+        let names = names.iter().map(|name| name.trim_end_matches(QUARANTINE_EXTENSION));
+        for number in names.filter_map(|name| name.strip_suffix(EXTENSION)?.parse::<u32>().ok()) {
+            pages.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
             let Some(file) = RecordFile::open(volume, &pages.build_path(number))? else { continue };
             file.check_version(MAGIC)?;
             pages.register_file(number, volume.is_read_only().then_some(file));
-            pages.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
         }
         Ok(pages)
     }
@@ -112,13 +114,17 @@ impl PageFiles {
         read_result.map(|()| set)
     }
 
-    /// Deletes the files that are not in `referenced` and that no state uses.
-    pub fn remove_unused_files(&self, referenced: &BTreeSet<u32>) -> Result<()> {
+    /// Discards the files that are not in `referenced` and that no state uses.
+    pub fn discard_unused_files(
+        &self,
+        referenced: &BTreeSet<u32>,
+        discard_file: DiscardFile,
+    ) -> Result<()> {
         let is_unused = |number: &u32, file: &mut _| {
             !referenced.contains(number) && Arc::strong_count(file) == 1
         };
         let unused = Vec::from_iter(self.files.lock().extract_if(.., is_unused));
-        unused.iter().try_for_each(|(_, file)| self.volume.remove_file(&file.path))
+        unused.iter().try_for_each(|(_, file)| discard_file(&self.volume, &file.path))
     }
 }
 

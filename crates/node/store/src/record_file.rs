@@ -93,6 +93,17 @@ impl RecordFile {
         Ok(value)
     }
 
+    /// Returns whether the file ends within the record at `offset`, as after an interrupted write.
+    fn is_incomplete_record(&self, offset: u64) -> Result<bool> {
+        let byte_count = self.file.get_size()?.saturating_sub(offset) as usize;
+        let bytes = self.file.read_bytes(offset, byte_count.min(MAX_PREFIX_BYTES))?;
+        let record_bytes = match self.decode_prefix(offset, &bytes.unwrap_or_default()) {
+            Some((header, _)) => header.count_prefix_bytes() + header.value_bytes as usize,
+            None => RECORD_HEADER_BYTES + CHECKSUM_BYTES,
+        };
+        Ok(byte_count < record_bytes)
+    }
+
     /// Refuses another format version. A corrupt header is no error, because records have their own
     /// checksums.
     pub fn check_version(&self, magic: Magic) -> Result<()> {
@@ -136,7 +147,8 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         Ok(Self { reader: RecordFile::new(file), records: Vec::new(), synced_size: 0 })
     }
 
-    /// Verifies every record and truncates the file after the last intact one.
+    /// Verifies every record, and truncates the file after the last intact one. A tail that may
+    /// hold synced records behind a corrupt header is first copied to another file.
     pub fn recover(reader: RecordFile, magic: Magic) -> Result<Self> {
         // This precedes the verification, so that the verified bytes are those on the disk.
         reader.check_version(magic)?;
@@ -148,7 +160,12 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         let mut writer = Self { reader, records, synced_size: 0 };
         let (file, file_header) = (&writer.reader.file, encode_file_header(magic));
         if file.get_size()? > writer.get_size() {
-            file.volume.report_corruption(&file.path, "the tail is truncated");
+            if writer.reader.is_incomplete_record(writer.get_size())? {
+                file.volume.report_corruption(&file.path, "the tail is truncated");
+            } else {
+                file.volume.report_corruption(&file.path, "the tail is quarantined");
+                file.quarantine_tail(writer.get_size())?;
+            }
             file.truncate(writer.get_size())?;
         }
         if file.read_bytes(0, FILE_HEADER_BYTES)?.as_ref() != Some(&file_header) {

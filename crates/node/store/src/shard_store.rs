@@ -114,7 +114,7 @@ impl ShardStore {
     }
 
     /// Scrubs the next records of each log, and the next snapshot part. A snapshot with a corrupt
-    /// part cannot be loaded, and is deleted.
+    /// part cannot be loaded, and is quarantined.
     pub fn scrub_records(&self) -> Result<()> {
         self.chunks.scrub_records()?;
         self.credit_details.scrub_records()?;
@@ -129,19 +129,19 @@ impl ShardStore {
         let Some((height, index)) = next_part else { return Ok(()) };
         match self.snapshots.read_part(height, index) {
             Ok(None) | Err(StoreError::Io { operation: "read", .. }) => {
-                self.remove_corrupt_snapshot(height)
+                self.quarantine_snapshot(height)
             }
             result => result.map(drop),
         }
     }
 
-    fn remove_corrupt_snapshot(&self, height: Height) -> Result<()> {
-        tracing::warn!(shard = %self.shard, %height, "deleting a corrupt snapshot");
+    fn quarantine_snapshot(&self, height: Height) -> Result<()> {
+        tracing::warn!(shard = %self.shard, %height, "quarantining a corrupt snapshot");
         self.volume.count_corrupt_record();
-        self.snapshots.remove(height)
+        self.snapshots.quarantine_snapshot(height)
     }
 
-    /// Loads the newest valid snapshot at or below `through`, deleting corrupt ones, and applies
+    /// Loads the newest valid snapshot at or below `through`, quarantining corrupt ones, and applies
     /// each stored chunk that continues it, up to `through`. Returns `None` without such a snapshot.
     pub fn load_state(&self, spec: &ChainSpec, through: Height) -> Result<Option<ShardState>> {
         let summaries = self.snapshots.list_complete().into_iter().rev();
@@ -150,7 +150,7 @@ impl ShardStore {
                 self.replay_chunks(spec, &mut state, through)?;
                 return Ok(Some(state));
             }
-            self.remove_corrupt_snapshot(summary.last_chunk.height)?;
+            self.quarantine_snapshot(summary.last_chunk.height)?;
         }
         Ok(None)
     }

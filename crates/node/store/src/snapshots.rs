@@ -23,7 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::format::Magic;
 use crate::page_files::PageFiles;
 use crate::record_file::{Extent, RecordFile, RecordWriter};
-use crate::volume::Volume;
+use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
 
 const MAGIC: Magic = b"BSLTSNAP";
@@ -141,10 +141,11 @@ pub struct SnapshotStore {
 }
 
 impl SnapshotStore {
-    /// Opens or creates `directory` and deletes unusable files. The caller must sync its parent.
+    /// Opens or creates `directory` and quarantines corrupt files. The caller must sync its parent.
     pub(crate) fn open(volume: &Arc<Volume>, directory: &str) -> Result<Self> {
         let (mut complete, mut open) = (BTreeMap::new(), LruCache::new(MAX_OPEN_SNAPSHOTS));
         let names = volume.open_directory(directory)?;
+        let mut discard_pages: DiscardFile = Volume::remove_file;
         for path in names.iter().map(|name| format!("{directory}/{name}")) {
             if path.ends_with(TEMPORARY_EXTENSION) {
                 volume.remove_file(&path)?;
@@ -158,8 +159,10 @@ impl SnapshotStore {
                     complete.insert(summary.last_chunk.height, (summary, page_files));
                     open.put(summary.last_chunk.height, snapshot);
                 } else {
-                    volume.report_corruption(&path, "the snapshot is deleted");
-                    volume.remove_file(&path)?;
+                    volume.report_corruption(&path, "the snapshot is quarantined");
+                    volume.count_corrupt_record();
+                    volume.quarantine_file(&path)?;
+                    discard_pages = Volume::quarantine_file;
                 }
             }
         }
@@ -175,14 +178,14 @@ impl SnapshotStore {
             download: Mutex::default(),
             write_lock: Mutex::default(),
         };
-        store.remove_unused_pages().map(|()| store)
+        store.discard_unused_pages(discard_pages).map(|()| store)
     }
 
     /// The caller must exclude other changes to complete snapshots.
-    fn remove_unused_pages(&self) -> Result<()> {
+    fn discard_unused_pages(&self, discard_file: DiscardFile) -> Result<()> {
         let referenced =
             self.complete.read().values().flat_map(|(_, files)| files).copied().collect();
-        self.pages.remove_unused_files(&referenced)
+        self.pages.discard_unused_files(&referenced, discard_file)
     }
 
     fn build_path(&self, height: Height, extension: &str) -> String {
@@ -353,12 +356,21 @@ impl SnapshotStore {
 
     /// Deletes the complete snapshot at `height`, if it exists.
     pub fn remove(&self, height: Height) -> Result<()> {
+        self.discard_snapshot(height, Volume::remove_file)
+    }
+
+    /// Like [`Self::remove`], but keeps the snapshot and its unshared pages under other names.
+    pub(crate) fn quarantine_snapshot(&self, height: Height) -> Result<()> {
+        self.discard_snapshot(height, Volume::quarantine_file)
+    }
+
+    fn discard_snapshot(&self, height: Height, discard_file: DiscardFile) -> Result<()> {
         let _guard = self.write_lock.lock();
         self.complete.write().remove(&height);
         let removed = self.open.lock().pop(&height);
-        self.volume.remove_file(&self.build_path(height, COMPLETE_EXTENSION))?;
+        discard_file(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?;
         self.volume.sync_directory(&self.directory)?;
         drop(removed);
-        self.remove_unused_pages()
+        self.discard_unused_pages(discard_file)
     }
 }

@@ -13,8 +13,13 @@ use crate::{
     FORMAT_VERSION, File, FileSystem, FileSystemLock, MAX_RECORD_BYTES, Result, StoreError,
 };
 
+/// Marks a file that the store no longer reads, and that only an operator deletes.
+pub(crate) const QUARANTINE_EXTENSION: &str = ".corrupt";
 /// Size of the buffer with which a file is rewritten.
 const REWRITE_BUFFER_BYTES: usize = 1 << 20;
+
+/// [`Volume::remove_file`] or [`Volume::quarantine_file`].
+pub(crate) type DiscardFile = fn(&Volume, &str) -> Result<()>;
 
 /// A locked file system that holds the data of one chain.
 pub(crate) struct Volume {
@@ -177,6 +182,15 @@ impl Volume {
         self.run_repair("remove", path, || remove().map(drop))
     }
 
+    /// Gives the file at `path`, if it exists, the [`QUARANTINE_EXTENSION`]. Its intact parts may be
+    /// the only copy. The caller must sync its directory.
+    pub fn quarantine_file(&self, path: &str) -> Result<()> {
+        self.run_repair("rename", path, || {
+            let result = self.file_system.rename_file(path, &[path, QUARANTINE_EXTENSION].concat());
+            allow_error(result, ErrorKind::NotFound).map(drop)
+        })
+    }
+
     /// Creates the directory if it is missing and returns the names in it. The caller must sync its
     /// parent.
     pub fn open_directory(&self, path: &str) -> Result<Vec<String>> {
@@ -215,6 +229,22 @@ impl VolumeFile {
 
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.volume.run_repair("write", &self.path, || self.file.write_bytes(offset, bytes))
+    }
+
+    /// Durably copies the bytes from `offset` to a file with the [`QUARANTINE_EXTENSION`].
+    pub fn quarantine_tail(&self, offset: u64) -> Result<()> {
+        let byte_count = self.get_size()?.saturating_sub(offset) as usize;
+        let tail = self.read_bytes(offset, byte_count)?.unwrap_or_default();
+        if self.volume.is_read_only() || tail.iter().all(|&byte| byte == 0) {
+            return Ok(());
+        }
+        // The checksum separates different tails at one offset.
+        let checksum = crc32fast::hash(&tail);
+        let path = format!("{}.{offset}-{checksum:08x}{QUARANTINE_EXTENSION}", self.path);
+        let copy = self.volume.create_file(&path)?;
+        copy.write_bytes(0, &tail)?;
+        copy.sync()?;
+        self.volume.sync_directory(get_parent(&path))
     }
 
     pub fn truncate(&self, size: u64) -> Result<()> {

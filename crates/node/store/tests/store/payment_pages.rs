@@ -148,3 +148,20 @@ fn recovers_the_synced_records_after_power_loss_at_every_operation() {
         },
     );
 }
+
+#[test]
+fn scrubbing_finds_a_corrupt_page_and_keeps_its_file() {
+    let (mut payer, file_system) = (Payer::new(), MemoryFileSystem::new());
+    get_snapshots(&open_store(&file_system)).write(&payer.pay_ids(0..3).freeze()).unwrap();
+    let file_system = file_system.deep_copy();
+    let store = open_store(&file_system);
+    let scrub_shard =
+        || (0..4).for_each(|_| store.get_shard(SHARD).unwrap().scrub_records().unwrap());
+    scrub_shard();
+    file_system.corrupt_file(FIRST_PAGE_FILE, |bytes| bytes[50] ^= 1).unwrap();
+    let expected = read_files(&file_system, FIRST_PAGE_FILE);
+    scrub_shard();
+    assert_eq!(store.get_corrupt_record_count(), 1);
+    assert_eq!(get_snapshots(&store).list_complete(), []);
+    assert_eq!(read_files(&file_system, ".pages.corrupt"), expected);
+}

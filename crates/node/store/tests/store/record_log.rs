@@ -235,3 +235,17 @@ fn scrubs_in_bounded_steps_and_keeps_the_repaired_record_after_a_restart() {
     file_system.lose_power(0);
     assert_eq!(read_records(&open_store(&file_system)), expected);
 }
+
+#[test]
+fn keeps_the_bytes_behind_a_corrupt_record_header() {
+    let (file_system, store) = create_store(0..3);
+    drop(store);
+    let path = "checkpoints/0000000000.log";
+    file_system.corrupt_file(path, |bytes| bytes[17] ^= 1).unwrap();
+    let expected = read_files(&file_system, path).concat();
+    for _ in 0..2 {
+        assert_eq!(read_records(&open_store(&file_system)), []);
+        let files = [path, ".corrupt"].map(|suffix| read_files(&file_system, suffix).concat());
+        assert_eq!(files.concat(), expected);
+    }
+}

@@ -89,12 +89,15 @@ fn recovers_the_synced_state_after_power_loss_at_every_operation() {
 }
 
 #[test]
-fn deletes_a_corrupt_snapshot_and_uses_an_older_one() {
+fn quarantines_a_corrupt_snapshot_and_uses_an_older_one() {
     let history = History::new();
     let path = "shards/1/snapshots/000000000003.snapshot";
     let mut retained_count = 0;
     check_each_corruption(&history.create_store().0, path, |file_system, context| {
+        let expected = read_files(file_system, path);
         assert_eq!(history.load_height(&open_store(file_system), 6), Some(6), "{context}");
+        let files = [path, ".corrupt"].map(|suffix| read_files(file_system, suffix));
+        assert_eq!(files.concat(), expected, "{context}");
         retained_count += file_system.list_files().iter().filter(|file| file.0 == path).count();
     });
     assert_eq!(retained_count, 16, "only a flip in the file header leaves the snapshot usable");

@@ -71,3 +71,14 @@ pub fn check_each_power_loss<P: Default>(
         }
     }
 }
+
+/// Returns the contents of each file whose path ends with `suffix`.
+pub fn read_files(file_system: &MemoryFileSystem, suffix: &str) -> Vec<Vec<u8>> {
+    let read_file = |(path, size): (String, u64)| {
+        let mut bytes = vec![0; size as usize];
+        file_system.open_file(&path).unwrap().read_bytes(0, &mut bytes).unwrap();
+        bytes
+    };
+    let files = file_system.list_files().into_iter();
+    files.filter(|(path, _)| path.ends_with(suffix)).map(read_file).collect()
+}
