@@ -157,3 +157,28 @@ fn replica_reports_chunks_that_no_peer_serves() -> TestResult {
     }));
     simulation.run_until(20 * SECOND, |state| state.counters().get("node.history_unavailable") > 0)
 }
+
+#[test]
+fn backfill_stays_near_the_retention_window_although_peers_have_everything() -> TestResult {
+    let mut simulation = start_network(true)?;
+    finalize_blocks(&mut simulation, 130)?;
+    let lowest_height = Rc::new(RefCell::new(Height(u64::MAX)));
+    let shared_height = lowest_height.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        if let Message::History { records: HistoryRecords::Chunks(chunks), .. } = message {
+            shared_height.replace_with(|lowest| chunks.keys().copied().fold(*lowest, Height::min));
+        }
+        Some(Duration::ZERO)
+    }));
+    let config = Scenario::new(1, 12, 3).config;
+    let retention_blocks = config.retention_blocks;
+    simulation.set_config(config);
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
+    simulation.run_for(20 * SECOND)?;
+    let (store, head) = (simulation.copy_store(OBSERVER), simulation.head());
+    let retention_start = head.height().saturating_sub(retention_blocks);
+    let state = store.get_shard(SHARD).unwrap().load_state(head.spec(), retention_start);
+    assert_eq!(state.unwrap().unwrap().summary().last_chunk.height, retention_start);
+    assert!((20..160).contains(&lowest_height.borrow().0), "{lowest_height:?}");
+    Ok(())
+}

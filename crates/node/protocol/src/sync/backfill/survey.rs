@@ -134,7 +134,13 @@ impl Scope {
         // The state at `retention_start` needs a snapshot at or below it, and the chunks from there.
         let (older, newer) =
             snapshots.split_at(snapshots.partition_point(|&height| height <= retention_start));
-        let floor = older.last().copied().unwrap_or_default();
+        // Without one, chunks are fetched as far back as a peer's snapshot can be. They are counted,
+        // because a stall adds heights without chunks or snapshots.
+        let find_lowest_useful_chunk = || {
+            let mut heights = stored.chunks().iter_keys_descending(Height(0)..=retention_start);
+            heights.nth(self.config.get_max_snapshot_distance() as usize)
+        };
+        let floor = older.last().copied().or_else(find_lowest_useful_chunk).unwrap_or_default();
         let Some(mut chunk_gaps) = stored.find_chunk_gaps(floor.max(Height(1))..=applied_height)?
         else {
             return Ok(None);
