@@ -1,7 +1,7 @@
 //! A client that holds connections, streams or memory does not affect other clients.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use basalt_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_BODY_BYTES};
 use basalt_api::{BatchRequest, ErrorCode, TransactionJson, routes};
@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::{Cluster, send_request, start_cluster};
 
 const LONG_POLL: &str = "GET /v1/head?min_height=2&timeout_ms=30000 HTTP/1.1\r\n";
+const MAX_LISTINGS: usize = 512;
 const CHECKPOINT_BYTES: usize = 8 << 20;
 
 /// A second listener of node 0, which trusts loopback as a proxy.
@@ -187,4 +188,37 @@ async fn limits_json_values_but_not_punctuation_in_strings() {
         let result = send_request::<Value>(request).await;
         assert_eq!(result.err().map(|problem| problem.code), expected_code);
     }
+}
+
+#[tokio::test]
+async fn listings_are_limited_and_hold_no_permit_while_their_bodies_arrive() {
+    rlimit::increase_nofile_limit(4096).unwrap();
+    let (server, mut flood) = (Server::start(2000).await, Vec::new());
+    for _ in 0..MAX_LISTINGS {
+        flood.push(server.send_text("GET /v1/blocks HTTP/1.1\r\nContent-Length: 1\r\n\r\n").await);
+    }
+    server.assert_available().await;
+    for path in ["/v1/blocks", "/v1/accounts/BP95-1/statement"] {
+        server.start_download(path).await;
+    }
+
+    // Each of these waits 2 s for its height, and one of them first waits for a permit.
+    let (started_at, mut listings) = (Instant::now(), Vec::new());
+    for _ in 0..=MAX_LISTINGS {
+        listings.push(server.send_text("GET /v1/blocks?min_height=2 HTTP/1.1\r\n\r\n").await);
+    }
+    for listing in &mut listings {
+        assert_eq!(read_status(listing).await, "503");
+    }
+    assert!(started_at.elapsed() >= Duration::from_secs(4));
+}
+
+#[tokio::test]
+async fn requests_for_future_chunks_hold_no_download_permit() {
+    let (server, mut flood) = (Server::start(200).await, Vec::new());
+    for _ in 0..100 {
+        flood.push(server.send_text("GET /v1/shards/0/chunks/99 HTTP/1.1\r\n\r\n").await);
+    }
+    server.assert_available().await;
+    server.start_download("/v1/shards/0/chunks/1").await;
 }
