@@ -1,7 +1,7 @@
 //! `basalt localnet`.
 
 use std::{
-    net::Ipv4Addr,
+    net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
 };
 
@@ -80,7 +80,7 @@ impl LocalnetArguments {
         if options_path.exists() {
             remove_synced(&network_path)?;
         }
-        let mut network = self.write_homes(&directory, &options_path)?;
+        let (mut network, _port_reservation) = self.write_homes(&directory, &options_path)?;
         run_until_signal(async move {
             for index in 0..network.nodes.len() {
                 let home = get_home(&directory, &get_node_name(&network.nodes, index));
@@ -109,7 +109,12 @@ impl LocalnetArguments {
         })
     }
 
-    fn write_homes(&self, directory: &Path, options_path: &Path) -> Result<NetworkFile> {
+    /// Returns the network, and the listeners that reserve its automatically selected ports.
+    fn write_homes(
+        &self,
+        directory: &Path,
+        options_path: &Path,
+    ) -> Result<(NetworkFile, Vec<TcpListener>)> {
         let previous =
             if options_path.exists() { read_json(options_path)? } else { SavedOptions::default() };
         let mut options = self.saved.merge_defaults(previous);
@@ -124,9 +129,9 @@ impl LocalnetArguments {
         };
         let observer_hosts = vec![host.clone(); options.observer_count.unwrap_or(0).into()];
         let node_count = usize::from(network.validator_count) + observer_hosts.len();
-        let ports = match options.base_port.unwrap_or(DEFAULT_API_PORT) {
-            0 => PortRange::find_free(node_count)?,
-            base_port => PortRange::new(base_port, node_count)?,
+        let (ports, reservation) = match options.base_port.unwrap_or(DEFAULT_API_PORT) {
+            0 => PortRange::reserve_free(node_count)?,
+            base_port => (PortRange::new(base_port, node_count)?, Vec::new()),
         };
         let layout = Layout {
             directory,
@@ -143,7 +148,7 @@ impl LocalnetArguments {
         let network_file = layout.write()?;
         options.base_port = Some(ports.get_api_port(0));
         write_json(options_path, &options)?;
-        Ok(network_file)
+        Ok((network_file, reservation))
     }
 }
 
