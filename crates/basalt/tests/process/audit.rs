@@ -157,3 +157,22 @@ async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies
         network.workspace.run_command(&format!("snapshot import {arguments} --home {home}"));
     assert!(output.starts_with("imported heights 0 to "), "{output}");
 }
+
+#[tokio::test]
+async fn restore_of_an_outdated_backup_fails_and_names_the_missing_heights() {
+    let init_arguments = "--block-interval-ms 250";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let mut network = Network::start(options).await;
+    network.ledger.send_transfer(0, 1, 25).await;
+    network.workspace.run_command("snapshot export --network net/network.json --dir backup");
+    for _ in 0..7 {
+        network.ledger.wait_for_blocks(10).await;
+    }
+    network.ledger.send_transfer(2, 1, 25).await;
+    let replica = network.ledger.spec.get_replicas(ShardId(0))[0].as_index();
+    network.kill_nodes([replica]);
+    let home = network.get_home(replica);
+    fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();
+    let restore = format!("snapshot restore --dir backup --home {home}");
+    network.workspace.assert_failure(&restore, "shard 0 lacks heights");
+}
