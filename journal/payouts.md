@@ -58,3 +58,21 @@ average near 44.
 
 The cause of the slower payout is not established. Each block now costs a proved look-up of every open id, which
 does not overlap with signing and submitting.
+
+## A node that omits a debit
+
+The ids of earlier windows exclude nothing, so a copy without its journal was paid again if the one node that it asked left
+debits out of the statement.
+
+| Option | Result |
+|---|---|
+| Prove the earlier ids absent from the payment set | The set prunes them 512 to 1,026 chunks after their window |
+| Check the entries against two proved balances | A node can omit a funding credit together with the debits that spent it, which is the usual payroll |
+| Merge the statements of several nodes | Safe, but any one node can stop the payout with a debit that has no proof |
+| Require equal lists from a majority of replicas | Chosen. It reads the statement up to 12 times, in parallel |
+
+## When a repeat ends
+
+`--allow-repeat` first counted a repeat as finished once every row of the file was credited. A rerun then paid everything
+again after a failure to write the results, or after a declined row was corrected or removed. The journal now records that a run
+succeeded, and only that ends a repeat.

@@ -43,6 +43,7 @@ SCHEMA = """
     BEGIN EXCLUSIVE;
     CREATE TABLE IF NOT EXISTS payments (reference TEXT PRIMARY KEY, terms, attempt, state);
     CREATE TABLE IF NOT EXISTS payment_ids (reference TEXT PRIMARY KEY, payment_id, is_repeat);
+    CREATE TABLE IF NOT EXISTS unfinished_repeat (marker PRIMARY KEY);
     COMMIT;
 """
 
@@ -126,10 +127,12 @@ class Payout:
 
     def start_repeat(self) -> None:
         """Pay every row again, or only the remaining ones if the journal is unfinished."""
-        is_finished = all(row.state in ("new", *PAID_STATES) for row in self.rows)
+        is_finished = not self.journal.execute("SELECT 1 FROM unfinished_repeat").fetchone()
+        is_finished &= all(row.state in ("new", *PAID_STATES) for row in self.rows)
         for row in self.rows:
             if is_finished or row.is_unsent():
                 row.state, row.is_repeat = "not_sent", True
+        self.journal.execute("REPLACE INTO unfinished_repeat VALUES (1)")
         self.save_rows(self.rows)
 
     def select_date(self, payout_date: date) -> None:
@@ -310,6 +313,8 @@ def main() -> int:
     earlier_count = len(payout.rows) - unpaid_count - payout.paid_now_count
     summary = f"{payout.paid_now_count} paid now, {earlier_count} already paid"
     print(f"{summary}, {unpaid_count} unpaid or unknown", file=sys.stderr)
+    if unpaid_count == 0:
+        payout.journal.executescript("DELETE FROM unfinished_repeat")
     return 0 if all(row.state == "credited" for row in payout.rows) else 1
 
 

@@ -115,6 +115,17 @@ def test_pays_a_file_again_only_on_request(check_run, get_received_amount):
     assert get_received_amount(recipient) == 8
 
 
+def test_continues_a_repeat_whose_declined_row_was_removed(check_run, get_received_amount):
+    recipient = write_rows(731, ["bonus"])
+    with Path("rows.csv").open("a") as file:
+        file.write(f"{format_account_id(10**9)},0.02,USD,unopened\n")
+    check_run(1, "1 paid now, 0 already paid, 1 unpaid", "--allow-repeat")
+    write_rows(731, ["bonus"])
+    check_run(0, "0 paid now, 1 already paid", "--allow-repeat")
+    check_run(0, "1 paid now, 0 already paid", "--allow-repeat")
+    assert get_received_amount(recipient) == 4
+
+
 @pytest.mark.parametrize(
     ("content", "expected"),
     [

@@ -8,13 +8,14 @@ use axum::{
     http::{StatusCode, request::Parts},
     response::IntoResponse,
 };
-use basalt_api::{ErrorCode, Problem};
+use basalt_api::{ErrorCode, Problem, routes};
 use basalt_types::Height;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 
 use crate::{
-    harness::{Network, NetworkOptions, Workspace},
+    harness::{Network, NetworkOptions, Workspace, wait_until},
     wallet::{NETWORK, assert_failure, assert_unknown, run_json},
 };
 
@@ -41,6 +42,8 @@ async fn refuses_invalid_and_edited_files() {
         (&b"to,amount,ccy\nBP95-1,20000.00,MXN\n"[..], "unknown column \"ccy\""),
         (b"to,currency,amount,reference\nBP95-1,USD,1,250.00,\n", "line 2: the row has 5 fields"),
         (b"to,amount,reference\n1,10,\"screen 27\"\"\n2,20,\"cable\"\n", "line 2: a quoted value"),
+        ("to,Amount (€)\n1,5\n".as_bytes(), "does not hold amounts in USD"),
+        (b"a,1,1\nname,to,amount\nz,2,2\n", "line 1: the row has values, but is above the header"),
         (b"to,amount,reference\n1,1,Jos\xe9\n", "--encoding"),
         (b"to,amount\n1,1\n2,2\nTotal,4\n", "the rows above this total sum to 3.00"),
     ] {
@@ -112,6 +115,15 @@ async fn pays_a_file_again_only_on_purpose() {
     write_rows("february.csv", "reference", &["2027-02"]);
     assert_eq!(run_payout(workspace, "payout february.csv --from 0"), [1, 0]);
     assert_eq!(network.ledger.get_balance_changes([1]).await, [900]);
+
+    // A repeat that failed after its last payment is continued, and not started again.
+    let repeat = format!("{payout} --allow-repeat");
+    fs::create_dir(workspace.resolve_path("directory")).unwrap();
+    let command = format!("{repeat} --results directory {NETWORK}");
+    assert_eq!(workspace.create_command(&command).output().unwrap().status.code(), Some(1));
+    assert_eq!(run_payout(workspace, &repeat), [0, 4]);
+    assert_eq!(run_payout(workspace, &repeat), [4, 0]);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [1700]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -155,21 +167,40 @@ async fn simultaneous_payouts_pay_their_common_rows_once() {
     assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
 }
 
-/// Returns the URL of a proxy for `node_url` that has pruned height 1 and all past transactions.
-async fn start_pruned_node(node_url: &str) -> String {
+#[derive(Clone, Copy)]
+enum Fault {
+    /// The node has pruned height 1 and all past transactions.
+    Pruned,
+    /// The node claims that every statement is empty.
+    OmitsEntries,
+    /// The node forwards no batch until the semaphore is closed.
+    DelaysBatches(&'static Semaphore),
+}
+
+/// Returns the URL of a proxy for `node_url` that has `fault`.
+async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
     let (node_url, client) = (node_url.to_owned(), basalt_client::build_http_client().unwrap());
     let router = Router::new().fallback(move |parts: Parts, body: Bytes| async move {
         let path = parts.uri.path();
+        let is_statement = path.ends_with("/statement");
         let mut parameters = parts.uri.query().unwrap_or_default().split('&');
         let starts_later =
             parameters.any(|text| text.starts_with("from_height=") && text != "from_height=1");
-        if (path.ends_with("/statement") && !starts_later) || path.starts_with("/v1/transactions/0")
-        {
+        let is_old = (is_statement && !starts_later) || path.starts_with("/v1/transactions/0");
+        if matches!(fault, Fault::Pruned) && is_old {
             return (StatusCode::GONE, Json(Problem::new(ErrorCode::NotRetained, "mock")))
                 .into_response();
         }
+        if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
+            gate.acquire().await.unwrap_err();
+        }
         let request = client.request(parts.method, format!("{node_url}{}", parts.uri));
         let response = request.headers(parts.headers).body(body).send().await.unwrap();
+        if matches!(fault, Fault::OmitsEntries) && is_statement {
+            let mut page: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+            page["entries"] = json!([]);
+            return Json(page).into_response();
+        }
         (response.status(), response.bytes().await.unwrap()).into_response()
     });
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -183,7 +214,7 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0");
     let archive_url = network.ledger.nodes[0].api_url();
-    let pruned = format!("--node {}", start_pruned_node(archive_url).await);
+    let pruned = format!("--node {}", start_faulty_node(archive_url, Fault::Pruned).await);
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
     let report = run_json(workspace, payout);
     let status = format!("status {} {pruned}", report["rows"][0]["id"].as_str().unwrap());
@@ -201,6 +232,53 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     workspace.write_file("new.csv", "to,amount,currency\n3,1,USD\n");
     let new_payout = format!("payout new.csv --from 0 {pruned} --unpaid-below-height {height}");
     assert_eq!(run_payout(workspace, &new_payout), [1, 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_omits_the_debits_of_an_earlier_id_window_causes_no_second_payment() {
+    let init_arguments = "--payment-id-window-ms 10000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0");
+    let [first, second] = [0, 1].map(|index| network.ledger.nodes[index].api_url());
+    let lying = start_faulty_node(first, Fault::OmitsEntries).await;
+    let pruned = start_faulty_node(first, Fault::Pruned).await;
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    network.ledger.wait_for_blocks(10).await;
+    let copy = format!("{payout} --journal copy --node {lying}");
+    assert_failure(workspace, &format!("{copy},{first}"), "the nodes list different entries");
+    assert_failure(workspace, &format!("{copy},{pruned},{pruned}"), "1 of 3 nodes agree");
+    assert_eq!(run_payout(workspace, &format!("{copy},{first},{second}")), [0, 1]);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn declined_row_is_paid_once_by_the_reruns_of_two_machines() {
+    const OPENING_BALANCE: u64 = 1_000_000_000;
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, ledger) = (&network.workspace, &network.ledger);
+    let url = start_faulty_node(ledger.nodes[0].api_url(), Fault::DelaysBatches(&SUBMISSION_GATE));
+    let payout = "payout rows.csv --from 0 --currency USD";
+    workspace.write_file("rows.csv", "to,amount\n1,1\n1,1\n");
+    let arguments = format!("{payout} {NETWORK} --node {}", url.await);
+    let mut process = workspace.spawn_command("declined", &arguments);
+    let journal = workspace.resolve_path("rows.payout-journal");
+    wait_until("the payout has checked its funds", async || journal.exists()).await;
+    ledger.send_transfer(0, 2, OPENING_BALANCE - 100).await;
+    SUBMISSION_GATE.close();
+    assert_eq!(process.wait_for_exit().await.code(), Some(1));
+    let output = process.read_output();
+    assert!(output.contains("1 paid now, 0 already paid, 1 declined"), "{output}");
+
+    ledger.send_transfer(2, 0, 1000).await;
+    let reruns = ["rows.payout-journal", "other"].map(|journal| {
+        workspace.spawn_command(journal, &format!("{payout} --journal {journal} {NETWORK}"))
+    });
+    for mut process in reruns {
+        assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+    }
+    assert_eq!(ledger.get_balance_changes([1]).await, [200]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -260,7 +338,7 @@ async fn run_that_is_paused_past_its_id_window_adopts_what_another_run_paid() {
 async fn date_separates_next_month_from_a_copy_of_last_month() {
     use std::{process::Command, time::UNIX_EPOCH};
 
-    use crate::harness::{Reservation, wait_until};
+    use crate::harness::Reservation;
 
     let (reservation, workspace) = (Reservation::acquire().await, &Workspace::new());
     let library =

@@ -35,6 +35,8 @@ pub enum CsvError {
          quote any value that contains the separator, and keep the separators of empty values"
     )]
     FieldCount { line: u64, field_count: usize, column_count: usize },
+    #[error("line {line}: the row has values, but is above the header; move the header up")]
+    RowAboveHeader { line: u64 },
     #[error("line {line}: a quoted value has no closing quote")]
     UnclosedQuote { line: u64 },
     #[error(
@@ -115,13 +117,20 @@ impl CsvReader {
             header: ByteRecord::new(),
             row: CsvRow { path: path.to_owned(), line: 0, record, cells },
         };
+        let mut title_rows = Vec::new();
         for _ in 0..title_row_count {
             reader.read_record()?;
             reader.take_malformed_line();
+            title_rows.push((reader.row.line, reader.row.record.clone()));
         }
         reader.read_record()?;
         reader.header = reader.row.record.clone();
         reader.check_quotes().with_path(path)?;
+        for (line, record) in title_rows {
+            if is_data_row(&record, &reader.header, required) {
+                return Err(CsvError::RowAboveHeader { line }).with_path(path);
+            }
+        }
         for &column in required.iter().chain(optional) {
             let mut indexes = find_column(&reader.header, column);
             reader.row.cells.push(Cell {
@@ -140,6 +149,12 @@ impl CsvReader {
     /// Returns whether the header has the optional `column`.
     pub fn has_column(&self, column: &str) -> bool {
         self.row.get_cell(column).field_index.is_some()
+    }
+
+    /// Returns the header's spelling of `column`, which is empty if the header lacks it.
+    pub fn get_column_name(&self, column: &str) -> String {
+        let name = self.row.get_cell(column).field_index.map(|index| &self.header[index]);
+        String::from_utf8_lossy(name.unwrap_or_default()).trim().to_owned()
     }
 
     /// Returns the first named column that is neither required, optional nor in `ignored_columns`.
@@ -293,6 +308,15 @@ fn find_header(prefix: &[u8], required: &[&'static str]) -> Result<(u8, usize), 
     Err(CsvError::MissingColumns { required: required.to_vec(), missing: fewest_missing })
 }
 
+/// Returns whether `record` fills the `required` columns, two of them with digits. Sorting a file
+/// together with its header moves such rows above the header, where titles are skipped.
+fn is_data_row(record: &ByteRecord, header: &ByteRecord, required: &[&str]) -> bool {
+    let indexes = required.iter().filter_map(|column| find_column(header, column).next());
+    let fields = indexes.map(|index| record.get(index).unwrap_or_default());
+    !fields.clone().any(is_blank)
+        && fields.filter(|field| field.iter().any(u8::is_ascii_digit)).count() >= 2
+}
+
 fn find_column(header: &ByteRecord, column: &str) -> impl Iterator<Item = usize> {
     (0..header.len()).filter(|&index| is_same_name(&header[index], column))
 }
@@ -354,7 +378,8 @@ mod tests {
     fn reports_line_and_cause() {
         let (required, missing) = (vec!["host", "api_port"], vec!["api_port"]);
         let (value, cause) = ("x".into(), "invalid digit found in string".into());
-        let cases: [(&[u8], _); 13] = [
+        let cases: [(&[u8], _); 14] = [
+            (b"Hosts 2027\na1,1\nhost,api_port\nz2,2", CsvError::RowAboveHeader { line: 2 }),
             (b"host;port\na;1", CsvError::MissingColumns { required, missing }),
             (b"host,api_port,Host", CsvError::DuplicateColumn { line: 1, column: "host" }),
             (b"host,api_port,\na,1,000", CsvError::UnnamedColumn { line: 2, field_number: 3 }),

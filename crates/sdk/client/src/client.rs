@@ -146,11 +146,26 @@ impl Client {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        self.read_at_head(Some(self.spec.get_shard(account)), |node, height| async move {
-            let min_height = query.min_height.max(Some(height));
-            let page = node.get_statement(account, StatementQuery { min_height, ..query }).await?;
-            self.confirm_height(node, page.height, min_height).await?;
-            Ok(page)
+        self.fetch_statement(&self.pool, account, query).await
+    }
+
+    pub(crate) async fn fetch_statement(
+        &self,
+        pool: &NodePool,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementResponse, ClientError> {
+        let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
+        apply_deadline(timeout, async {
+            let min_height = query.min_height.max(Some(self.get_head_height().await?));
+            let query = StatementQuery { min_height, ..query };
+            let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
+            let page = pool.call_any(options, |node| async move {
+                let page = node.get_statement(account, query).await?;
+                self.confirm_height(node, page.height, min_height).await?;
+                Ok(page)
+            });
+            Ok(page.await?)
         })
         .await
     }

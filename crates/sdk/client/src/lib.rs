@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod agreement;
 mod batch;
 mod client;
 mod deadline;
@@ -41,6 +42,7 @@ mod tracker;
 mod transport;
 mod verification;
 
+pub use agreement::{AgreementError, StatementSource};
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
 pub use error::{ClientError, Rejection};

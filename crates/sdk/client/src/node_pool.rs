@@ -22,6 +22,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Number of nodes outside a shard's known replicas that one pass asks to route a request for it.
 const MAX_ROUTING_NODES: usize = 4;
+/// Maximum number of nodes whose answers without a proof are compared.
+const MAX_COMPARED_NODES: usize = 12;
 /// Each this many failures in a pass add one concurrent request, so that a search through hundreds
 /// of nodes ends within seconds. Nodes that ask for a delay do not count.
 const FAILURES_PER_EXTRA_REQUEST: usize = 8;
@@ -138,6 +140,16 @@ impl NodePool {
             passes.await;
         }
         call.finish_call()
+    }
+
+    /// Returns a pool for each known replica of `shard`, or for each node if none is known.
+    pub(crate) fn split_replicas(&self, shard: ShardId) -> Vec<Self> {
+        let has_replica = self.nodes.iter().any(|(_, shards)| shards.contains(&shard));
+        (self.rank_nodes(Some(shard)).into_iter().map(|index| &self.nodes[index]))
+            .filter(|(_, shards)| !has_replica || shards.contains(&shard))
+            .take(MAX_COMPARED_NODES)
+            .map(|node| Self { nodes: vec![node.clone()], failures: Mutex::new(vec![None]) })
+            .collect()
     }
 
     /// Makes later calls prefer other nodes than `node`, which must belong to this pool.

@@ -31,7 +31,7 @@ pub enum ExitStatus {
 pub struct Output {
     text: String,
     json: String,
-    exit_status: ExitStatus,
+    pub(crate) exit_status: ExitStatus,
 }
 
 impl Output {

@@ -7,6 +7,7 @@ use basalt_api::{
     Cursor, Direction, StatementOrder, StatementQuery, StatementResponse,
     limits::MAX_STATEMENT_ENTRIES,
 };
+use basalt_client::StatementSource;
 use basalt_types::{AccountId, Amount, Height};
 use clap::Args;
 use jiff::{SignedDuration, civil::Date};
@@ -85,7 +86,7 @@ fn format_balances(
 pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
-    let pages = StatementPages::new(&wallet, account, arguments.build_query()?);
+    let pages = StatementPages::new((&wallet.client).into(), account, arguments.build_query()?);
     wallet.get_opened_account(account).await?;
     let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await?;
     let mut rows = Vec::with_capacity(statement.entries.len());
@@ -170,16 +171,16 @@ async fn fetch_pages(
 
 /// Reads a statement backward, which ends even if the account gains entries faster than they are read.
 pub struct StatementPages<'a> {
-    wallet: &'a Wallet,
+    source: StatementSource<'a>,
     account: AccountId,
     next_query: Option<StatementQuery>,
 }
 
 impl<'a> StatementPages<'a> {
-    pub fn new(wallet: &'a Wallet, account: AccountId, period: StatementQuery) -> Self {
+    pub fn new(source: StatementSource<'a>, account: AccountId, period: StatementQuery) -> Self {
         let order = Some(StatementOrder::Descending);
         let next_query = Some(StatementQuery { order, ..period });
-        Self { wallet, account, next_query }
+        Self { source, account, next_query }
     }
 
     /// Returns the next page of at most `max_entry_count` entries, or `None` after the last.
@@ -189,7 +190,7 @@ impl<'a> StatementPages<'a> {
     ) -> anyhow::Result<Option<StatementResponse>> {
         let Some(mut query) = self.next_query.take() else { return Ok(None) };
         query.limit = Some(max_entry_count.min(MAX_STATEMENT_ENTRIES as usize) as u32);
-        let page = self.wallet.client.get_statement(self.account, query).await?;
+        let page = self.source.get_statement(self.account, query).await?;
         if let Some(cursor) = page.next_cursor {
             let previous = query.cursor.unwrap_or(Cursor::from_height_end(page.height));
             ensure!(

@@ -133,17 +133,30 @@ async fn simultaneous_and_delayed_runs_of_a_reordered_batch_pay_once() {
 }
 
 #[tokio::test]
+async fn does_not_pay_again_without_the_blocks_of_another_run() {
+    for height in 2..=4 {
+        let network = MockNetwork::new();
+        prepare_run(&network, [0, 1, 2]).await.await;
+        let entry =
+            BatchEntry::Payment(network.create_payment_id(2), build_transfer(RECIPIENT, 10));
+        let client = network.create_client(&[LacksBlock(height)]).await;
+        assert_eq!(execute_batch(client, vec![entry]).await, [TransactionState::Credited]);
+        assert_eq!(network.get_received_amount(), 12, "height={height}");
+    }
+}
+
+#[tokio::test]
 async fn reports_conflicts_and_expired_ids_without_paying() {
     use TransactionState::{Credited, Expired, Refused};
     let network = MockNetwork::new();
-    prepare_run(&network, [1, 2, 4]).await.await;
+    prepare_run(&network, [0, 1, 2]).await.await;
     network.chain.lock().pass_payment_window();
     let entries = [1, 2, 8].map(|seed| {
         BatchEntry::Payment(network.create_payment_id(seed), build_transfer(RECIPIENT, 1))
     });
     let states = execute_batch(network.create_client(&[Honest]).await, entries.into()).await;
     assert_eq!(states, [Credited, Refused, Expired]);
-    assert_eq!(network.get_received_amount(), 7);
+    assert_eq!(network.get_received_amount(), 12);
 }
 
 #[tokio::test]

@@ -23,8 +23,18 @@ pub struct Debit {
     pub entry: StatementEntry,
 }
 
+/// Timestamps are not compared, because a node may lack their blocks.
+impl PartialEq for Debit {
+    fn eq(&self, other: &Self) -> bool {
+        let get_key = |entry: &StatementEntry| (entry.id, entry.payment_id, entry.height);
+        self.payment == other.payment && get_key(&self.entry) == get_key(&other.entry)
+    }
+}
+
 /// Returns the debits from `from_height` that `entries` lack, and that have the recipient and
 /// amount of one of `payments`. The newest is first.
+///
+/// An omitted debit would be paid again, so the replicas of the sender's shard must agree.
 pub async fn list_foreign_debits(
     wallet: &Wallet,
     header: &Header,
@@ -32,38 +42,43 @@ pub async fn list_foreign_debits(
     entries: &[JournalEntry],
     payments: &[&Payment],
 ) -> anyhow::Result<Vec<Debit>> {
+    let (from_height, to_height) = (Some(from_height), Some(wallet.client.get_verified_height()));
+    let period = StatementQuery { from_height, to_height, ..Default::default() };
     let transfers: HashSet<_> =
         payments.iter().map(|payment| (payment.to, payment.amount)).collect();
-    let mut seen_ids: HashSet<_> =
-        entries.iter().filter_map(|entry| entry.get_id(header)).collect();
+    let own_ids: HashSet<_> = entries.iter().filter_map(|entry| entry.get_id(header)).collect();
     let sent_entries = entries.iter().filter(|entry| !entry.is_unpaid());
     let own_payment_ids: HashSet<_> =
         sent_entries.filter_map(JournalEntry::get_payment_id).collect();
-    let period = StatementQuery { from_height: Some(from_height), ..Default::default() };
-    let (mut pages, mut debits) = (StatementPages::new(wallet, header.sender, period), Vec::new());
-    while let Some(page) = pages.fetch_page(usize::MAX).await? {
-        for entry in page.entries {
-            let (to, amount) = (entry.counterparty, entry.amount);
-            if entry.direction != Direction::Debit
-                || !transfers.contains(&(to, amount))
-                || !seen_ids.insert(entry.id)
-                || entry.payment_id.is_some_and(|id| own_payment_ids.contains(&id))
-            {
-                continue;
-            }
-            let currency = wallet.parse_currency(&entry.currency)?;
-            let payment = Payment { to, currency, amount, reference: entry.reference.parse()? };
-            let has_salt = || {
-                let id = entry.payment_id?;
-                IdSeries::new(&(&payment).into(), header.repeat_salt, id.get_created_ms())
-                    .find_slot(id)
-            };
-            if header.repeat_salt.is_none() || has_salt().is_some() {
-                debits.push(Debit { payment, entry });
+    let debits = wallet.client.confirm_statement(header.sender, async |source| {
+        let mut pages = StatementPages::new(source, header.sender, period);
+        let (mut seen_ids, mut debits) = (HashSet::new(), Vec::new());
+        while let Some(page) = pages.fetch_page(usize::MAX).await? {
+            for entry in page.entries {
+                let (to, amount) = (entry.counterparty, entry.amount);
+                if entry.direction != Direction::Debit
+                    || !transfers.contains(&(to, amount))
+                    || own_ids.contains(&entry.id)
+                    || !seen_ids.insert(entry.id)
+                    || entry.payment_id.is_some_and(|id| own_payment_ids.contains(&id))
+                {
+                    continue;
+                }
+                let currency = wallet.parse_currency(&entry.currency)?;
+                let payment = Payment { to, currency, amount, reference: entry.reference.parse()? };
+                let has_salt = || {
+                    let id = entry.payment_id?;
+                    IdSeries::new(&(&payment).into(), header.repeat_salt, id.get_created_ms())
+                        .find_slot(id)
+                };
+                if header.repeat_salt.is_none() || has_salt().is_some() {
+                    debits.push(Debit { payment, entry });
+                }
             }
         }
-    }
-    Ok(debits)
+        anyhow::Ok(debits)
+    });
+    Ok(debits.await?)
 }
 
 /// Pairs each of `rows` with a different, equal one of `debits`, as (row index, debit index).

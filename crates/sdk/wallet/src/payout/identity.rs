@@ -60,9 +60,12 @@ pub async fn select_payout(
     if let Some(header) = current {
         let states = list_row_states(journal.state(), rows);
         if arguments.allow_repeat {
-            // A version-1 journal does not record whether it is a repeat.
-            let is_repeat = header.repeat_salt.is_some() || header.version == 1;
-            if is_repeat && states.iter().any(|&state| state != PaymentState::Credited) {
+            let is_unfinished_repeat = match header.version {
+                // Version 1 records neither that it is a repeat nor that it has finished.
+                1 => states.iter().any(|&state| state != PaymentState::Credited),
+                _ => header.repeat_salt.is_some() && !journal.state().is_finished,
+            };
+            if is_unfinished_repeat {
                 print_progress(format_args!("Continuing the journal's unfinished payout"));
                 return Ok(header);
             }
@@ -107,10 +110,15 @@ async fn find_start_height(wallet: &Wallet, date: Date, head: Height) -> anyhow:
         result => result.map(|block_date| Some(block_date >= date)),
     };
     search_first_height(head, is_in_payout).await?.with_context(|| {
+        let remedy = if date < today {
+            format!("If no row of it was paid before today, pass --date {today}")
+        } else {
+            format!("If no row of it was paid, replace --date with --unpaid-below-height {head}")
+        };
         format!(
             "no node retains the history since {date}, so the ledger cannot show which rows are \
          paid; nothing was sent. Pass the payout's journal as --journal, or an archive as \
-         --node. If no row of it was paid before today, pass --date {today}"
+         --node. {remedy}"
         )
     })
 }

@@ -93,6 +93,7 @@ pub fn read_rows(
         "{} has no currency column; add one or pass --currency",
         path.display()
     );
+    let amount_column = reader.get_column_name("amount");
     let (mut rows, mut errors) = (Vec::new(), Vec::new());
     while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
         let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
@@ -106,9 +107,30 @@ pub fn read_rows(
         errors.extend(result.err().map(|error| error.kind.to_string()));
     }
     report_errors(path, &errors)?;
+    check_column_symbol(wallet, &amount_column, &rows)?;
     ensure!(!rows.is_empty(), "{} has no rows below its header", path.display());
     ensure!(rows.len() <= MAX_ROW_COUNT, "{} has over {MAX_ROW_COUNT} rows", path.display());
     Ok(rows)
+}
+
+/// Checks that a currency symbol in the name of `amount_column` is that of every row.
+fn check_column_symbol(
+    wallet: &Wallet,
+    amount_column: &str,
+    rows: &[PayoutRow],
+) -> anyhow::Result<()> {
+    let is_symbol = |character: &char| {
+        "$%".contains(*character) || !(character.is_ascii() || character.is_whitespace())
+    };
+    let symbol = String::from_iter(amount_column.chars().filter(is_symbol));
+    for currency in BTreeSet::from_iter(rows.iter().map(|row| row.payment.currency)) {
+        ensure!(
+            wallet.parse_amount(&format!("{symbol}1"), currency).is_ok(),
+            "the column {amount_column:?} does not hold amounts in {}; nothing was sent",
+            wallet.get_currency(currency).code
+        );
+    }
+    Ok(())
 }
 
 fn suggest_encoding(error: FileError) -> anyhow::Error {

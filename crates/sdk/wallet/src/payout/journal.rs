@@ -75,6 +75,8 @@ pub enum Record {
     Receipts(Vec<(usize, ReceiptIds, TransactionStatus)>),
     /// Through this height, no other run has paid an unpaid entry.
     Checked(Height),
+    /// A run has credited every row of its file, and written its results.
+    Finished,
 }
 
 impl Record {
@@ -166,13 +168,17 @@ impl JournalEntry {
 pub struct JournalState {
     pub header: Option<Header>,
     pub entries: Vec<JournalEntry>,
+    /// Whether the last record is [`Record::Finished`].
+    pub is_finished: bool,
 }
 
 impl JournalState {
     /// Returns `None` if `record` precedes the first header or has an index out of range.
     pub fn apply_record(&mut self, record: Record) -> Option<()> {
+        self.is_finished = false;
         match record {
-            Record::Header(header) => *self = Self { header: Some(header), entries: Vec::new() },
+            Record::Header(header) => *self = Self { header: Some(header), ..Self::default() },
+            Record::Finished => self.is_finished = true,
             Record::Payments(payments) => {
                 self.header?;
                 self.entries.extend(payments.into_iter().map(JournalEntry::from));

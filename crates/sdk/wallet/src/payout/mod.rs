@@ -32,7 +32,7 @@ use self::{
     run::PayoutRun,
 };
 use crate::{
-    output::Output,
+    output::{ExitStatus, Output, print_progress},
     wallet::{NetworkArguments, Wallet},
 };
 
@@ -116,7 +116,16 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     }
     run.journal.create_file(&journal_path).with_context(describe_journal)?;
     let error = run.send_rows(&sender, window_start_ms).await.err();
-    Ok(report::report_results(&run, &results_file, error.map(|error| format!("{error:#}"))))
+    let output =
+        report::report_results(&run, &results_file, error.map(|error| format!("{error:#}")));
+    if output.exit_status == ExitStatus::Success && !run.journal.state().is_finished {
+        run.journal.stage_record(Record::Finished);
+        // Without the record, the next run continues this payout, which pays nothing.
+        if let Err(error) = run.journal.write_staged_records() {
+            print_progress(format_args!("warning: {}: {error}", describe_journal()));
+        }
+    }
+    Ok(output)
 }
 
 /// Returns the canonical form of `path`, whose directory must exist.

@@ -165,8 +165,8 @@ impl PayoutRun<'_> {
             };
             anyhow!(
                 "the ledger cannot show that these rows are unpaid, so nothing was sent. {remedy}; \
-                 otherwise name an archive with --node. The statement from height {from_height} is \
-                 unavailable: {error:#}"
+                 otherwise name only archives or nodes that you trust with --node. The statement \
+                 from height {from_height} is unavailable: {error:#}"
             )
         })?;
         let describe_pair = |relation, (index, debit_index): (usize, usize)| {
