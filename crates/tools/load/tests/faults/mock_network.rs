@@ -135,7 +135,10 @@ fn build_block(height: Height) -> FinalizedBlock {
         shards_root: build_zero_value(),
         chain_state_hash: build_zero_value(),
     };
-    let body = BlockBody { chunks: vec![build_zero_value()], ..BlockBody::default() };
+    // A version-1 chunk header starts with its height, and 0 would introduce a version number.
+    let mut chunk_bytes = std::io::Read::chain(&[1][..], std::io::repeat(0));
+    let chunk = borsh::BorshDeserialize::deserialize_reader(&mut chunk_bytes).unwrap();
+    let body = BlockBody { chunks: vec![chunk], ..BlockBody::default() };
     FinalizedBlock { block: Arc::new(Block { header, body }), commit: build_zero_value() }
 }
 
