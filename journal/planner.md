@@ -54,3 +54,17 @@ before the shard slowed down still stops it until its links recover.
 The exchange of batches adds half a round trip to the fixed time, but full chunks skip it. Counting it anyway made budgets overshoot:
 95.8% of chunks under overload instead of 99.3%. A report's times also have to start at the planned send time and not at the
 second payload, or load looks like silent members: three power losses had 91 to 96% of chunks instead of 95 to 97%.
+
+## A floor, after the first run on real machines
+
+At full size, without same-block credits, the planner held 25,000/s through a power loss (credit p99 3.7 s, from 62 s) and carried
+45,500/s with 99.9% of chunks. With stragglers it collapsed to 15,400/s. Three late heights, in which the chain was behind its
+schedule, cut the median chunk from 235 to 57 kB. The upper quartile of the certificates then took 395 ms at 57 kB, 377 ms at 107 kB
+and 402 ms at 181 kB: size was not the cause, but each block looked loaded, and the budget needed over 15 blocks to return. A lost
+region did the same, down to 87 kB. The simulator had not shown it, because its hosts are always short of CPU time.
+
+The throughput now has a floor of 60% of the best recent measurement, which only omissions lower quickly. Replaying the recorded blocks
+gives a lowest budget of 234 kB. That replay cannot show how the network would have answered.
+
+A shard could also get a limit of its own from two unlucky heights of a power loss, which halved its chunks just when it had a backlog.
+Such a run now starts only at a height in which no other shard was omitted.

@@ -10,8 +10,10 @@ use super::observation::{
     INITIAL_DIVISOR, LEAD_TARGET_TIME, Limits, MIN_DIVISOR, MIN_REPAIR_TIME, Observation,
     TARGET_TIME,
 };
-use super::throughput::{Sample, estimate_throughput, iter_shard_samples};
-use super::units::{Share, Work};
+use super::throughput::{
+    Sample, compute_throughput_floor, estimate_throughput, iter_shard_samples,
+};
+use super::units::{Share, Throughput, Work};
 
 /// Factors of the distance to `LEAD_TARGET_TIME`. A lead that is too long costs much less.
 const LEAD_INCREASE_GAIN: f64 = 2.0;
@@ -33,6 +35,7 @@ pub(crate) struct Plan {
     pub(super) copy_count: usize,
     /// What all shards together may send.
     network_work: Work,
+    pub(super) throughput_floor: Throughput,
     /// The repair delays of an empty chunk and of a full one.
     repair_delays: [Duration; 2],
     /// The size of both witnesses together, and the time that it adds to a latency.
@@ -130,6 +133,11 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
         limits.shard_count as f64,
         &mut network_samples.map(|sample| (sample, sample.is_loaded())),
     );
+    let throughput_floor = observations
+        .last()
+        .map(|latest| compute_throughput_floor(latest, limits))
+        .unwrap_or_default();
+    let network_work = network_work.max(throughput_floor * window);
     let shard_work = estimate_work(1.0, &mut iter_shard_samples(observations, limits));
     let work = shard_work.min(network_work * compute_work_share(observations, limits).0);
     let byte_budget = work
@@ -145,6 +153,7 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
         lead_time,
         common_lead_time,
         copy_count: limits.copy_count,
+        throughput_floor,
         network_work,
         repair_delays: [load_time, window]
             .map(|time| limits.convert_time(MIN_REPAIR_TIME) + time / 3),

@@ -92,26 +92,48 @@ fn set_majority_latency(observation: &mut Observation, latency_ms: u32) {
     observation.report.as_mut().unwrap().majority_latency_ms = Some(latency_ms);
 }
 
+/// Returns each block's number of chunks, their median size, and about their upper quartile time.
+fn parse_blocks(csv: &str) -> impl Iterator<Item = (usize, usize, u64)> {
+    csv.lines().skip(1).map(|row| {
+        let fields = Vec::from_iter(row.split(',').map(|field| field.parse::<usize>().unwrap()));
+        (fields[0], fields[1], (fields[2] + fields[3]) as u64 / 2)
+    })
+}
+
+/// A fifth of the reference network became slow in row 10. The recorded chunks then shrank to 56 kB,
+/// and were certified no sooner for it.
+#[test]
+fn recorded_stragglers_leave_most_of_the_budget() {
+    let mut trace = Trace::new();
+    for (row_index, (included_count, witness_bytes, time_ms)) in
+        parse_blocks(include_str!("../../../fixtures/straggler-blocks.csv")).enumerate()
+    {
+        trace.limits.copy_count = if row_index > 10 { 70 } else { COPY_COUNT };
+        trace.add_block(included_count, witness_bytes, time_ms);
+        let byte_budget = trace.compute_plan().byte_budget;
+
+        assert!(
+            byte_budget > PEAK_BYTES * 9 / 10,
+            "row_index {row_index}, byte_budget {byte_budget}"
+        );
+    }
+}
+
 /// The fixture has the blocks of the reference network in protocol version 1. Ten machines lost
 /// power in row 20, and committees had twice the members from then on.
 #[test]
 fn recorded_power_loss_lowers_the_budget_only_once_certificates_are_late() {
     let mut trace = Trace::new();
-    for (row_index, row) in
-        include_str!("../../../fixtures/power-loss-blocks.csv").lines().skip(1).enumerate()
+    for (row_index, (included_count, witness_bytes, time_ms)) in
+        parse_blocks(include_str!("../../../fixtures/power-loss-blocks.csv")).enumerate()
     {
-        let fields = Vec::from_iter(row.split(',').map(|field| field.parse::<usize>().unwrap()));
-        let [included_count, witness_bytes, p50_ms, p90_ms] = fields[..] else {
-            panic!("row {row}")
-        };
         trace.limits.copy_count = if row_index > 20 { 2 * COPY_COUNT } else { COPY_COUNT };
-        let time_ms = (p50_ms + p90_ms) as u64 / 2;
         trace.add_block(included_count, witness_bytes, time_ms);
-        let ratio = trace.compute_plan().byte_budget as f64 / witness_bytes as f64;
+        let ratio = trace.compute_plan().byte_budget as f64 / PEAK_BYTES as f64;
         let expected = match time_ms {
             _ if row_index <= 20 => 1.5..f64::MAX,
-            480.. => 0.4..1.1,
-            _ => 0.8..2.5,
+            480.. => 0.4..1.0,
+            _ => 0.4..2.0,
         };
         assert!(expected.contains(&ratio), "row_index {row_index}, ratio {ratio}");
     }
@@ -154,7 +176,7 @@ fn twice_the_copies_get_half_the_bytes() {
 
 #[test]
 fn empty_block_lowers_the_budget_only_if_the_own_members_were_late() {
-    for (majority_latency_ms, expected) in [(Some(200), 520_000..530_000), (None, 120_000..125_000)]
+    for (majority_latency_ms, expected) in [(Some(200), 520_000..530_000), (None, 270_000..290_000)]
     {
         let mut trace = Trace::from_steady_blocks(PEAK_BYTES, 300);
         trace.add_block(0, PEAK_BYTES, 0).report.as_mut().unwrap().majority_latency_ms =

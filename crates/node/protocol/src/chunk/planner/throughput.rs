@@ -10,6 +10,9 @@ use crate::chunk::report::MAX_LOAD_SPREAD;
 const LOADED_UTILIZATION: f64 = 0.67;
 /// The share of failed work that is not exceeded while the limit shows.
 const RETRY_SHARE: f64 = 0.85;
+/// The share of a measured throughput that remains if a third of the validators fail.
+const FLOOR_SHARE: f64 = 0.6;
+const FLOOR_DECAY_PER_BLOCK: f64 = 0.995;
 /// One height predicts at most this multiple of its own work.
 const MAX_GROWTH_FACTOR: u32 = 4;
 
@@ -26,6 +29,10 @@ pub(super) struct Sample {
 }
 
 impl Sample {
+    fn compute_throughput(&self) -> Throughput {
+        self.certified_work / self.load_time.max(self.window / MAX_GROWTH_FACTOR)
+    }
+
     pub(super) fn is_loaded(&self) -> bool {
         self.load_time > self.window.mul_f64(LOADED_UTILIZATION)
     }
@@ -87,8 +94,7 @@ pub(super) fn estimate_throughput(
     let (mut throughput, mut peak_work, mut ceiling) = (initial, Work(0), None);
     for (sample, shows_limit) in samples {
         peak_work = peak_work.max(sample.sent_work);
-        let measured =
-            sample.certified_work / sample.load_time.max(sample.window / MAX_GROWTH_FACTOR);
+        let measured = sample.compute_throughput();
         if !shows_limit || peak_work < min_work {
             (throughput, ceiling) = (throughput.max(measured), None);
             continue;
@@ -102,6 +108,24 @@ pub(super) fn estimate_throughput(
         }
     }
     throughput
+}
+
+/// Returns the network's throughput below which late certificates are not believed to mean load.
+///
+/// Slow proposers, repairs and a chain behind its schedule delay chunks of any size, so smaller ones
+/// would only add a backlog. The floor therefore yields only to omissions. Those count less at a
+/// height without a lead, which was either the first late one or started late itself.
+pub(super) fn compute_throughput_floor(latest: &Observation, limits: &Limits) -> Throughput {
+    let floor = latest.plan.throughput_floor * FLOOR_DECAY_PER_BLOCK;
+    let Some(sample) = latest.build_network_sample(limits) else { return floor };
+    let running_count = (latest.included_count + latest.omitted_count).max(1);
+    let omitted_share = 1.0 - latest.included_count as f64 / running_count as f64;
+    let weight = match (sample.load_time > sample.window, latest.plan.common_lead_time.is_zero()) {
+        (false, _) => 0.0,
+        (true, true) => 0.1,
+        (true, false) => 0.6,
+    };
+    (floor * (1.0 - weight * omitted_share)).max(sample.compute_throughput() * FLOOR_SHARE)
 }
 
 /// Returns the samples of the shard's own chunks. They show a limit from the second one in a row that
@@ -119,7 +143,9 @@ pub(super) fn iter_shard_samples<'a>(
             usual_time + observation.plan.common_lead_time * u32::from(!usual_time.is_zero());
         let had_limit = previous_outlier_work.is_some()
             || observation.plan.lead_time > observation.plan.common_lead_time;
-        let is_outlier = (sample.is_loaded() || had_limit)
+        // A fault that costs other shards their chunks says nothing about this one's size.
+        let is_alone = observation.omitted_count <= usize::from(observation.chunk.is_none());
+        let is_outlier = ((sample.is_loaded() && is_alone) || had_limit)
             && sample.latency > usual_latency + limits.convert_time(OUTLIER_TIME);
         // A failure counts as that of the previous size if that failed too, because it holds the
         // backlog. Otherwise it counts as just large enough for the retries to have the previous size.

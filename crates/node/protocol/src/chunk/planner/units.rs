@@ -68,7 +68,7 @@ impl Div<Duration> for Work {
 }
 
 /// [`Work`] per second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Throughput(u64);
 
 impl Throughput {
@@ -77,6 +77,14 @@ impl Throughput {
     /// Returns the geometric mean with `measured`, but at least half of this value.
     pub fn blend_measurement(self, measured: Self) -> Self {
         Self(((self.0 as f64 * measured.0 as f64).sqrt() as u64).max(self.0 / 2))
+    }
+}
+
+impl Mul<f64> for Throughput {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as u64)
     }
 }
 
