@@ -68,3 +68,8 @@ gives a lowest budget of 234 kB. That replay cannot show how the network would h
 
 A shard could also get a limit of its own from two unlucky heights of a power loss, which halved its chunks just when it had a backlog.
 Such a run now starts only at a height in which no other shard was omitted.
+
+In the straggler run, 650 of about 1,200 enlarged committees had 150 seats or more. The likely cause is that a report confirmed the
+records if it missed half of their share, so validators that were late only at times counted as dead. It now takes three quarters. The
+simulator's stragglers are always late, and showed no difference in two seeds. Fewer spare seats in long prefixes would save up to a
+tenth of the copies without a region (calculated), and are untried.

@@ -5,6 +5,9 @@ use crate::ChunkReport;
 
 /// The number of reports whose median outlasts one that is false or lucky.
 const REPORT_COUNT: usize = 5;
+/// Records also list validators that are late only at times. Unless a report misses this much of
+/// their share, allowing for the reported share takes fewer seats than doing without them all.
+const CONFIRMED_SHARE: f64 = 0.75;
 const MAX_SILENT_SHARE: Share = Share(1.0 / 3.0);
 
 /// The endorsements that the next chunk must do without.
@@ -34,7 +37,7 @@ pub(in crate::chunk) fn estimate_losses(
     shares.sort_by(f64::total_cmp);
     let is_confirmed = |report: ChunkReport| {
         let missing_percent = report.silent_percent.saturating_add(report.unreachable_percent);
-        2.0 * Share::from_percent(missing_percent).0 >= recorded_share.0
+        Share::from_percent(missing_percent).0 >= CONFIRMED_SHARE * recorded_share.0
     };
     Losses {
         silent_share: Share(latest_share.max(shares[REPORT_COUNT / 2]).min(MAX_SILENT_SHARE.0)),

@@ -244,7 +244,8 @@ fn silent_share_outlasts_one_lucky_report_and_not_one_false_report() {
         (&[0, 0, 100, 0], [0, 0], (0, true)),
         (&[20, 25, 22, 9], [0, 0], (20, true)),
         (&[0, 0, 0, 0], [30, 0], (0, false)),
-        (&[0, 0, 0, 12], [20, 0], (12, true)),
+        (&[0, 0, 0, 12], [20, 0], (12, false)),
+        (&[0, 0, 0, 16], [20, 0], (16, true)),
         (&[0, 0, 0, 12], [10, 10], (2, true)),
     ] {
         let mut trace = Trace::new();
