@@ -19,6 +19,7 @@ use crate::{
 };
 
 /// A chunk whose transfers leave less than its byte budget divided by this waits for no credits.
+/// Any other has room for an empty credit witness within every limit.
 const MIN_CREDIT_BUDGET_DIVISOR: usize = 32;
 
 /// What is fixed when a producer starts to build.
@@ -68,15 +69,14 @@ impl ChunkSetup {
         encode_witness(&self.context.spec, &self.identity.network_key, manifest, payload)
     }
 
-    fn prepare_transfers(self, mut built: BuiltChunk) -> PreparedChunk {
+    fn prepare_transfers(self, mut built: BuiltChunk, byte_budget: usize) -> PreparedChunk {
         let (config, witness_bytes) = (&self.config, built.witness.len());
         let mut offers = Vec::new();
         if config.same_block_credits {
             offers = build_offers(&self.context.spec, &self.identity.network_key, &built);
         }
         let awaits_credits = config.same_block_credits
-            && witness_bytes + self.plan.byte_budget / MIN_CREDIT_BUDGET_DIVISOR
-                < self.plan.byte_budget;
+            && witness_bytes + byte_budget / MIN_CREDIT_BUDGET_DIVISOR < byte_budget;
         let mut parts = Vec::new();
         if !awaits_credits || witness_bytes >= config.min_pipelined_bytes {
             let kind = if awaits_credits { PayloadKind::Transfers } else { PayloadKind::default() };
@@ -118,7 +118,9 @@ pub(super) fn start_transfer_build(context: &mut Context, replica: &mut Replica,
         identity: context.chain.identity().clone(),
         config: context.chain.config.clone(),
     };
-    let byte_budget = setup.plan.byte_budget.min(setup.allowance.get_max_witness_bytes());
+    let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
+    let byte_budget =
+        setup.plan.byte_budget.min(setup.allowance.get_max_witness_bytes()).min(max_witness_bytes);
     let batches = replica.receipts.list_inbox_batches();
     let candidates = replica.ingress.mempool.select_candidates(byte_budget);
     spawn_build(context, shard, "build_chunk", move || {
@@ -126,7 +128,7 @@ pub(super) fn start_transfer_build(context: &mut Context, replica: &mut Replica,
         let result = setup.read_parent_state(|state| {
             build_chunk(&setup.context, state, &batches, &candidates, byte_budget, has_hints)
         })?;
-        Some(result.map(|built| setup.prepare_transfers(built)))
+        Some(result.map(|built| setup.prepare_transfers(built, byte_budget)))
     });
 }
 

@@ -201,3 +201,18 @@ fn the_credit_window_of_a_shard_grows_with_its_same_block_credits() -> TestResul
     assert!(get_window(finalize_blocks(&mut simulation, 1)?) > 8000);
     Ok(())
 }
+
+/// Members would ban a producer whose empty credit witness took the chunk over the limit.
+#[test]
+fn a_transfer_witness_at_the_size_limit_gets_no_credit_witness() -> TestResult {
+    let mut scenario = Scenario { account_count: 64, ..Scenario::new(1, 4, 2) };
+    scenario.workload.requests_per_second = 60;
+    let parameters = &mut scenario.parameters;
+    parameters.max_witness_bytes = 4096;
+    (parameters.min_applied_credits, parameters.max_batch_credits) = (4, 1);
+    let mut simulation = start_simulation(scenario)?;
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 30)?, ShardId(0));
+    assert_eq!(chunks.len(), 30);
+    assert!(chunks.iter().any(|chunk| chunk.witness_bytes > 4096 - 33));
+    Ok(())
+}
