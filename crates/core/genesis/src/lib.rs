@@ -27,4 +27,5 @@ pub use error::PlanError;
 pub use opening_state::{CurrencyPlan, OpeningState, UserAccounts};
 pub use placement::Host;
 pub use plan::{GenesisPlan, ValidatorPlan};
+pub use stake::draw_stakes;
 pub use test_network::TestNetwork;

@@ -5,7 +5,7 @@ use basalt_types::{Hash, HashDomain};
 const MEDIAN_STAKE: f64 = 1_000_000.0;
 
 /// Draws log-normal stakes (sigma 1), capped at the larger of 1% of the total and twice the mean.
-pub(crate) fn draw_stakes(seed: u64, validator_count: u16) -> Vec<u64> {
+pub fn draw_stakes(seed: u64, validator_count: u16) -> Vec<u64> {
     let mut stakes: Vec<u64> = (0..validator_count).map(|index| draw_stake(seed, index)).collect();
     // Capping lowers the total and so the cap, which must hold for the final stakes.
     loop {

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
+use basalt_genesis::draw_stakes;
 use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario};
 use serde_json::{Map, Value};
 
@@ -21,6 +22,12 @@ pub struct LoadArguments {
     /// Number of hosts, each with 8 validators.
     #[arg(long, default_value_t = 20, requires = "case", value_parser = clap::value_parser!(u16).range(4..=125))]
     hosts: u16,
+    /// The cores of each host that are left for the simulated work.
+    #[arg(long, requires = "case", value_parser = clap::value_parser!(u8).range(1..))]
+    cores: Option<u8>,
+    /// Draws the stakes of the reference network instead of equal ones.
+    #[arg(long, requires = "case")]
+    log_normal_stakes: bool,
     /// Duration of the fault.
     #[arg(long, default_value_t = 15, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
     seconds: u32,
@@ -51,6 +58,10 @@ impl LoadArguments {
     /// Prints the measurements before, during and after the fault of `case`.
     pub fn measure_case(&self, case: LoadCase, seed: u64) -> Result<(), Box<dyn Error>> {
         let mut scenario = Scenario::from_reference_hosts(seed, self.hosts.into());
+        scenario.hardware.core_count = self.cores.map_or(scenario.hardware.core_count, f64::from);
+        if self.log_normal_stakes {
+            scenario.stakes = draw_stakes(seed, scenario.stakes.len() as u16);
+        }
         let mut config = serde_json::to_value(&scenario.config)?;
         for (name, value) in serde_json::from_str::<Map<String, Value>>(&self.config)? {
             config[name] = value;
@@ -64,7 +75,11 @@ impl LoadArguments {
         };
         print_report("before", generator.run_for(MARGIN_SECONDS)?);
         case.start_fault(&mut generator, Duration::from_secs(self.seconds.into()));
+        generator.simulation.take_step_times();
         print_report("during", generator.run_for(self.seconds)?);
+        let steps = generator.simulation.take_step_times().into_iter();
+        let steps = steps.map(|(time, name)| format!("{name} {}", time.as_millis()));
+        println!("  mean ms: {}", Vec::from_iter(steps).join(", "));
         generator.simulation.set_interceptor(None);
         print_report("after", generator.run_for(MARGIN_SECONDS)?);
         Ok(())

@@ -43,6 +43,9 @@ pub(super) struct Process {
     timer_deadline: Duration,
 }
 
+/// The sum and the number of the reported times of each step of a height.
+type StepTimes = BTreeMap<&'static str, (Duration, u32)>;
+
 pub(super) struct Machine {
     /// The node whose keys the machine has. It differs from the machine's id only for a duplicate.
     pub identity: PeerId,
@@ -60,6 +63,7 @@ pub(super) struct Machine {
     pub data_loss_height: Option<Height>,
     /// The latest endorsed chunk above the node's head, which the node must not prune yet.
     pub last_endorsement: Option<(ShardId, ChunkPointer)>,
+    pub step_times: StepTimes,
 }
 
 impl Machine {
@@ -78,6 +82,7 @@ impl Machine {
             start_count: 0,
             data_loss_height: None,
             last_endorsement: None,
+            step_times: StepTimes::new(),
         }
     }
 
@@ -266,12 +271,30 @@ impl Simulation {
         }
     }
 
+    /// Returns the mean time of each step of a height since the last call, in ascending order.
+    pub fn take_step_times(&mut self) -> Vec<(Duration, &'static str)> {
+        let mut totals = StepTimes::new();
+        for machine in &mut self.machines {
+            for (name, (sum, count)) in std::mem::take(&mut machine.step_times) {
+                let total = totals.entry(name).or_default();
+                *total = (total.0 + sum, total.1 + count);
+            }
+        }
+        let mut means =
+            Vec::from_iter(totals.into_iter().map(|(name, (sum, count))| (sum / count, name)));
+        means.sort();
+        means
+    }
+
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
         if let Event::BlockFinalized { block, head } = event {
             self.machines[node.as_index()].last_endorsement = None;
             return self.checker.check_block(node, self.now, block, head);
         }
-        if !matches!(event, Event::StepReached { .. }) {
+        if let Event::StepReached { step, elapsed } = event {
+            let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
+            *total = (total.0 + elapsed, total.1 + 1);
+        } else {
             tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
         }
         match event {
