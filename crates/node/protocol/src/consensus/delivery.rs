@@ -3,7 +3,7 @@
 //! Relays only save the proposer's bandwidth. A voter whose relays fail requests the proposal from
 //! the proposer before its round times out, so faulty validators cannot end an honest round.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use basalt_types::{Round, Signature, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -74,10 +74,7 @@ impl Consensus {
         if std::mem::replace(&mut self.round_state.has_relayed, true) {
             return;
         }
-        let (own_id, groups) =
-            (context.chain.identity().id, context.chain.head.topology().groups());
-        let members = groups.iter().filter(|group| group.contains(&own_id)).flatten();
-        let recipients: Vec<_> = members.copied().filter(|&id| id != own_id).collect();
+        let recipients = list_group_members(&context.chain);
         let message = HeightMessage::Proposal { proposal, signature, should_relay: false };
         context.send_at_height(recipients, message);
     }
@@ -114,6 +111,23 @@ impl Consensus {
     }
 }
 
+/// Returns the other `validators` by descending stake, so that few copies reach a quorum.
+fn sort_by_stake(
+    chain: &HeightContext,
+    validators: impl Iterator<Item = ValidatorId>,
+) -> Vec<ValidatorId> {
+    let mut others = Vec::from_iter(validators.filter(|&id| id != chain.identity().id));
+    others.sort_by_cached_key(|&id| Reverse(chain.head.validators().get_validator(id).stake));
+    others
+}
+
+/// Returns the validators for which this one is a relay, in the order of sending.
+fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
+    let groups = chain.head.topology().groups().iter();
+    let own_groups = groups.filter(|group| group.contains(&chain.identity().id));
+    sort_by_stake(chain, own_groups.flatten().copied())
+}
+
 /// Returns whom this collector sends a vote certificate, in order. The first of `collectors` is the
 /// proposer, which sends to everyone. The others leave each other's regions to their collectors.
 pub(super) fn list_certificate_recipients(
@@ -128,8 +142,10 @@ pub(super) fn list_certificate_recipients(
             && collectors[1..].iter().any(|&collector| get_region(collector) == get_region(id))
     };
     let validators = head.validators().iter_validators();
-    let mut recipients = context
-        .sort_distant_first(validators.filter(|&id| own_id == collectors[0] || !is_covered(id)));
+    let mut recipients = sort_by_stake(
+        &context.chain,
+        validators.filter(|&id| own_id == collectors[0] || !is_covered(id)),
+    );
     // Most voters get their first copy from their own region's collector.
     recipients.sort_by_key(|&id| (!collectors.contains(&id), get_region(id) != get_region(own_id)));
     recipients
