@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
-use basalt_types::{Round, Signature, ValidatorId};
+use basalt_types::{Round, Signature, ValidatorId, VoteCertificate};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{AcknowledgementPool, Consensus, write_ahead::WriteAhead};
@@ -21,6 +21,8 @@ const MAX_SEND_COUNT: u32 = 3;
 /// Time from the moment a proposal is due until a voter requests it. It exceeds the usual delay
 /// through a relay, and leaves a round trip before the timeout.
 const REQUEST_DELAY_MS: u32 = 180;
+/// The CPU time of sending one small message.
+const CERTIFICATE_SEND_TIME: Duration = Duration::from_micros(100);
 
 /// This validator's proposal for the current round.
 pub(super) struct OwnProposal {
@@ -128,27 +130,31 @@ fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
     sort_by_stake(chain, own_groups.flatten().copied())
 }
 
-/// Returns whom this collector sends a vote certificate, in order. The first of `collectors` is the
-/// proposer, which sends to everyone. The others leave each other's regions to their collectors.
-pub(super) fn list_certificate_recipients(
-    context: &Context,
+/// Sends `certificate` to the other `collectors`, and to this collector's region and those without
+/// one. The first of them is the proposer, which afterwards covers the other regions too, because
+/// their collectors may be faulty.
+pub(super) fn broadcast_certificate(
+    context: &mut Context,
     collectors: &[ValidatorId],
-) -> Vec<ValidatorId> {
+    certificate: &VoteCertificate,
+) {
     let (own_id, head) = (context.chain.identity().id, &context.chain.head);
     let get_region = |id| head.topology().get_region_index(id);
-    let is_covered = |id| {
+    let is_covered = |&id: &ValidatorId| {
         get_region(id) != get_region(own_id)
             && !collectors.contains(&id)
             && collectors[1..].iter().any(|&collector| get_region(collector) == get_region(id))
     };
-    let validators = head.validators().iter_validators();
-    let mut recipients = sort_by_stake(
-        &context.chain,
-        validators.filter(|&id| own_id == collectors[0] || !is_covered(id)),
-    );
-    // Most voters get their first copy from their own region's collector.
+    let validators = sort_by_stake(&context.chain, head.validators().iter_validators());
+    let (covered, mut recipients): (Vec<_>, Vec<_>) = validators.into_iter().partition(is_covered);
     recipients.sort_by_key(|&id| (!collectors.contains(&id), get_region(id) != get_region(own_id)));
-    recipients
+    let message = HeightMessage::Certificate(certificate.clone());
+    if own_id == collectors[0] {
+        // The transport serves regions in turn, so these copies would delay the first ones.
+        let delay = CERTIFICATE_SEND_TIME * recipients.len() as u32;
+        context.send_after_delay(delay, covered, message.clone());
+    }
+    context.send_at_height(recipients, message);
 }
 
 /// Returns two relays of each group, among its members that have acknowledged the parent to this

@@ -52,7 +52,7 @@ pub(crate) use self::{
 use self::{
     candidates::Candidates,
     collector::Collector,
-    delivery::{OwnProposal, list_certificate_recipients},
+    delivery::{OwnProposal, broadcast_certificate},
     monitor::MONITORED_ROUND_COUNT,
 };
 use crate::consensus::tally::Aggregation;
@@ -273,8 +273,7 @@ impl Consensus {
         // sent to only a few validators.
         let collectors = get_collectors(&context.chain, vote);
         if collectors.contains(&context.chain.identity().id) {
-            let recipients = list_certificate_recipients(context, &collectors);
-            context.send_at_height(recipients, HeightMessage::Certificate(certificate.clone()));
+            broadcast_certificate(context, &collectors, &certificate);
         }
         match vote.kind {
             VoteKind::Precommit(_) => self.commit_certificate = Some(certificate),

@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub peers: PeerTable,
     pub rng: ChaCha8Rng,
+    /// Messages with their send times and recipients. They outlive their height.
+    delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
 }
 
 impl Context {
@@ -33,6 +35,7 @@ impl Context {
             peers: PeerTable::new(&chain.spec),
             chain,
             rng,
+            delayed_messages: Vec::new(),
         }
     }
 
@@ -67,6 +70,26 @@ impl Context {
         message: HeightMessage,
     ) {
         self.send(recipients, Message::AtHeight(self.chain.height(), message));
+    }
+
+    /// Like [`Self::send_at_height`], after `delay`.
+    pub fn send_after_delay(
+        &mut self,
+        delay: Duration,
+        recipients: Vec<ValidatorId>,
+        message: HeightMessage,
+    ) {
+        let message = Message::AtHeight(self.chain.height(), message);
+        self.delayed_messages.push((self.timers.now() + delay, recipients, message));
+    }
+
+    pub fn poll_delayed_messages(&mut self) {
+        let due = self
+            .delayed_messages
+            .extract_if(.., |(send_time, ..)| self.timers.poll_deadline(*send_time).is_ready());
+        for (_, recipients, message) in Vec::from_iter(due) {
+            self.send(recipients, message);
+        }
     }
 
     pub fn report_step(&mut self, step: HeightStep) {

@@ -267,6 +267,7 @@ impl Node {
         if !self.write_ahead.is_full() {
             self.block_sync.poll(context);
         }
+        context.poll_delayed_messages();
         self.read_barrier.poll(context);
         self.backfill.poll(context, &self.replicas);
         self.retention.poll(context);
