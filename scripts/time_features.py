@@ -7,12 +7,13 @@ Prints a Markdown table of medians. Run it with PYTHONPATH=clients/python/src, a
 import argparse
 import json
 import os
+import random
 import shutil
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import chdir, suppress
 from functools import partial
 from itertools import cycle
@@ -49,6 +50,13 @@ def measure_calls(name: str, call: Callable[[T], object], inputs: Iterable[T]) -
         call(value)
         durations.append(1000 * (time.perf_counter() - started_at))
     print(f"| {name} | {statistics.median(durations):.2f} | {max(durations):.2f} |", flush=True)
+
+
+def repeat_at_random_phases(value: T) -> Iterator[T]:
+    """Without the delays, a call that waits for a block would always start just after one."""
+    for _ in range(41):
+        time.sleep(random.random())
+        yield value
 
 
 class Network:
@@ -184,6 +192,12 @@ def time_python(client: Client) -> None:
     def look_up_payment(receipt: Receipt) -> None:
         client.get_payment(receipt.sender, str(receipt.payment_id))
 
+    def send_first_transfer(network_file: str) -> None:
+        with Client.from_network_file(network_file) as new_client:
+            new_client.submit_attempt(sign_transfers(new_client, 1)[0])
+
+    network_files = repeat_at_random_phases(NETWORK_FILE)
+    measure_calls("Python: a new client's first transfer", send_first_transfer, network_files)
     measure_calls("Python: proved account", client.get_account, map(format_account_id, range(101)))
     for count in (1, 4096):
         measure_calls(f"Python: batch of {count}", execute_transfers, [count] * 3)
@@ -198,9 +212,10 @@ def time_python(client: Client) -> None:
 def time_wallet(network: Network, row_count: int) -> None:
     rows = "".join(f"{100 + index},0.01,USD\n" for index in range(row_count))
     Path("rows.csv").write_text("to,amount,currency\n" + rows)
+    transfers = repeat_at_random_phases(f"transfer --from 2 --to 1 --amount 1 {NETWORK}")
+    measure_calls("CLI: transfer", network.run_command, transfers)
     for name, arguments in {
         "balance": "balance 1",
-        "transfer": "transfer --from 2 --to 1 --amount 1",
         f"payout of {row_count} rows": "payout rows.csv --from 4{0} --journal journal-{0}",
         "statement of that payout": "statement 4{0} --csv",
     }.items():

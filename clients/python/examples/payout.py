@@ -31,7 +31,8 @@ from basalt_ledger import (
     Transfer,
 )
 from basalt_ledger.payment_ids import get_created_ms
-from basalt_ledger.payout_ids import IdSeries, RowKey
+from basalt_ledger.payment_set import derive_record_key
+from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms
 
 COLUMNS = ["to", "amount", "currency", "reference"]
 PAID_STATES = ("credited", "paid_by_another_run")
@@ -93,6 +94,7 @@ class Payout:
         transfers = read_transfers(client, arguments.file)
         self.from_height = arguments.unpaid_below_height
         self.from_time_ms: int | None = None
+        self.sorted_rows: dict[int, list[Row]] = {}
         self.start_height = height = client.get_head_height() + 1
         if self.from_height > height:
             raise ValueError(f"--unpaid-below-height must be at most the next height, {height}")
@@ -215,14 +217,26 @@ class Payout:
         self.save_rows(list(entries))
         self.from_height = next_height
 
-    def assign_ids(self, chain_time_ms: int) -> dict[Row, UUID | None]:
+    def sort_rows(self, window_start_ms: int) -> list[Row]:
+        """Return the rows in the order of the payment set, in which they execute fastest."""
+
+        def compute_position(row: Row) -> int:
+            series = IdSeries(self.client.genesis, row.key, window_start_ms)
+            return derive_record_key((self.sender, series.get_id(0, 0)))
+
+        if window_start_ms not in self.sorted_rows:
+            self.sorted_rows = {window_start_ms: sorted(self.rows, key=compute_position)}
+        return self.sorted_rows[window_start_ms]
+
+    def assign_ids(self, window_start_ms: int) -> dict[Row, UUID | None]:
         """Return the payment id of each row of the next batch. A repeat gets a random one."""
         groups, slots = defaultdict(list), {}
         for row in self.rows:
             groups[row.key].append(row)
-        batch = list(itertools.islice(filter(Row.is_unsent, self.rows), BATCH_SIZE))
+        unsent = filter(Row.is_unsent, self.sort_rows(window_start_ms))
+        batch = list(itertools.islice(unsent, BATCH_SIZE))
         for key in {row.key for row in batch}:
-            series = IdSeries(self.client.genesis, key, chain_time_ms)
+            series = IdSeries(self.client.genesis, key, window_start_ms)
             sent = {row for row in groups[key] if row.state in ("unknown", *PAID_STATES)}
             used = {series.find_slot(UUID(row.payment_id)) for row in sent if row.payment_id}
             # The payments of earlier windows stand for the first slots.
@@ -242,17 +256,15 @@ class Payout:
         return ids
 
     def sign_rows(self, chain_time_ms: int) -> list[Row]:
-        ids, window_ms = self.assign_ids(chain_time_ms), self.client.genesis.payment_id_window_ms
+        start_ms = compute_window_start_ms(self.client.genesis, self.sender, chain_time_ms)
+        ids, window_ms = self.assign_ids(start_ms), self.client.genesis.payment_id_window_ms
         for row, payment_id in ids.items():
             try:
                 attempt = self.client.prepare_attempt(
                     self.sender, self.key, row.transfer, payment_id=payment_id
                 )
             except RejectedError:
-                if (
-                    self.client.verified_timestamp_ms // window_ms
-                    > (chain_time_ms - 1) // window_ms
-                ):
+                if self.client.verified_timestamp_ms >= start_ms + window_ms:
                     break  # The next round uses the ids of the new window.
                 raise
             row.attempt, row.payment_id = attempt.to_json(), str(attempt.payment_id)

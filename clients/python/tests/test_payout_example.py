@@ -15,7 +15,7 @@ import pytest
 
 from basalt_ledger import RotateKey, SigningKey, Transaction, Transfer, format_account_id
 from basalt_ledger.payment_ids import get_created_ms, parse_payment_id
-from basalt_ledger.payout_ids import IdSeries, RowKey
+from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 HEADER = "to,amount,currency,reference\n"
@@ -75,7 +75,9 @@ def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
         for reference, row in zip(references, csv.DictReader(file), strict=True):
             payment_id = parse_payment_id(row["payment_id"])
             key = RowKey.from_transfer(Transfer(recipient, "USD", 2, reference))
-            series = IdSeries(client.genesis, key, get_created_ms(payment_id) + 1)
+            time_ms = get_created_ms(payment_id) + 1
+            window_start_ms = compute_window_start_ms(client.genesis, SENDER, time_ms)
+            series = IdSeries(client.genesis, key, window_start_ms)
             assert payment_id == series.get_id(reference in ("123", "Jan-27", "?"), 0), reference
     check_run(1, f"paid_by_another_run\n0 paid now, {len(references)} already paid")
 

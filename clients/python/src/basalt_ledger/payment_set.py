@@ -35,7 +35,7 @@ class PaymentSet:
 
     def find_heights(self, payments: Sequence[PaymentKey], proof: bytes) -> list[int | None]:
         """Return the height at which each of `payments` executed, or None if it has no record."""
-        keys, tree = list(map(_derive_key, payments)), _TreeReader(proof)
+        keys, tree = list(map(derive_record_key, payments)), _TreeReader(proof)
         if self.record_count and keys:
             root = tree.read_subtree(self.record_count, 0, b"", sorted(keys))
             if root != self.root:
@@ -44,7 +44,7 @@ class PaymentSet:
         return list(map(tree.heights.get, keys))
 
 
-def _derive_key(payment: PaymentKey) -> int:
+def derive_record_key(payment: PaymentKey) -> int:
     sender, id_bytes = parse_account_id(payment[0]), payment[1].bytes
     digest = compute_hash(Domain.PAYMENT_KEY, encode_varint(sender) + id_bytes)
     return int.from_bytes(id_bytes[:TIME_BYTES] + digest[: KEY_BYTES - TIME_BYTES])

@@ -44,16 +44,21 @@ class RowKey(NamedTuple):
         return cls(parse_account_id(transfer.to), transfer.currency, transfer.amount, reference)
 
 
-class IdSeries:
-    """The ids of the rows with one `key`, in the id window that is open at `chain_time_ms`."""
+def compute_window_start_ms(genesis: Genesis, sender: str, chain_time_ms: int) -> int:
+    """Return the start of the open id window. Each sender's windows have their own phase."""
+    # An id is still executable at the last millisecond of its window.
+    time_ms = chain_time_ms - 1
+    return time_ms - (time_ms - parse_account_id(sender)) % genesis.payment_id_window_ms
 
-    def __init__(self, genesis: Genesis, key: RowKey, chain_time_ms: int) -> None:
+
+class IdSeries:
+    """The ids of the rows with one `key`, in one id window."""
+
+    def __init__(self, genesis: Genesis, key: RowKey, window_start_ms: int) -> None:
         fields = (key.to, genesis.currency_codes.index(key.currency), key.amount)
         terms = b"".join(map(encode_varint, fields)) + encode_string(key.reference) + b"\0"
         digest = blake3(terms, derive_key_context="basalt payout row id").digest(10)
-        # An id is still executable at the last millisecond of its window.
-        window_index = (chain_time_ms - 1) // genesis.payment_id_window_ms
-        self._first_id = create_payment_id(window_index * genesis.payment_id_window_ms, digest).int
+        self._first_id = create_payment_id(window_start_ms, digest).int
 
     def get_id(self, slot: int, decline_count: int) -> UUID:
         """`slot` numbers the rows with the key. Each decline of a slot uses one id."""

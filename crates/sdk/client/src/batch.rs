@@ -80,10 +80,7 @@ impl Client {
                 BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
             }
         }
-        // In any other order, each chunk's ids are scattered among those of the earlier chunks.
-        unsigned.make_contiguous().sort_by_cached_key(|(_, payment_id)| {
-            payment_id.map(|id| compute_payment_sort_key(sender.account(), id))
-        });
+        unsigned.make_contiguous().sort_by_cached_key(|&(_, id)| compute_sort_key(sender, id));
         let run = BatchRun {
             client: self,
             sender,
@@ -112,6 +109,11 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// In any other order, each chunk's ids would be scattered among those of the earlier chunks.
+fn compute_sort_key(sender: &Sender, payment_id: Option<PaymentId>) -> impl Ord + use<> {
+    payment_id.map(|id| compute_payment_sort_key(sender.account(), id))
 }
 
 struct PendingTransaction<'a> {
@@ -193,6 +195,9 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         for node in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
             client.pool.demote_node(node);
         }
+        due.sort_by_cached_key(|(_, pending)| {
+            compute_sort_key(self.sender, pending.signed.transaction.replay_key.get_payment_id())
+        });
         let (indexes, transactions): (Vec<_>, Vec<_>) =
             due.into_iter().map(|(&index, pending)| (index, pending.signed.clone())).unzip();
 

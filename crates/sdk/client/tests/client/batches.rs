@@ -3,7 +3,7 @@ use std::{io, sync::Arc};
 use basalt_api::{Disposition, ErrorCode, TransactionState};
 use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, Receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
-use basalt_types::AccountId;
+use basalt_types::{AccountId, PaymentId};
 
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, create_sender};
 
@@ -62,6 +62,19 @@ async fn returns_receipts_in_entry_order() {
     let states =
         execute_batch(MockNetwork::new().create_client(&[Honest]).await, entries.into()).await;
     assert_eq!(states, [Declined, Credited, Declined, Credited]);
+}
+
+#[tokio::test]
+async fn submits_supplied_ids_in_the_order_of_the_payment_set() {
+    let (network, from) = (MockNetwork::new(), create_sender().account());
+    let mut ids = Vec::from_iter((0..20).map(|byte| PaymentId::new(1000, [byte; 10])));
+    let entries = ids.iter().map(|&id| BatchEntry::Payment(id, build_transfer(RECIPIENT, 1)));
+    execute_batch(network.create_client(&[Honest]).await, entries.collect()).await;
+    ids.sort_by_key(|&id| basalt_runtime::compute_payment_sort_key(from, id));
+    let chain = network.chain.lock();
+    let chunks = chain.heights.iter().flat_map(|finalized| &finalized.chunks);
+    let executed = chunks.flat_map(|chunk| &chunk.body.transactions);
+    assert!(executed.filter_map(|signed| signed.transaction.replay_key.get_payment_id()).eq(ids));
 }
 
 #[tokio::test]

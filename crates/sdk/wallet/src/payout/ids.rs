@@ -3,6 +3,9 @@
 //! Time is divided into id windows. A row's id has the start of the current window as its creation
 //! time, so the ledger stops accepting it when the next window starts. Its other bits are a hash
 //! of the row's terms, combined with a [`Position`].
+//!
+//! Each sender's windows have their own phase. The payment set is ordered by creation time, so equal
+//! times would scatter a payout over the stored pages of all others, of which a chunk reads only a few.
 
 use std::collections::{HashMap, HashSet};
 
@@ -34,6 +37,13 @@ struct Position {
     slot: u32,
     /// The number of declines of this slot, each of which used an id.
     decline_count: u8,
+}
+
+/// Returns the start of the window of `sender` that is open after a block at `chain_time_ms`.
+pub fn compute_window_start_ms(sender: AccountId, chain_time_ms: u64, window_ms: u64) -> u64 {
+    let phase_ms = sender.0 % window_ms;
+    // An id is still executable at the last millisecond of its window.
+    chain_time_ms.saturating_sub(phase_ms + 1) / window_ms * window_ms + phase_ms
 }
 
 /// The ids of one [`RowKey`] in one window.
@@ -106,6 +116,14 @@ mod tests {
 
     fn build_entries(amounts: &[u64]) -> Vec<JournalEntry> {
         amounts.iter().map(|&amount| build_payment(amount).into()).collect()
+    }
+
+    #[test]
+    fn each_sender_has_its_own_windows_without_gaps_or_overlaps() {
+        for (sender, expected) in [(0, [3000, 3000]), (7, [2007, 3007]), (5008, [2008, 2008])] {
+            let compute_start = |time_ms| compute_window_start_ms(AccountId(sender), time_ms, 1000);
+            assert_eq!([3007, 3008].map(compute_start), expected);
+        }
     }
 
     #[test]

@@ -110,8 +110,8 @@ impl PayoutRun<'_> {
 
     fn get_window_start(&self) -> u64 {
         let window_ms = self.wallet.spec().parameters().get_payment_id_window_ms();
-        // An id is still executable at the last millisecond of its window.
-        self.wallet.client.get_verified_timestamp_ms().saturating_sub(1) / window_ms * window_ms
+        let chain_time_ms = self.wallet.client.get_verified_timestamp_ms();
+        super::ids::compute_window_start_ms(self.header.sender, chain_time_ms, window_ms)
     }
 
     /// Stages the outcomes of the journal's open attempts with a nonce or an earlier window's id.
