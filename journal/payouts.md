@@ -56,8 +56,25 @@ average near 44.
 | Payout to 100,000 distinct recipients | 25.0 s, with 10.9 s of CPU. With nonces it took 16.0 s and 3.1 s |
 | 1,000 equal `basalt transfer` commands, 60 at a time | 1,000 successes and 1,000 payments; median 1.96 s, p99 2.11 s |
 
-The cause of the slower payout is not established. Each block now costs a proved look-up of every open id, which
-does not overlap with signing and submitting.
+### Why large payouts were slow
+
+The first guess was the proved look-up of every open id in each block. The blocks showed another cause: all rows had the
+window's start as their creation time, so each chunk's ids were scattered among all earlier ones. A witness grew from 100 to
+243 bytes per row within one payout. Worse, all senders shared that millisecond. A later payout in the same hour touched
+a stored page of the payment set with nearly every row, and a chunk reads at most 64 pages.
+
+Consecutive payouts of 100,000 rows from one shard, release build, 1 million accounts, load average 30 to 55, single runs:
+
+| Design | Earlier rows in the shard | Time |
+|---|---|---|
+| File order | 0; 200,000; 400,000 | 15.4 s; 64 s; stopped after 100 s, at 145 rows per block |
+| In the order of the payment set | 100,000; 300,000; about 500,000; about 600,000 | 15.9 s; 34 s; 53 s; 69 s |
+| That, and windows whose phase is the sender's number | 0; 100,000; 200,000 | 16.5 s; 14.7 s; 14.1 s |
+| The same, as the first sender's second payout | 300,000 | 17.7 s |
+
+Both changes are built. A sender's further payouts in one hour still cross its own earlier pages once. What remains is
+2 s for the read barrier and a steady 7,860 rows per block. That figure does not vary with the witness size, so it probably
+comes from the mempool's estimate for old ids; this was not confirmed.
 
 ## A node that omits a debit
 
