@@ -61,14 +61,14 @@ impl CompressedPoint {
 pub(super) enum Backend {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Ifma(super::ifma::Ifma),
+    Ifma(crate::ifma::Ifma),
 }
 
 impl Backend {
     /// Returns the fastest backend of this CPU.
     pub fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = super::ifma::Ifma::detect() {
+        if let Some(ifma) = crate::ifma::Ifma::detect() {
             return Self::Ifma(ifma);
         }
         Self::Portable

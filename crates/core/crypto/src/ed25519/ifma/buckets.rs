@@ -9,8 +9,9 @@ use std::{arch::x86_64::*, ops::Range};
 
 use crrl::field::GF25519 as FieldElement;
 
-use super::field::{LANE_COUNT, LIMB_COUNT, Limbs, Reduced, Unreduced};
+use super::field::{LIMB_COUNT, Limbs, Reduced, Unreduced};
 use crate::ed25519::curve::{CURVE_D, ExtendedPoint, Term};
+use crate::ifma::LANE_COUNT;
 
 /// The bits that only the scalars of keys have, and then those that the randomizers have too.
 const BIT_RANGES: [Range<usize>; 2] = [64..256, 0..64];

@@ -9,7 +9,8 @@ use std::arch::x86_64::*;
 
 use crrl::field::GF25519 as FieldElement;
 
-pub(super) const LANE_COUNT: usize = 8;
+use crate::ifma::{LANE_COUNT, unroll};
+
 pub(super) const LIMB_COUNT: usize = 5;
 const LIMB_MASK: i64 = (1 << 51) - 1;
 /// `2^11 p`, whose limbs lie between 2^61 and 2^62.
@@ -68,18 +69,9 @@ fn fold_columns(columns: [__m512i; 2 * LIMB_COUNT]) -> Unreduced {
     Unreduced(limbs)
 }
 
-/// Repeats `$body` for each pair of limb indexes. A loop would keep the columns in memory.
 macro_rules! for_each_limb_pair {
     (|$left:ident, $right:ident| $body:expr) => {
-        for_each_limb_pair!($left in [0, 1, 2, 3, 4], {
-            for_each_limb_pair!($right in [0, 1, 2, 3, 4], $body);
-        });
-    };
-    ($index:ident in [$($value:literal),*], $body:expr) => {
-        $({
-            let $index: usize = $value;
-            $body;
-        })*
+        unroll!($left in [0, 1, 2, 3, 4], unroll!($right in [0, 1, 2, 3, 4], $body))
     };
 }
 

@@ -7,8 +7,9 @@ mod field;
 
 use crrl::field::GF25519 as FieldElement;
 
-use self::field::{LANE_COUNT, Reduced};
+use self::field::Reduced;
 use super::curve::{CompressedPoint, ExtendedPoint, Term};
+use crate::ifma::{Ifma, LANE_COUNT};
 
 /// Independent chains of squarings hide the latency of the multiplier.
 const CHAIN_COUNT: usize = 2;
@@ -21,26 +22,14 @@ const SQUARE_ROOT_OF_MINUS_ONE: FieldElement = FieldElement::w64be(
 
 type Chains = [Reduced; CHAIN_COUNT];
 
-/// Evidence that this CPU has the target features of this module.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Ifma(());
-
 #[allow(unsafe_code)]
 impl Ifma {
-    pub fn detect() -> Option<Self> {
-        // commonware's implementation, which takes the small batches, also needs AVX-512 VL.
-        let is_supported = is_x86_feature_detected!("avx512ifma")
-            && is_x86_feature_detected!("avx512dq")
-            && is_x86_feature_detected!("avx512vl");
-        is_supported.then_some(Self(()))
-    }
-
-    pub fn sum_terms(self, terms: &[Term]) -> ExtendedPoint {
+    pub(super) fn sum_terms(self, terms: &[Term]) -> ExtendedPoint {
         // SAFETY: the function is safe on a CPU with its target features.
         unsafe { buckets::sum_terms(terms) }
     }
 
-    pub fn compute_square_roots(self, points: &[CompressedPoint]) -> Vec<FieldElement> {
+    pub(super) fn compute_square_roots(self, points: &[CompressedPoint]) -> Vec<FieldElement> {
         // SAFETY: the function is safe on a CPU with its target features.
         unsafe { compute_square_roots(points) }
     }
