@@ -55,3 +55,9 @@ A partition knows all debits of its senders but not their credits, so it cannot 
 balance. Every partition therefore generates the whole schedule, derives the same sample of at most
 1,000 balances, and reports its own change of each; the merge compares the sums. A test with a mock
 ledger shows that one repeated credit fails an unpartitioned run.
+
+## Signing
+
+Deriving each sender's key and signing took 9% of all CPU time with 16 validators on one machine, and half of the
+generator's. With aws-lc, which the binary already links for TLS, that takes 26, 25 and 26 µs per transfer in place of
+68, 59 and 62 µs with ed25519-zebra (alternating, on a busy Zen 5). crrl took 37 and 48 µs.

@@ -14,7 +14,9 @@ mod ifma;
 
 use std::fmt;
 
-pub use batch::{SignatureHint, compute_hints, verify_batch_without_ifma, verify_with_zebra};
+pub use batch::{
+    SignatureHint, build_message, compute_hints, verify_batch_without_ifma, verify_with_zebra,
+};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
@@ -54,7 +56,7 @@ impl SecretKey {
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&batch::build_message(digest)).to_bytes())
+        Signature(self.0.sign(&build_message(digest)).to_bytes())
     }
 }
 

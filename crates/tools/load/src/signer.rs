@@ -2,7 +2,9 @@
 
 use std::{thread, time::Duration};
 
-use basalt_files::DerivedKeys;
+use aws_lc_rs::signature::Ed25519KeyPair;
+use basalt_files::{DerivedKeys, KeySeed};
+use basalt_types::ed25519::{Signature, build_message};
 use basalt_types::{Hash, Height, Operation, PaymentId, Reference, SignedTransaction, Transaction};
 use rayon::prelude::*;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
@@ -86,6 +88,27 @@ pub fn sign_transfer(
     let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
     let transaction = Transaction { from, replay_key: payment_id.into(), expiry_height, operation };
     let id = transaction.compute_id(chain_id);
-    let signature = keys.derive_account_key(from).sign(&id.hash);
+    let signature = sign_digest(keys.derive_account_seed(from), &id.hash);
     SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }
+}
+
+/// Equals `seed.to_secret_key().sign(digest)` in less than half the time.
+fn sign_digest(seed: KeySeed, digest: &Hash) -> Signature {
+    let key = Ed25519KeyPair::from_seed_unchecked(&seed.0).expect("the seed has 32 bytes");
+    let signature = key.sign(&build_message(digest));
+    Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signs_like_secret_key() {
+        for byte in 0..=u8::MAX {
+            let (seed, digest) = (KeySeed([byte; 32]), Hash([!byte; 32]));
+            let expected = seed.to_secret_key().sign(&digest);
+            assert_eq!(sign_digest(seed, &digest), expected);
+        }
+    }
 }

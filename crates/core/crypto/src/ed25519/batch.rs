@@ -115,7 +115,8 @@ fn build_terms(
     Some(terms)
 }
 
-pub(super) fn build_message(digest: &Hash) -> Vec<u8> {
+/// Returns the message that a signature of `digest` signs.
+pub fn build_message(digest: &Hash) -> Vec<u8> {
     [&[NAMESPACE.len() as u8], NAMESPACE, &digest.0].concat()
 }
 
