@@ -129,20 +129,28 @@ impl ShardIndex {
             return;
         }
         if !self.segments.read().open.can_append(chunk) {
-            let mut segments = self.segments.upgradable_read();
-            let sealed = segments.open.write_file(&self.directory).unwrap_or_else(|error| {
-                tracing::error!(directory = ?self.directory, %error, "cannot write an index segment");
-                None
-            });
-            segments.with_upgraded(|segments| {
-                let last_height = *segments.open.header.get_heights().end();
-                segments.sealed.extend(sealed.map(|segment| (last_height, Arc::new(segment))));
-                segments.open =
-                    OpenSegment::new(*self.spec.chain_id(), chunk.header.previous.height);
-            });
+            self.seal_segment(chunk.header.previous.height);
         }
         self.segments.write().open.append_chunk(chunk, transaction_hashes, self.spec.shard_count());
         self.last_height.send_replace(chunk.header.height);
+        // Sealing sorts the whole segment, which would delay the statuses of the next chunk.
+        if self.segments.read().open.is_full() {
+            self.seal_segment(chunk.header.height);
+        }
+    }
+
+    /// Writes the open segment, and starts one that continues after the chunk at `previous_height`.
+    fn seal_segment(&self, previous_height: Height) {
+        let mut segments = self.segments.upgradable_read();
+        let sealed = segments.open.write_file(&self.directory).unwrap_or_else(|error| {
+            tracing::error!(directory = ?self.directory, %error, "cannot write an index segment");
+            None
+        });
+        segments.with_upgraded(|segments| {
+            let last_height = *segments.open.header.get_heights().end();
+            segments.sealed.extend(sealed.map(|segment| (last_height, Arc::new(segment))));
+            segments.open = OpenSegment::new(*self.spec.chain_id(), previous_height);
+        });
     }
 
     /// Returns once the chunk at `height`, or a later one, has been appended.

@@ -97,10 +97,13 @@ impl OpenSegment {
 
     /// Returns whether `chunk` directly follows this segment, and the segment is not full.
     pub fn can_append(&self, chunk: &Chunk) -> bool {
-        chunk.header.previous.height.0 == self.header.last_height
-            && self.header.transaction_count < MAX_TRANSACTION_RECORDS
-            && self.header.activity_count < MAX_ACTIVITY_RECORDS
-            && self.activity_by_chunk.len() < MAX_SEGMENT_CHUNKS
+        chunk.header.previous.height.0 == self.header.last_height && !self.is_full()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.header.transaction_count >= MAX_TRANSACTION_RECORDS
+            || self.header.activity_count >= MAX_ACTIVITY_RECORDS
+            || self.activity_by_chunk.len() >= MAX_SEGMENT_CHUNKS
     }
 
     pub fn append_chunk(&mut self, chunk: &Chunk, transaction_hashes: &[Hash], shard_count: u16) {

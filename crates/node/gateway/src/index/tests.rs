@@ -101,6 +101,17 @@ fn reports_absence_only_for_a_fully_covered_window() {
 }
 
 #[test]
+fn seals_a_full_segment_before_the_next_chunk_arrives() {
+    let (fixture, last_height) = (Fixture::new(), MAX_SEGMENT_CHUNKS as u64);
+    let later_heights = Vec::from_iter(last_height + 1..=LAST_HEIGHT.0);
+    let index = fixture.build_index(&later_heights);
+    for index in [index, fixture.open_index(Height(last_height))] {
+        assert_eq!(index.list_covered_ranges(), [Height(1)..=Height(last_height)]);
+        assert_eq!(fixture.list_unknown_heights(&index), later_heights);
+    }
+}
+
+#[test]
 fn matches_the_whole_id_and_ignores_later_chunks() {
     let fixture = Fixture::new();
     let ids = [fixture.ids[599], TransactionId { from: AccountId(4), ..fixture.ids[590] }];
