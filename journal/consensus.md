@@ -46,7 +46,7 @@ validator and height, outside the window.
 
 ## Model checks
 
-`cargo test -p basalt-protocol --test model` explores 215,826 states of locking, round change and restart
+`cargo test -p basalt-node-protocol --test model` explores 215,826 states of locking, round change and restart
 with the production voter, and 3,833,324 states of rejoining after disk loss. Each fails when weakened:
 without logged precommits, without locks sent to the proposer, and with one silent height instead of two.
 A first rejoining model with unlimited disk losses did not finish in 6 minutes and was bounded to two. The

@@ -6,7 +6,7 @@ took 21% of the machine, and the multiscalar multiplication 18%.
 
 ## Result
 
-`cargo bench -p basalt-types` and `cargo bench -p basalt-protocol` on a 32-core Zen 3 with nothing else
+`cargo bench -p basalt-types` and `cargo bench -p basalt-node-protocol` on a 32-core Zen 3 with nothing else
 running, at `7c409fc`, in milliseconds. In the last three rows, "zebra" is `154d081`, run in turn.
 
 | Measure | zebra | Now | Now, with hints |

@@ -3,7 +3,7 @@
 At 100,000 transfers/s, 4-core virtual machines spent 19 ms of CPU time per witness check, only 45% of
 it in signatures. Building and encoding a hot shard's chunk took 100 ms on the critical path.
 
-Figures come from `cargo bench -p basalt-protocol` on a shared 32-core AMD EPYC with AVX-512 IFMA, at
+Figures come from `cargo bench -p basalt-node-protocol` on a shared 32-core AMD EPYC with AVX-512 IFMA, at
 load averages of 41 to 53. Transfers are uniform, and a member lacks two data parts. Each figure is
 the median of 61 chunks. One binary per change ran side by side, three times. Unchanged code varied by
 up to 90% between processes, so validation is given relative to the signature batch that alternates
@@ -85,7 +85,7 @@ runs at load averages of 24 to 79. Differences below 0.02 are within the noise.
 The first five changes gain about 0.01 each. None of the last five is measurable alone. Hashing a part
 without a copy changes the wire format to save about 10 µs, so it was not committed.
 
-`cargo bench -p basalt-protocol -- 400`, old and new in turn:
+`cargo bench -p basalt-node-protocol -- 400`, old and new in turn:
 
 | CPU, glibc thresholds | `154d081` | After |
 |---|---|---|
