@@ -73,3 +73,10 @@ In the straggler run, 650 of about 1,200 enlarged committees had 150 seats or mo
 records if it missed half of their share, so validators that were late only at times counted as dead. It now takes three quarters. The
 simulator's stragglers are always late, and showed no difference in two seeds. Fewer spare seats in long prefixes would save up to a
 tenth of the copies without a region (calculated), and are untried.
+
+## A hot shard on real machines
+
+With same-block credits, a shard that sent 7,500/s fell behind: 4 of 25 chunks were omitted, and each omission left the next chunk without
+a lead and at 1 MB. Its lead also lapsed whenever a chunk was not full, as in a 1.9 MB chunk at 475 ms after a 1.1 MB one at 43 ms. Keeping the lead
+of every shard with three times the mean work gave a simulated debit p99 of 2.1 s, but was dropped because two simulator tests failed with it.
+The cause of the omissions is not known.
