@@ -78,5 +78,5 @@ tenth of the copies without a region (calculated), and are untried.
 
 With same-block credits, a shard that sent 7,500/s fell behind: 4 of 25 chunks were omitted, and each omission left the next chunk without
 a lead and at 1 MB. Its lead also lapsed whenever a chunk was not full, as in a 1.9 MB chunk at 475 ms after a 1.1 MB one at 43 ms. Keeping the lead
-of every shard with three times the mean work gave a simulated debit p99 of 2.1 s, but was dropped because two simulator tests failed with it.
+of every shard with three times the mean work gave a simulated debit p99 of 2.1 s, but was dropped because the test of a hot shard's growth failed with it.
 The cause of the omissions is not known.
