@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 pub(crate) enum SchedulingClass {
     /// Work that other nodes wait for.
     Critical = 0,
-    /// Witness validation, most of the CPU time of a height.
+    /// Validation of witnesses and blocks, most of the CPU time of a height.
     Validation = 6,
     /// Work without a deadline in the current height.
     Background = 12,

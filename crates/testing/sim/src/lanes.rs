@@ -73,6 +73,7 @@ impl Lanes {
             queue.pop_front_if(|_| self.busy_counts.get(&lane) < Some(&get_lane_threads(lane).0))
         })?;
         let is_expired = job.lane == Lane::Validation
+            && job.name != "verify_block"
             && (height < node.head().height()
                 || now >= node.get_height_start() + VALIDATION_EXPIRY);
         *self.busy_counts.entry(job.lane).or_default() += 1;

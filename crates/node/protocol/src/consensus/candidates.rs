@@ -7,7 +7,7 @@ use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
 use crate::driver::context::Context;
 use crate::driver::job::{HeightJob, HeightJobResult};
-use crate::{HeightMessage, HeightStep, peer::retry::Retry};
+use crate::{HeightMessage, HeightStep, Lane, peer::retry::Retry};
 
 /// A certificate often overtakes the proposal, which takes two hops.
 const FETCH_DELAY_MS: u32 = 30;
@@ -60,12 +60,17 @@ impl Candidates {
         let candidate =
             Candidate { block: block.clone(), head: Arc::new(head), has_valid_signatures: None };
         self.blocks.insert(block_hash, Some(candidate));
+        // At the urgent priority, verification delays the prevotes and the machine's relays and
+        // collectors. It must only overtake the witnesses of chunks that have missed the block.
+        let is_complete = block.body.chunks.len() == usize::from(context.chain.spec.shard_count());
+        let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
+        let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
         let parent = context.chain.head.clone();
         let work = move || {
             let is_valid = parent.verify_signatures(&block).is_ok();
             HeightJobResult::BlockVerified { block_hash, is_valid }
         };
-        context.outbox.spawn_height_job(HeightJob::new_urgent("verify_block"), work);
+        context.outbox.spawn_height_job(job, work);
     }
 
     pub fn finish_verification(&mut self, context: &mut Context, block_hash: Hash, is_valid: bool) {

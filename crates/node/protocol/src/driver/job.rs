@@ -34,7 +34,7 @@ use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
 pub enum Lane {
     /// Computation that a whole committee or the whole network waits for.
     Urgent,
-    /// Witness validation.
+    /// Validation of witnesses and complete blocks.
     Validation,
     /// Computation without a deadline.
     Background,
