@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
-use basalt_types::{Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
+use basalt_types::{
+    Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload, VoteKind,
+};
 
 use crate::chunk::{Aggregator, Dissemination, EndorsementWriter, Producer, WitnessValidator};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
@@ -15,10 +17,11 @@ use crate::driver::height_schedule::HeightSchedule;
 use crate::driver::outbox::Outbox;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
-    Action, Event, HaltCause, HeightMessage, HeightStep, Input, NodeSetup, NodeStatus, Now,
-    SharedShardView, VotingState, driver::context::Context, driver::early_messages::EarlyMessages,
-    peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
-    sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
+    Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
+    Now, SharedShardView, VotingState, driver::context::Context,
+    driver::early_messages::EarlyMessages, peer::stall_detector::StallDetector, replica::Replica,
+    sync::backfill::Backfill, sync::block_sync::BlockSync, sync::retention::Retention,
+    sync::server::Server,
 };
 
 /// The node is polled at least this often.
@@ -162,7 +165,16 @@ impl Node {
     /// [`Self::get_next_deadline`], although it may first handle further inputs.
     pub fn handle(&mut self, now: Now, input: Input) {
         self.context.timers.set_time(now);
+        // A collector gets hundreds of these in a row, and they can only start an aggregation job.
+        let is_block_vote = matches!(
+            &input,
+            Input::Message { message: Message::AtHeight(height, HeightMessage::Vote(signed)), .. }
+                if *height <= self.context.chain.height() && signed.vote.kind != VoteKind::Timeout
+        );
         self.dispatch_input(input);
+        if is_block_vote {
+            return;
+        }
         loop {
             if let Some((finalized, head)) =
                 self.current.consensus.get_decision().filter(|_| !self.write_ahead.is_full())
