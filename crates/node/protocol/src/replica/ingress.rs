@@ -1,11 +1,11 @@
 //! Admission of transactions to a shard's mempool, and their forwarding to chunk producers.
 //!
 //! The replica that accepts a transaction sends it to the next two producers. If the first of
-//! those chunks lacks it, the replica sends it to all replicas, and repeats that until it is
-//! executed or expires.
+//! those chunks lacks it, the replica sends it to all replicas once, and then to each further pair
+//! of producers until it is executed or expires.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, task::Poll, time::Duration};
 
 use basalt_mempool::{AdmissionError, CheckedTransaction, Mempool, Origin};
 use basalt_runtime::VerifiedTransaction;
@@ -19,7 +19,7 @@ use crate::{Action, Message, MulticastContent, RequestId, driver::context::Conte
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
 const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
-const REBROADCAST_INTERVAL_BLOCKS: u64 = 8;
+const RESEND_INTERVAL_BLOCKS: u64 = 2;
 /// Within this time before a chunk is built, batching would make transactions miss it.
 const URGENT_WINDOW_MS: u32 = 130;
 const URGENT_BATCH_DELAY_MS: u32 = 8;
@@ -34,7 +34,34 @@ pub(crate) struct Ingress {
     unsent: Vec<Arc<VerifiedTransaction>>,
     unsent_since: Duration,
     /// Transactions accepted here, by the height after which they are broadcast.
-    watched: BTreeMap<Height, Vec<Arc<VerifiedTransaction>>>,
+    broadcasts: Schedule,
+    /// Broadcast transactions, by the height after which they go to the next producers again.
+    resends: Schedule,
+}
+
+type Schedule = BTreeMap<Height, Vec<Arc<VerifiedTransaction>>>;
+
+/// Removes the entries of `schedule` through `height`, and returns those that `mempool` still holds.
+fn take_due_transactions(
+    schedule: &mut Schedule,
+    height: Height,
+    mempool: &Mempool,
+) -> Vec<Arc<VerifiedTransaction>> {
+    let due = schedule.extract_if(..=height, |_, _| true).flat_map(|(_, pending)| pending);
+    due.filter(|verified| mempool.contains(&verified.hash)).collect()
+}
+
+/// Adds `pending` to `schedule` at `height`, and returns it in message-sized lists.
+fn schedule_transactions(
+    schedule: &mut Schedule,
+    height: Height,
+    pending: &[Arc<VerifiedTransaction>],
+) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
+    let schedule_batch = |batch: &[Arc<VerifiedTransaction>]| {
+        schedule.entry(height).or_default().extend_from_slice(batch);
+        batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
+    };
+    pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(schedule_batch).collect()
 }
 
 impl Ingress {
@@ -47,7 +74,8 @@ impl Ingress {
             applied_chunk_count: 0,
             unsent: Vec::new(),
             unsent_since: context.timers.now(),
-            watched: BTreeMap::new(),
+            broadcasts: Schedule::new(),
+            resends: Schedule::new(),
         }
     }
 
@@ -102,21 +130,27 @@ impl Ingress {
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
-        if !self.unsent.is_empty() {
-            self.forward_unsent(context, context.chain.height_start.saturating_sub(lead_time));
-        }
-        while let Some(entry) = self.watched.first_entry()
-            && let Some(view_height) =
-                follower.get_view_height().filter(|height| height >= entry.key())
-        {
-            let mut pending = entry.remove();
-            pending.retain(|verified| self.mempool.contains(&verified.hash));
-            for transactions in self.watch_transactions(
-                pending,
-                view_height.saturating_add(REBROADCAST_INTERVAL_BLOCKS),
-            ) {
-                context.send_multicast(self.shard, MulticastContent::Transactions(transactions));
+        let chunk_time = context.chain.height_start.saturating_sub(lead_time);
+        let (open_height, build_time) = if context.timers.now() < chunk_time {
+            (context.chain.height(), chunk_time)
+        } else {
+            (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
+        };
+        if !self.unsent.is_empty() && self.poll_batch(&mut context.timers, build_time).is_ready() {
+            let pending = std::mem::take(&mut self.unsent);
+            for transactions in schedule_transactions(&mut self.broadcasts, open_height, &pending) {
+                self.send_to_producers(context, open_height, transactions);
             }
+        }
+        let Some(view_height) = follower.get_view_height() else { return };
+        let resend_height = view_height.saturating_add(RESEND_INTERVAL_BLOCKS);
+        let pending = take_due_transactions(&mut self.broadcasts, view_height, &self.mempool);
+        for transactions in schedule_transactions(&mut self.resends, resend_height, &pending) {
+            context.send_multicast(self.shard, MulticastContent::Transactions(transactions));
+        }
+        let pending = take_due_transactions(&mut self.resends, view_height, &self.mempool);
+        for transactions in schedule_transactions(&mut self.resends, resend_height, &pending) {
+            self.send_to_producers(context, open_height, transactions);
         }
     }
 
@@ -157,37 +191,25 @@ impl Ingress {
         Ok(())
     }
 
-    fn forward_unsent(&mut self, context: &mut Context, chunk_time: Duration) {
-        let (open_height, build_time) = if context.timers.now() < chunk_time {
-            (context.chain.height(), chunk_time)
-        } else {
-            (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
-        };
-        let urgent_from = build_time.saturating_sub(context.timers.scale_ms(URGENT_WINDOW_MS));
+    /// Awaits the time at which the unsent transactions must leave for a chunk at `build_time`.
+    fn poll_batch(&self, timers: &mut Timers, build_time: Duration) -> Poll<()> {
+        let urgent_from = build_time.saturating_sub(timers.scale_ms(URGENT_WINDOW_MS));
         let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]
-            .map(|delay_ms| self.unsent_since + context.timers.scale_ms(delay_ms));
-        if context.timers.poll_deadline(urgent_from.clamp(earliest, latest)).is_ready() {
-            let producers = [open_height, open_height.next()]
-                .map(|height| context.chain.head.predict_chunk_producer(self.shard, height));
-            let (pending, own_id) =
-                (std::mem::take(&mut self.unsent), context.chain.validator_id());
-            for transactions in self.watch_transactions(pending, open_height) {
-                let others = producers.into_iter().filter(|&id| Some(id) != own_id);
-                context.send(others, Message::Transactions { shard: self.shard, transactions });
-            }
-        }
+            .map(|delay_ms| self.unsent_since + timers.scale_ms(delay_ms));
+        timers.poll_deadline(urgent_from.clamp(earliest, latest))
     }
 
-    /// Schedules a broadcast of `pending` after `check_height`, and returns it in message-sized lists.
-    fn watch_transactions(
-        &mut self,
-        pending: Vec<Arc<VerifiedTransaction>>,
-        check_height: Height,
-    ) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
-        let watch_batch = |batch: &[Arc<VerifiedTransaction>]| {
-            self.watched.entry(check_height).or_default().extend_from_slice(batch);
-            batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
-        };
-        pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(watch_batch).collect()
+    /// Sends `transactions` to the producers of `height` and of the height after it.
+    fn send_to_producers(
+        &self,
+        context: &mut Context,
+        height: Height,
+        transactions: Vec<(SignedTransaction, PublicKey)>,
+    ) {
+        let producers = [height, height.next()]
+            .map(|height| context.chain.head.predict_chunk_producer(self.shard, height));
+        let own_id = context.chain.validator_id();
+        let others = producers.into_iter().filter(|&id| Some(id) != own_id);
+        context.send(others, Message::Transactions { shard: self.shard, transactions });
     }
 }

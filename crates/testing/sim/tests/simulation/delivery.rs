@@ -175,6 +175,38 @@ fn conflicting_and_unordered_nonces_resolve_after_the_next_producer_dies() -> Te
 }
 
 #[test]
+fn transfer_whose_first_copies_and_broadcast_are_lost_executes_within_four_blocks() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 12, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let height = simulation.head().height().next();
+    let node = PeerId::from(simulation.head().duties().get_chunk_producer(ShardId(0)));
+    simulation.run_until(3 * SECOND, |state| state.get_status(node).unwrap().height == height)?;
+    for offset in 1..=4 {
+        let producer =
+            simulation.head().predict_chunk_producer(ShardId(0), height.saturating_add(offset));
+        assert_ne!(node, producer.into(), "offset {offset}");
+    }
+    let mut copy_count = 0;
+    simulation.set_interceptor(build_filter(move |_, _, message| match message {
+        Message::Multicast {
+            multicast: Multicast { content: MulticastContent::Transactions(_), .. },
+            ..
+        } => None,
+        Message::Transactions { .. } if copy_count < 2 => {
+            copy_count += 1;
+            None
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 5);
+    let hash = simulation.submit_transaction(node, transfer);
+    finalize_blocks(&mut simulation, 4)?;
+    assert_eq!(simulation.find_outcome(&hash), Some((height.saturating_add(4), Outcome::Applied)));
+    Ok(())
+}
+
+#[test]
 fn endorsers_supply_bodies_and_receipts_that_no_source_replica_sends() -> TestResult {
     let mut simulation = start_simulation(build_idle_scenario(1))?;
     let replicas = list_replicas(&simulation, ShardId(0));
