@@ -1,9 +1,9 @@
 //! Detects stopped and slow proposers before their rounds, from this validator's own pings.
 //!
 //! A validator pings the first proposers of a height one height in advance. It skips one that says
-//! that it cannot propose, or whose latency far exceeds that of the fastest other. The comparison
-//! is relative, so a slow network or a partitioned voter skips nobody. Recorded absences only make
-//! it ping further proposers.
+//! that it cannot propose, or whose latency far exceeds that of the fastest other. Latencies exclude
+//! the distance to the peer's region. The comparison is relative, so a slow network or a partitioned
+//! voter skips nobody. Recorded absences only make it ping further proposers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,9 +17,12 @@ use crate::driver::{context::Context, height_context::HeightContext};
 pub(super) const MONITORED_ROUND_COUNT: u32 = 8;
 /// The pings of a height end with this many proposers that appear to be available.
 const AVAILABLE_PROPOSER_COUNT: usize = 2;
-/// A proposer that is this much slower would miss most of its height's certificates.
-const SLOW_MARGIN_MS: u32 = 300;
-/// Replaces that margin while seed reveals are scarce.
+/// A proposer that is this much slower would miss most of its height's certificates. It exceeds
+/// the round trips between regions, which a false region label can add to a latency.
+const SLOW_MARGIN_MS: u32 = 240;
+/// A longer round trip counts as latency, so that a slow validator gains little from its own label.
+const MAX_DISTANCE: Duration = Duration::from_millis(160);
+/// Replaces [`SLOW_MARGIN_MS`] while seed reveals are scarce.
 const SILENT_MARGIN_MS: u32 = 1000;
 /// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
 const MAX_SPARE_BIAS_LEVEL: u16 = 40;
@@ -85,6 +88,7 @@ impl ProposerMonitor {
         self.proposers = list_proposers(head.duties(), round);
         if previous.0 != height {
             self.following_proposers = list_proposers(head.following_duties(), Round(0));
+            self.monitored.measure_regions(context);
             let pinged = std::mem::take(&mut self.monitored.pinged);
             self.monitored.start_times.retain(|id, _| pinged.contains(id));
         }
@@ -102,10 +106,24 @@ struct MonitoredPeers {
     start_times: BTreeMap<ValidatorId, Duration>,
     /// The peers pinged since the last block or timeout vote.
     pinged: BTreeSet<ValidatorId>,
+    /// The shortest round trip to each region, by its index.
+    region_round_trips: BTreeMap<usize, Duration>,
     ignores_declines: bool,
 }
 
 impl MonitoredPeers {
+    fn measure_regions(&mut self, context: &Context) {
+        let head = &context.chain.head;
+        self.region_round_trips.clear();
+        for peer in head.validators().iter_validators() {
+            if let Some(round_trip) = context.get_round_trip(peer) {
+                let region_index = head.topology().get_region_index(peer);
+                let shortest = self.region_round_trips.entry(region_index).or_insert(MAX_DISTANCE);
+                *shortest = round_trip.min(*shortest);
+            }
+        }
+    }
+
     fn ping_once(&mut self, context: &mut Context, peer: ValidatorId) {
         if peer != context.chain.identity().id && self.pinged.insert(peer) {
             self.start_times.entry(peer).or_insert(context.timers.now());
@@ -145,7 +163,9 @@ impl MonitoredPeers {
         let (pings, now) = (&context.peers.pings, context.timers.now());
         let reply = pings.get_latest_reply(peer).filter(|reply| reply.received_at >= start_time);
         let can_propose = reply.map(|reply| reply.can_propose || self.ignores_declines);
-        (pings.get_latency(peer, now).min(now - start_time), can_propose)
+        let region_index = context.chain.head.topology().get_region_index(peer);
+        let distance = self.region_round_trips.get(&region_index).copied().unwrap_or_default();
+        (pings.get_latency(peer, now).min(now - start_time).saturating_sub(distance), can_propose)
     }
 
     /// Returns the latency of the fastest peer that has replied that it can propose.

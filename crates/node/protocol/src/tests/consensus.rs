@@ -199,7 +199,8 @@ fn skips_a_silent_proposer_in_favor_of_one_that_answers() {
     node.check_steps(
         describe_action,
         [
-            (AdvanceMs(299), vec![]),
+            // The first check after the margin of 240 ms.
+            (AdvanceMs(249), vec![]),
             (AdvanceMs(1), vec![TimedOut(0)]),
             (receive_proposal(0, build_block(0), None), vec![Prevoted(0)]),
         ],

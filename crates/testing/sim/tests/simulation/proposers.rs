@@ -66,6 +66,20 @@ fn proposers_behind_slow_links_cost_no_time() -> TestResult {
     })
 }
 
+/// The asymmetric delay also moves their network time, and so their deadline, forward by 150 ms.
+#[test]
+fn proposers_whose_messages_leave_300_ms_late_are_skipped() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    simulation.set_interceptor(build_filter(|from, _, _| {
+        Some(Duration::from_millis(if from.0 < 8 { 300 } else { 0 }))
+    }));
+    finalize_blocks(&mut simulation, 5)?;
+    let blocks = finalize_blocks(&mut simulation, 50)?;
+    let slow_blocks = blocks.iter().filter(|record| record.finalized.block.header.proposer.0 < 8);
+    assert_eq!(slow_blocks.count(), 0);
+    Ok(())
+}
+
 #[test]
 fn proposers_with_slow_disks_cost_no_time() -> TestResult {
     check_schedule(|simulation| {
