@@ -13,7 +13,13 @@ use basalt_types::{
 use crate::consensus::tally::{Aggregation, Tally};
 use crate::driver::height_context::HeightContext;
 use crate::driver::job::HeightJobResult;
-use crate::{HeightMessage, HeightStep, OmissionCause, driver::context::Context};
+use crate::{
+    HeightMessage, HeightStep, OmissionCause, driver::context::Context, peer::retry::Retry,
+};
+
+/// Time without a proposal after which a certificate is sent again. A proposer that was over a block
+/// behind, or restarting, has dropped the first copy.
+const RESEND_DELAY_MS: u32 = 350;
 
 struct AnnouncedChunk {
     header: ChunkHeader,
@@ -34,6 +40,7 @@ pub(crate) struct Aggregator {
     certified: Option<IncludedChunk>,
     /// The first round whose proposer has not been sent the certificate.
     first_unsent_round: Round,
+    resend: Retry,
 }
 
 impl Aggregator {
@@ -46,6 +53,7 @@ impl Aggregator {
             attempt: None,
             certified: None,
             first_unsent_round: Round(0),
+            resend: Retry::default(),
         }
     }
 
@@ -91,9 +99,17 @@ impl Aggregator {
     }
 
     /// Sends the certificate, once there is one, to the proposers of `rounds`.
-    pub fn poll(&mut self, context: &mut Context, rounds: RangeInclusive<u32>) {
+    pub fn poll(&mut self, context: &mut Context, rounds: RangeInclusive<u32>, has_proposal: bool) {
         if let Some(chunk) = &self.certified {
-            self.first_unsent_round = self.first_unsent_round.max(Round(*rounds.start()));
+            let current_round = Round(*rounds.start());
+            let should_resend = !has_proposal
+                && self
+                    .resend
+                    .poll(&mut context.timers, RESEND_DELAY_MS, RESEND_DELAY_MS)
+                    .is_some();
+            if should_resend || self.first_unsent_round < current_round {
+                self.first_unsent_round = current_round;
+            }
             while rounds.contains(&self.first_unsent_round.0) {
                 let proposer = context.chain.head.duties().get_proposer(self.first_unsent_round);
                 context.send_at_height(

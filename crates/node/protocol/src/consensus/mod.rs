@@ -150,6 +150,11 @@ impl Consensus {
         self.voter.round()
     }
 
+    /// Returns whether the current round has a justified proposal.
+    pub fn has_proposal(&self) -> bool {
+        self.round_state.proposal.is_some()
+    }
+
     /// The certificate with which this node entered the current round.
     pub fn entry_certificate(&self) -> Option<&VoteCertificate> {
         self.round_state.entry_certificate.as_ref()

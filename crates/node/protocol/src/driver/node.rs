@@ -308,10 +308,9 @@ impl Node {
         let likely_rounds = round.0..=expected_round.next().0;
         current.dissemination.poll(context);
         self.endorsement_writer.poll(context);
-        current
-            .aggregators
-            .values_mut()
-            .for_each(|aggregator| aggregator.poll(context, likely_rounds.clone()));
+        for aggregator in current.aggregators.values_mut() {
+            aggregator.poll(context, likely_rounds.clone(), current.consensus.has_proposal());
+        }
         current.acknowledgements.poll(context);
         current.consensus.poll_fetches(context);
         if !is_voting {

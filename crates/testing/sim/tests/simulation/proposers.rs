@@ -1,7 +1,8 @@
 //! Stopped and slow proposers cost neither time nor chunks.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
 use basalt_types::{PeerId, Round};
 
@@ -89,6 +90,22 @@ fn proposers_with_slow_disks_cost_no_time() -> TestResult {
             WHOLE_RUN,
         )
     })
+}
+
+#[test]
+fn proposer_that_missed_the_certificates_gets_them_again_before_its_deadline() -> TestResult {
+    let mut simulation = start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 13, 4) })?;
+    let mut sent = BTreeSet::new();
+    simulation.set_interceptor(build_filter(move |from, to, message| match message {
+        Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk))
+            if sent.insert((from, to, *height, chunk.header.shard)) =>
+        {
+            None
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    assert_eq!(count_chunks(finalize_blocks(&mut simulation, 10)?), 4 * 10);
+    Ok(())
 }
 
 #[test]
