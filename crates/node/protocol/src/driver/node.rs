@@ -280,7 +280,7 @@ impl Node {
             self.block_sync.poll(context);
         }
         context.poll_delayed_messages();
-        self.read_barrier.poll(context);
+        self.read_barrier.poll(context, self.recovery.voting_state == VotingState::Voting);
         self.backfill.poll(context, &self.replicas);
         self.retention.poll(context);
         self.write_ahead.poll(context);

@@ -35,13 +35,20 @@ pub(crate) struct ReadBarrier {
     /// In arrival order, so every field is non-decreasing.
     reads: VecDeque<WaitingRead>,
     probe: Option<Probe>,
+    was_voting: bool,
     probe_count: u64,
     next_probe_at: Duration,
 }
 
 impl ReadBarrier {
     pub fn new() -> Self {
-        Self { reads: VecDeque::new(), probe: None, probe_count: 0, next_probe_at: Duration::ZERO }
+        Self {
+            reads: VecDeque::new(),
+            probe: None,
+            was_voting: false,
+            probe_count: 0,
+            next_probe_at: Duration::ZERO,
+        }
     }
 
     /// `signed_height` bounds the heights that this validator has ever acknowledged. It is `None`
@@ -70,7 +77,12 @@ impl ReadBarrier {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
+    /// After a rollback, acknowledgements that this process has not signed prove nothing. Waiting
+    /// reads therefore query a quorum once `is_voting` becomes false.
+    pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
+        if std::mem::replace(&mut self.was_voting, is_voting) && !is_voting {
+            self.reads.iter_mut().for_each(|read| read.min_fresh_height = Height(u64::MAX));
+        }
         if let Some(own_id) = context.chain.validator_id() {
             let height = context.chain.head.state().get_acknowledged_height(own_id);
             self.answer_reads(context, Some(height), |_, read| read.min_fresh_height <= height);
