@@ -121,7 +121,12 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
     let result = simulation.run_for(CAPTURE_BLOCKS * SECOND);
     assert!(matches!(result, Err(Violation::WrongOutcome { .. })), "{result:?}");
     let forged_height = simulation.head().height();
-    let result = simulation.run_for(2 * SECOND);
+    let deadline = simulation.now() + 2 * SECOND;
+    let mut result = simulation.run_for(2 * SECOND);
+    // The model stops at the forged chunk, so it lacks the later chunks of that block.
+    while matches!(result, Err(Violation::WrongAccount { height, .. }) if height == forged_height) {
+        result = simulation.run_for(deadline - simulation.now());
+    }
     assert!(
         matches!(result, Err(Violation::InvalidChunkReported { height, .. }) if height == forged_height),
         "{result:?}"
