@@ -2,7 +2,7 @@
 
 mod consensus;
 mod endorser;
-mod fixture;
+pub(crate) mod fixture;
 mod producer;
 mod safety;
 mod start_up;
