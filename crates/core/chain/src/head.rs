@@ -186,19 +186,6 @@ impl ChainHead {
     /// Verifies the sum of the chunk certificates, the seed reveal and the acknowledgements of
     /// `block`. The sum proves every endorsement, though a single certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
-        let (chunk_claims, separate_claims) = self.list_claims(block)?;
-        if !self.validators().scheme().verify_summed_claims(&chunk_claims, &separate_claims) {
-            return Err(CertificateError::InvalidSignature.into());
-        }
-        Ok(())
-    }
-
-    /// Checks the quorums of `block`. Returns the claims of its chunks, whose sum must hold, and its
-    /// other claims, which must each hold.
-    pub fn list_claims(
-        &self,
-        block: &Block,
-    ) -> Result<(Vec<AggregateClaim>, Vec<AggregateClaim>), BlockError> {
         let (spec, body) = (self.spec(), &block.body);
         let chunk_claims: Vec<_> = body
             .chunks
@@ -219,7 +206,10 @@ impl ChainHead {
             let digest = payload.compute_digest(spec.chain_id());
             claims.push(signers.build_digest_claim(digest, &acknowledgements.aggregate)?);
         }
-        Ok((chunk_claims, claims))
+        if !self.validators().scheme().verify_summed_claims(&chunk_claims, &claims) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        Ok(())
     }
 
     /// Checks that the next block may include `chunk`, which must have its endorsed form, provided

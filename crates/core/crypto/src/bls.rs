@@ -33,7 +33,7 @@ define_byte_array! {
 }
 
 /// The claim that `signature` aggregates the signatures of `digest` by exactly `signers`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub struct AggregateClaim<Signer> {
     pub digest: Hash,

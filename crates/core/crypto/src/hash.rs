@@ -39,7 +39,6 @@ pub enum HashDomain {
     PaymentLeaf = 41,
     PaymentBranch = 42,
     Multicast = 34,
-    Preview = 35,
     CreditedSources = 48,
     ReceiptsRoot = 49,
 }

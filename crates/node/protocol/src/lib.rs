@@ -21,8 +21,8 @@ pub use chunk::{
     BatchOffer, ChunkReport, Manifest, PartLayout, PayloadId, PayloadKind, Route,
     SignedReceiptsRoot, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
+pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};
-pub use consensus::{Preview, Voter};
 pub use driver::config::ProtocolConfig;
 pub use driver::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use driver::interface::{

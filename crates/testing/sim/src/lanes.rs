@@ -4,15 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use basalt_protocol::{Job, Lane, Node};
-use basalt_types::{BlsSignature, Height};
+use basalt_types::Height;
 
 use crate::Hardware;
 use crate::cpu::SchedulingClass;
 
 /// Time from the start of a height until its validation jobs expire and return at once.
 const VALIDATION_EXPIRY: Duration = Duration::from_millis(660);
-/// The fixed work of verifying a sum of certificates, as a number of certificates.
-const FIXED_PAIRING_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Lanes {
@@ -46,13 +44,9 @@ fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
     }
 }
 
-fn compute_cpu_time(job: &Job, shard_count: u16, hardware: &Hardware) -> Duration {
+fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
     let fixed_microseconds = match job.name {
-        "verify_block" | "verify_preview" => {
-            let certificate_count = (job.input_bytes / size_of::<BlsSignature>()) as u32;
-            return hardware.block_verification_time * (certificate_count + FIXED_PAIRING_COUNT)
-                / (u32::from(shard_count) + FIXED_PAIRING_COUNT);
-        }
+        "verify_block" => return hardware.block_verification_time,
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
         "validate_witness" | "apply_credits" | "apply_chunks" | "verify_transactions" => 500,
@@ -87,11 +81,7 @@ impl Lanes {
         let cost = JobCost {
             job_id: self.started_count,
             class: get_lane_threads(job.lane).1,
-            cpu_time: if is_expired {
-                Duration::ZERO
-            } else {
-                compute_cpu_time(&job, node.head().spec().shard_count(), hardware)
-            },
+            cpu_time: if is_expired { Duration::ZERO } else { compute_cpu_time(&job, hardware) },
             uses_disk: job.lane > Lane::Background,
         };
         self.started_jobs.insert(cost.job_id, job);

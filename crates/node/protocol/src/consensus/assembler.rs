@@ -3,11 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basalt_types::ed25519::find_invalid_indexes;
-use basalt_types::{
-    AggregateSignature, Hash, IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim,
-};
+use basalt_types::{IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
 
-use super::tally::VerifiedAggregate;
 use crate::driver::context::Context;
 use crate::driver::height_context::HeightContext;
 use crate::driver::job::{HeightJob, HeightJobResult};
@@ -30,8 +27,6 @@ pub(crate) struct Assembler {
     /// Shards with a certificate that is verified or being verified.
     covered: BTreeSet<ShardId>,
     verified: BTreeMap<ShardId, IncludedChunk>,
-    /// The verified certificates that no preview has carried.
-    unsent: Vec<(Hash, AggregateSignature)>,
     job_count: usize,
     /// Set once the endorsement deadline has passed, so that late certificates cannot delay the block.
     pub is_closed: bool,
@@ -73,14 +68,6 @@ impl Assembler {
         self.verified.values().cloned().collect()
     }
 
-    /// Returns `count` verified certificates that no earlier call has returned, if there are so many.
-    pub fn take_preview_certificates(
-        &mut self,
-        count: usize,
-    ) -> Option<Vec<(Hash, AggregateSignature)>> {
-        (self.unsent.len() >= count).then(|| self.unsent.drain(..count).collect())
-    }
-
     /// Verifies the certificates that have arrived, so that no aggregator can spoil the block.
     pub fn start_verification(&mut self, context: &mut Context) {
         while self.job_count < MAX_CONCURRENT_JOBS {
@@ -110,15 +97,11 @@ impl Assembler {
         invalid_indexes: &[usize],
     ) {
         self.job_count -= 1;
-        for (index, Offer { aggregator, chunk, claim }) in offers.into_iter().enumerate() {
+        for (index, Offer { aggregator, chunk, .. }) in offers.into_iter().enumerate() {
             if invalid_indexes.contains(&index) {
                 self.covered.remove(&chunk.header.shard);
                 context.ban_peer(aggregator, "invalid chunk certificate");
             } else {
-                let AggregateClaim { digest, signers, signature } = claim;
-                let aggregate = VerifiedAggregate { signers, signature }
-                    .to_aggregate_signature(context.chain.head.validators().validator_count());
-                self.unsent.push((digest, aggregate));
                 self.verified.insert(chunk.header.shard, chunk);
             }
         }

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_chain::ChainHead;
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
-use super::preview::Previews;
 use crate::driver::context::Context;
 use crate::driver::job::{HeightJob, HeightJobResult};
 use crate::{HeightMessage, HeightStep, Lane, peer::retry::Retry};
@@ -46,7 +45,7 @@ impl Candidates {
     }
 
     /// Adds `block` and starts its verification.
-    pub fn insert(&mut self, context: &mut Context, block: Arc<Block>, previews: &Previews) {
+    pub fn insert(&mut self, context: &mut Context, block: Arc<Block>) {
         let block_hash = block.header.compute_hash();
         // A foreign body says nothing about the validity of the block with this hash.
         if self.blocks.contains_key(&block_hash)
@@ -65,13 +64,12 @@ impl Candidates {
         // collectors. It must only overtake the witnesses of chunks that have missed the block.
         let is_complete = block.body.chunks.len() == usize::from(context.chain.spec.shard_count());
         let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
-        let (parent, previews) = (context.chain.head.clone(), previews.clone());
-        let certificate_count = previews.count_new_certificates(&block);
+        let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
+        let parent = context.chain.head.clone();
         let work = move || {
-            let is_valid = previews.verify_block(&parent, &block);
+            let is_valid = parent.verify_signatures(&block).is_ok();
             HeightJobResult::BlockVerified { block_hash, is_valid }
         };
-        let job = HeightJob::new_verification(lane, "verify_block", certificate_count);
         context.outbox.spawn_height_job(job, work);
     }
 
@@ -82,14 +80,9 @@ impl Candidates {
         }
     }
 
-    pub fn handle_fetched_block(
-        &mut self,
-        context: &mut Context,
-        block: Arc<Block>,
-        previews: &Previews,
-    ) {
+    pub fn handle_fetched_block(&mut self, context: &mut Context, block: Arc<Block>) {
         if self.fetches.contains_key(&block.header.compute_hash()) {
-            self.insert(context, block, previews);
+            self.insert(context, block);
         }
     }
 

@@ -52,7 +52,7 @@ impl OwnProposal {
         let validators = context.chain.head.validators();
         let should_relay = validators.validator_count() > MAX_DIRECT_RECIPIENTS;
         let recipients = if should_relay {
-            choose_relays(context, acknowledgements).concat()
+            choose_relays(context, acknowledgements)
         } else {
             validators.iter_validators().collect()
         };
@@ -124,7 +124,7 @@ fn sort_by_stake(
 }
 
 /// Returns the validators for which this one is a relay, in the order of sending.
-pub(super) fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
+fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
     let groups = chain.head.topology().groups().iter();
     let own_groups = groups.filter(|group| group.contains(&chain.identity().id));
     sort_by_stake(chain, own_groups.flatten().copied())
@@ -159,10 +159,10 @@ pub(super) fn broadcast_certificate(
 
 /// Returns two relays of each group, among its members that have acknowledged the parent to this
 /// node: the fastest, and one drawn by stake, because faulty validators may be the fastest.
-pub(super) fn choose_relays(
+fn choose_relays(
     context: &mut Context,
     acknowledgements: &AcknowledgementPool,
-) -> [Vec<ValidatorId>; 2] {
+) -> Vec<ValidatorId> {
     let (own_id, head) = (context.chain.identity().id, context.chain.head.clone());
     let (mut fastest_relays, mut drawn_relays) = (Vec::new(), Vec::new());
     for mut group in head.topology().groups().iter().cloned() {
@@ -183,5 +183,5 @@ pub(super) fn choose_relays(
     let mut relays =
         [fastest_relays, drawn_relays].map(|relays| context.sort_distant_first(relays.into_iter()));
     relays[0].push(own_id);
-    relays
+    relays.concat()
 }

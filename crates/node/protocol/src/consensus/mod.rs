@@ -26,7 +26,6 @@ mod collector;
 mod delivery;
 mod malachite;
 mod monitor;
-mod preview;
 mod proposal;
 pub(crate) mod tally;
 mod timeout;
@@ -55,15 +54,14 @@ use self::{
     collector::Collector,
     delivery::{OwnProposal, broadcast_certificate},
     monitor::MONITORED_ROUND_COUNT,
-    preview::Previews,
 };
-pub use self::{preview::Preview, voter::Voter};
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
 use crate::driver::height_context::HeightContext;
 use crate::{
     Event, HeightMessage, HeightStep, SignedVote, driver::context::Context, peer::retry::Retry,
 };
+pub use voter::Voter;
 
 /// What this node knows about its current round.
 struct RoundState {
@@ -73,7 +71,6 @@ struct RoundState {
     entry_certificate: Option<VoteCertificate>,
     /// The proposed block, and the earlier round that prevoted it.
     proposal: Option<(Hash, Option<Round>)>,
-    previews: Previews,
     has_relayed: bool,
     /// When the proposer noticed that its deadline had passed.
     overdue_since: Option<Duration>,
@@ -89,7 +86,6 @@ impl RoundState {
             entered_at: context.timers.now(),
             entry_certificate,
             proposal: None,
-            previews: Previews::default(),
             has_relayed: false,
             overdue_since: None,
             own_proposal: None,
@@ -145,7 +141,7 @@ impl Consensus {
         };
         if let Some((certificate, block)) = record.lock {
             consensus.prevote_certificates.insert(certificate.vote.round, certificate);
-            consensus.candidates.insert(context, block, &Previews::default());
+            consensus.candidates.insert(context, block);
         }
         consensus
     }
@@ -187,7 +183,7 @@ impl Consensus {
     }
 
     pub fn handle_candidate(&mut self, context: &mut Context, block: Arc<Block>) {
-        self.candidates.handle_fetched_block(context, block, &self.round_state.previews);
+        self.candidates.handle_fetched_block(context, block);
     }
 
     pub fn handle_vote(&mut self, context: &mut Context, from: ValidatorId, signed: SignedVote) {

@@ -76,7 +76,7 @@ impl Consensus {
                 proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
             self.round_state.proposal =
                 Some((proposal.block.header.compute_hash(), prevoted_round));
-            self.candidates.insert(context, proposal.block.clone(), &self.round_state.previews);
+            self.candidates.insert(context, proposal.block.clone());
         }
     }
 
@@ -138,8 +138,6 @@ impl Consensus {
         }
         if let Some(own_proposal) = &mut self.round_state.own_proposal {
             own_proposal.poll(context, write_ahead, acknowledgements);
-        } else if self.voter.can_propose() {
-            self.send_preview(context, assembler, acknowledgements);
         }
     }
 

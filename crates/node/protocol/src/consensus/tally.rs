@@ -18,7 +18,7 @@ struct WeightedShare {
     weight: u64,
 }
 
-/// A signature that is known to aggregate exactly `signers`. A [`Tally`] sorts them.
+/// A signature that is known to aggregate exactly `signers`, which are sorted.
 pub(crate) struct VerifiedAggregate {
     pub signers: Vec<ValidatorId>,
     pub signature: BlsSignature,

@@ -237,9 +237,6 @@ impl Node {
                 from,
                 round,
             ),
-            HeightMessage::Preview { preview, signature } => {
-                current.consensus.handle_preview(context, from, preview, signature)
-            }
             HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),
             HeightMessage::Certificate(certificate) => {
                 current.consensus.handle_certificate(context, from, certificate)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use basalt_chain::BlockError;
 use basalt_runtime::BuildError;
 use basalt_store::{Store, StoreError};
-use basalt_types::{BlsSignature, Hash, Height, PeerId, ShardId, ValidatorId, Vote};
+use basalt_types::{Hash, Height, PeerId, ShardId, ValidatorId, Vote};
 
 use crate::Message;
 use crate::chunk::{DurableEndorsements, PreparedChunk, Validation};
@@ -58,7 +58,7 @@ pub struct Job {
     pub lane: Lane,
     /// The kind of job, for metrics and cost models.
     pub name: &'static str,
-    /// Size of the witness or of the chunk signatures that the job verifies, or 0.
+    /// Size of the witness that the job validates, or 0.
     pub input_bytes: usize,
     pub(crate) work: Work,
 }
@@ -82,11 +82,6 @@ pub(crate) struct HeightJob {
 impl HeightJob {
     pub fn new_urgent(name: &'static str) -> Self {
         Self { lane: Lane::Urgent, name, input_bytes: 0, deadline: Duration::MAX }
-    }
-
-    pub fn new_verification(lane: Lane, name: &'static str, certificate_count: usize) -> Self {
-        let input_bytes = certificate_count * size_of::<BlsSignature>();
-        Self { lane, name, input_bytes, deadline: Duration::MAX }
     }
 }
 
@@ -131,8 +126,6 @@ pub(crate) enum HeightJobResult {
         offers: Vec<Offer>,
         invalid_indexes: Vec<usize>,
     },
-    /// The verdict is stored with the preview.
-    PreviewVerified,
     BlockVerified {
         block_hash: Hash,
         is_valid: bool,

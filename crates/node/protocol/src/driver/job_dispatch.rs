@@ -44,7 +44,7 @@ impl Node {
         const HAS_DUTY: &str = "the duties are those of the height that started the job";
         let (context, current) = (&mut self.context, &mut self.current);
         match result {
-            HeightJobResult::Expired | HeightJobResult::PreviewVerified => {}
+            HeightJobResult::Expired => {}
             HeightJobResult::ChunkBuilt(shard, result) => {
                 let producer = current.producers.get_mut(&shard).expect(HAS_DUTY);
                 producer.finish_build(&context.timers, result);

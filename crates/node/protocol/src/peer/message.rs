@@ -10,7 +10,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Preview, Route,
+    BatchOffer, ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route,
     SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
@@ -91,8 +91,6 @@ pub enum HeightMessage {
     Candidate(Arc<Block>),
     /// Voter to block proposer, if no relay has delivered its proposal.
     ProposalRequest { round: Round },
-    /// Block proposer to relays, and relay to its group, before the proposal.
-    Preview { preview: Arc<Preview>, signature: Signature },
 }
 
 /// A request for stored data. A node that lacks the data does not answer.

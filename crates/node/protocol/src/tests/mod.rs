@@ -2,7 +2,7 @@
 
 mod consensus;
 mod endorser;
-pub(crate) mod fixture;
+mod fixture;
 mod producer;
 mod safety;
 mod start_up;
