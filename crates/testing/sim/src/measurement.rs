@@ -28,6 +28,9 @@ pub struct LoadArguments {
     /// Draws the stakes of the reference network instead of equal ones.
     #[arg(long, requires = "case")]
     log_normal_stakes: bool,
+    /// The block interval. The endorsement timeout is 60% of it.
+    #[arg(long, default_value_t = 1000, requires = "case", value_parser = clap::value_parser!(u32).range(200..=1000))]
+    block_interval_ms: u32,
     /// Duration of the fault.
     #[arg(long, default_value_t = 15, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
     seconds: u32,
@@ -59,6 +62,8 @@ impl LoadArguments {
     pub fn measure_case(&self, case: LoadCase, seed: u64) -> Result<(), Box<dyn Error>> {
         let mut scenario = Scenario::from_reference_hosts(seed, self.hosts.into());
         scenario.hardware.core_count = self.cores.map_or(scenario.hardware.core_count, f64::from);
+        scenario.parameters.block_interval_ms = self.block_interval_ms;
+        scenario.parameters.endorsement_timeout_ms = self.block_interval_ms * 3 / 5;
         if self.log_normal_stakes {
             scenario.stakes = draw_stakes(seed, scenario.stakes.len() as u16);
         }
