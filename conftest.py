@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import subprocess
 import time
@@ -35,6 +36,22 @@ def basalt_binary() -> Path:
         return Path(configured_path).resolve()
     subprocess.run(["cargo", "build", "--quiet", "-p", "basalt"], cwd=REPOSITORY_ROOT, check=True)
     return REPOSITORY_ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "basalt"
+
+
+def require_program(name: str) -> str:
+    """Return the path of program `name`. If it is missing, skip the test, or fail if CI is set."""
+    # Debian installs nginx outside the PATH of ordinary users.
+    if path := shutil.which(name) or shutil.which(name, path="/usr/sbin"):
+        return path
+    if "CI" in os.environ:
+        pytest.fail(f"{name} must be installed when CI is set")
+    raise pytest.skip.Exception(f"{name} is not installed")
+
+
+@pytest.fixture(scope="session")
+def chromium_path() -> str:
+    """Return the path of the browser that the status page tests drive."""
+    return require_program("chromium")
 
 
 @pytest.fixture(scope="session")
@@ -94,6 +111,8 @@ class Nginx:
 @pytest.fixture
 def start_nginx(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[[str], Nginx]]:
     """Return a function that runs nginx in front of `upstream_url` until the test ends."""
+    require_program("nginx")
+    require_program("openssl")
     processes: list[subprocess.Popen[bytes]] = []
 
     def start_proxy(upstream_url: str) -> Nginx:

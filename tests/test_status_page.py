@@ -6,7 +6,6 @@ Each test leaves screenshots in its temporary directory.
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 
@@ -19,14 +18,11 @@ expect.set_options(timeout=60_000)
 
 
 @pytest.fixture
-def open_page():
+def open_page(chromium_path):
     """Return a function that opens a node's page, which must use no other host and not fail."""
-    executable_path = shutil.which("chromium")
-    if executable_path is None:
-        pytest.skip("chromium is not on PATH")
     hosts, script_errors = set(), []
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable_path).new_page()
+        page = playwright.chromium.launch(executable_path=chromium_path).new_page()
         page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
         page.on("pageerror", lambda error: script_errors.append(error))
         yield lambda api_url: page.goto(f"{api_url}/") and page

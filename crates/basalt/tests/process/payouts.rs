@@ -338,8 +338,11 @@ async fn run_that_is_paused_past_its_id_window_adopts_what_another_run_paid() {
 async fn date_separates_next_month_from_a_copy_of_last_month() {
     use std::{process::Command, time::UNIX_EPOCH};
 
-    use crate::harness::Reservation;
+    use crate::harness::{Reservation, has_programs};
 
+    if !has_programs(&["faketime"]) {
+        return;
+    }
     let (reservation, workspace) = (Reservation::acquire().await, &Workspace::new());
     let library =
         Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();

@@ -3,10 +3,13 @@
 use basalt_api::routes;
 use reqwest::{Certificate, Client, StatusCode};
 
-use crate::harness::{Network, NetworkOptions, Nginx, TIMEOUT};
+use crate::harness::{Network, NetworkOptions, Nginx, TIMEOUT, has_programs};
 
 #[tokio::test]
 async fn authenticates_clients_and_streams_events_through_nginx() {
+    if !has_programs(Nginx::PROGRAMS) {
+        return;
+    }
     let options = NetworkOptions { validator_count: 4, ..NetworkOptions::default() };
     let network = Network::start(options).await;
     let nginx = Nginx::start(&network.ledger.file.nodes[0].api_url).await;

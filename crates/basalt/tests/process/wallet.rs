@@ -157,8 +157,11 @@ async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid(
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn pays_through_nginx_and_names_each_proxy_failure() {
-    use crate::harness::Nginx;
+    use crate::harness::{Nginx, has_programs};
 
+    if !has_programs(Nginx::PROGRAMS) {
+        return;
+    }
     let mut network = Network::start(NetworkOptions::default()).await;
     let direct_url = network.ledger.nodes[0].api_url().to_owned();
     let nginx = Nginx::start(&direct_url).await;

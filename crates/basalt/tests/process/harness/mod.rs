@@ -5,6 +5,7 @@ mod ledger;
 mod network;
 mod nginx;
 mod process;
+mod programs;
 mod store;
 
 use std::{
@@ -19,6 +20,7 @@ pub use ledger::{Ledger, create_transfer};
 pub use network::{Network, NetworkOptions};
 pub use nginx::Nginx;
 pub use process::{Process, Workspace};
+pub use programs::has_programs;
 pub use store::open_store;
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -18,6 +18,8 @@ pub struct Nginx {
 }
 
 impl Nginx {
+    /// The programs that [`Self::start`] runs.
+    pub const PROGRAMS: &[&str] = &["nginx", "openssl"];
     pub const USERNAME: &str = "wallet";
     pub const PASSWORD: &str = "proxy-password";
 

@@ -1,0 +1,24 @@
+//! Detection of the optional programs that some tests run.
+
+use std::{env, io::Write};
+
+/// Returns whether all of `names` are installed, and otherwise reports the calling test as skipped.
+///
+/// Panics instead of returning `false` if the variable `CI` is set.
+pub fn has_programs(names: &[&str]) -> bool {
+    let mut directories: Vec<_> =
+        env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
+    // Debian installs nginx outside the PATH of ordinary users.
+    directories.push("/usr/sbin".into());
+    let is_installed = |name| directories.iter().any(|directory| directory.join(name).is_file());
+    let Some(missing_name) = names.iter().find(|&name| !is_installed(name)) else {
+        return true;
+    };
+    assert!(env::var_os("CI").is_none(), "{missing_name} must be installed when CI is set");
+    let thread = std::thread::current();
+    let test_name = thread.name().unwrap_or("test");
+    // The test runner captures `eprintln!`, and discards the output of a passing test.
+    let message = format!("SKIPPED {test_name}: {missing_name} is not installed\n");
+    std::io::stderr().write_all(message.as_bytes()).unwrap();
+    false
+}
