@@ -24,7 +24,9 @@ pub use parts::PaymentPart;
 pub(crate) use proof::PathCounter;
 pub use proof::{MAX_PAYMENT_PATH_BYTES, verify_payment_records};
 pub(crate) use rules::{ChunkPayments, is_pruning_due};
-pub use rules::{MAX_PAYMENT_ID_LEAD_MS, count_retention_chunks, validate_payment_time};
+pub use rules::{
+    MAX_CHUNK_PAGES, MAX_PAYMENT_ID_LEAD_MS, count_retention_chunks, validate_payment_time,
+};
 pub(crate) use view::PaymentView;
 
 /// The proof bytes of one branch and its other child, or about those of one leaf.

@@ -10,12 +10,15 @@ use basalt_types::encoding::read_value;
 use basalt_types::{Hash, Height, PaymentSetSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::node::{Content, Entry, KEY_BITS, Node, Prefix, Tree, build_leaves, join_subtrees};
+use super::node::{
+    Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree, build_leaves, join_subtrees,
+};
 use super::{PaymentSet, PaymentSetError};
 use crate::append_encoded;
 
 /// Larger pages take longer to unpack, and smaller ones need more nodes in memory.
-const MAX_PAGE_RECORDS: u64 = 256;
+/// [`super::MAX_CHUNK_PAGES`] makes this a validity rule.
+pub(super) const MAX_PAGE_RECORDS: u64 = 256;
 /// A subtree is packed after this many blocks without an insertion.
 const IDLE_BLOCKS: u64 = 16;
 /// With more unpacked records than this, at about 350 bytes each, all subtrees are packed.
@@ -97,6 +100,18 @@ impl PackedRecords {
 impl Node {
     fn from_storage(hash: Hash, record_count: u64, prefix: Prefix, storage: Storage) -> Tree {
         Self::new(hash, record_count, prefix, Content::Packed(PackedRecords(storage.into()))).into()
+    }
+
+    /// Returns the number of pages that the paths of the sorted `keys` reach, without reading any.
+    pub fn count_pages(&self, keys: &[RecordKey]) -> usize {
+        match &self.content {
+            _ if keys.is_empty() => 0,
+            Content::Branch([left, right]) if self.record_count > MAX_PAGE_RECORDS => {
+                let [_, left_keys, right_keys, _] = self.prefix.split_items(keys, |key| key);
+                left.count_pages(left_keys) + right.count_pages(right_keys)
+            }
+            _ => 1,
+        }
     }
 
     /// Appends the subtree's entries in ascending order.

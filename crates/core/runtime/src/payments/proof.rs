@@ -13,7 +13,8 @@ use borsh::BorshSerialize;
 use foldhash::HashSet;
 
 use super::node::{Content, KEY_BITS, KEY_BYTES, Node, Prefix, RecordKey, Tree};
-use super::{PaymentRecord, PaymentSetError, PaymentView};
+use super::packing::MAX_PAGE_RECORDS;
+use super::{MAX_CHUNK_PAGES, PaymentRecord, PaymentSetError, PaymentView};
 use crate::append_encoded;
 use crate::witness_size::HASH_BYTES;
 
@@ -155,11 +156,14 @@ pub(crate) struct PathCounter {
     included: HashSet<Hash>,
     /// The nodes that the last measured key would add.
     measured: Vec<Hash>,
+    /// The pages on the included paths, and whether the last measured key would add one.
+    page_count: usize,
+    has_measured_page: bool,
 }
 
 impl PathCounter {
     /// Returns the bytes that `key` would add, or `None` if `view` would then have more than
-    /// `max_unpacked_count` unpacked subtrees.
+    /// `max_unpacked_count` unpacked subtrees, or the proof more than [`MAX_CHUNK_PAGES`] pages.
     pub fn measure_path(
         &mut self,
         view: &mut PaymentView,
@@ -167,8 +171,16 @@ impl PathCounter {
         max_unpacked_count: usize,
     ) -> Result<Option<usize>, PaymentSetError> {
         self.measured.clear();
+        self.has_measured_page = false;
+        let mut is_in_page = false;
         let (mut next, mut parent, mut byte_count) = (view.root.clone(), None, 0);
         while let Some(node) = next.take() {
+            if !is_in_page && node.record_count <= MAX_PAGE_RECORDS {
+                (is_in_page, self.has_measured_page) = (true, !self.included.contains(&node.hash));
+                if self.has_measured_page && self.page_count == MAX_CHUNK_PAGES {
+                    return Ok(None);
+                }
+            }
             if matches!(node.content, Content::Packed(_))
                 && view.unpacked.len() >= max_unpacked_count
                 && !view.unpacked.contains_key(&node.hash)
@@ -197,6 +209,7 @@ impl PathCounter {
     /// Adds the key of the last [`Self::measure_path`].
     pub fn include_path(&mut self) {
         self.included.extend(self.measured.drain(..));
+        self.page_count += usize::from(std::mem::take(&mut self.has_measured_page));
     }
 }
 
