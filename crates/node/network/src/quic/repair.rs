@@ -159,7 +159,9 @@ impl RepairSymbol {
         };
         let is_valid = index < repair_count
             && (1..=MAX_RECORD_BYTES).contains(&layout.record_bytes)
-            && layout.symbol_bytes >= layout.record_bytes.min(MIN_SYMBOL_BYTES);
+            && layout.symbol_bytes >= layout.record_bytes.min(MIN_SYMBOL_BYTES)
+            // The decoder's time and memory grow with `repair_count`, however few packets arrive.
+            && layout.repair_count <= layout.count_symbols() + 1;
         is_valid.then(|| Self { layout, index: index.into(), bytes: remainder.to_vec() })
     }
 }
@@ -173,6 +175,17 @@ mod tests {
         let counts = [0.0, 0.005, 0.01, 0.04, 0.05]
             .map(|rate| [1, 10, 42].map(|count| LossRate(rate).choose_repair_count(count)));
         assert_eq!(counts, [[0, 1, 2], [1, 2, 4], [1, 2, 5], [1, 2, 6], [0, 0, 0]]);
+    }
+
+    #[test]
+    fn rejects_repair_count_that_is_out_of_proportion_to_the_record() {
+        let layout = RecordLayout::plan_repair((Priority::Witness, 0), 5000, 1400, LossRate(0.01));
+        let mut packet = layout.unwrap().encode_packets(&[1; 5000])[0].to_vec();
+        let results = [5, 6, u8::MAX].map(|repair_count| {
+            packet[1] = repair_count;
+            RepairSymbol::decode(&packet).is_ok()
+        });
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]
