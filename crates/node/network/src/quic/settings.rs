@@ -40,6 +40,8 @@ pub(super) struct Settings {
     client: ClientConfig,
     server: ServerConfig,
     pub keepalive_interval: Duration,
+    /// Makes simulations reproducible. With `None`, the operating system supplies the seed.
+    pub random_seed: Option<[u8; 32]>,
 }
 
 impl Settings {
@@ -50,6 +52,7 @@ impl Settings {
             client: ClientConfig::new(Arc::new(client_tls.map_err(io::Error::other)?)),
             server: ServerConfig::with_crypto(Arc::new(server_tls.map_err(io::Error::other)?)),
             keepalive_interval: authenticator.socket_options.get_keepalive_idle_time(),
+            random_seed: None,
         })
     }
 
@@ -57,7 +60,7 @@ impl Settings {
         let mut config = EndpointConfig::default();
         config.max_udp_payload_size(MAX_DATAGRAM_BYTES).expect("UDP permits MAX_DATAGRAM_BYTES");
         let server = is_listening.then(|| Arc::new(self.server.clone()));
-        Endpoint::new(Arc::new(config), server, true, None)
+        Endpoint::new(Arc::new(config), server, true, self.random_seed)
     }
 
     pub fn build_client_config(&self, route_mtu: u32, window: &SharedWindow) -> ClientConfig {

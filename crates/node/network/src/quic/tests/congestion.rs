@@ -43,15 +43,16 @@ fn delivers_without_retransmission_between_regions_at_one_percent_loss(
 }
 
 #[rstest]
-#[case::machine(8, 200e6, 2, 50, 0.03)]
+#[case::machine(8, 200e6, 2, 50, 0.014, 0.75)]
 // A queue must hold the bursts of about the square root of the number of senders.
-#[case::tenth_of_a_region(20, 50e6, 110, 150, 0.15)]
+#[case::tenth_of_a_region(20, 50e6, 110, 150, 0.08, 0.66)]
 fn slows_down_to_the_capacity_of_a_saturated_link(
     #[case] sender_count: usize,
     #[case] bits_per_second: f64,
     #[case] round_trip_ms: u64,
     #[case] queue_ms: u64,
     #[case] max_loss_rate: f64,
+    #[case] min_payload_share: f64,
 ) {
     const RECEIVER_COUNT: usize = 15;
     let mut simulation =
@@ -79,7 +80,7 @@ fn slows_down_to_the_capacity_of_a_saturated_link(
     // Headers and repair packets limit this to between 0.8 and 0.95.
     let payload_share = part_count as f64 / (12 * capacity) as f64;
     println!("loss_rate {loss_rate:.3}, payload_share {payload_share:.2}");
-    assert!(loss_rate < max_loss_rate && payload_share > 0.55);
+    assert!(loss_rate < max_loss_rate && payload_share > min_payload_share);
 }
 
 #[test]

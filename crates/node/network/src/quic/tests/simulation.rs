@@ -99,7 +99,9 @@ impl Simulation {
         let create_node = |index| {
             config.secret_seed = [index as u8; 32];
             let (mesh, _) = Mesh::new(&config).unwrap();
-            let engine = Engine::new(Settings::new(&mesh.authenticator).unwrap(), true, now);
+            let mut settings = Settings::new(&mesh.authenticator).unwrap();
+            settings.random_seed = Some([index as u8; 32]);
+            let engine = Engine::new(settings, true, now);
             let (connections, packet_sizes, latencies_ms) = Default::default();
             Node { mesh, engine, connections, loss_rate: 0.0, packet_sizes, latencies_ms }
         };
