@@ -41,6 +41,18 @@ limit is now 256 KiB, about one burst of the pacer.
 Relays no longer confirm, because members notice a failure sooner and closer. The first version sent 86 MB/s of pulled parts
 across regions: a standby that was also a member started its repair timer before it had any part.
 
+The producer at first served 8 witnesses' worth to all members together, which a few faulty ones could use up. With a fifth of
+48 validators answering pings, relaying nothing and pulling from the producer, blocks had these numbers of 40 chunks:
+
+| Limit | 180 seats, one / two relay layers | Planned committees, one / two layers |
+|---|---|---|
+| Shared | 26 / 27 | 32 / 22 |
+| One witness for each member (kept) | 38 / 36 | 38 / 27 |
+| The same coalition, but it relays | 40 / 40 | 39 / 39 |
+
+Four `--load` cases did not change, and an overload carried 44,500 instead of 45,100/s. Two layers remain weak against such a
+coalition, because each part needs two honest relays.
+
 ## Other messages
 
 | Message | Change | Crossing copies on the reference network |

@@ -15,7 +15,7 @@ const BLOCK_COUNT: u32 = 6;
 const SHARD_COUNT: u16 = 2;
 
 /// Returns a network in which every region has enough members for relays of its own.
-fn start_network(max_upload_bytes: usize) -> Result<Simulation, Violation> {
+fn build_scenario(max_upload_bytes: usize) -> Scenario {
     let workload =
         Workload { requests_per_second: 20, max_batch_length: 8, recipients: Recipients::Uniform };
     let mut scenario =
@@ -23,7 +23,11 @@ fn start_network(max_upload_bytes: usize) -> Result<Simulation, Violation> {
     let config = &mut scenario.config;
     (config.max_direct_bytes, config.part_bytes) = (0, 4000);
     (config.max_upload_bytes, config.fixed_seat_count) = (max_upload_bytes, Some(100));
-    let mut simulation = start_simulation(scenario)?;
+    scenario
+}
+
+fn start_network(max_upload_bytes: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_simulation(build_scenario(max_upload_bytes))?;
     simulation.take_traffic();
     Ok(simulation)
 }
@@ -153,5 +157,37 @@ fn replica_that_changes_a_relayed_body_cannot_get_its_producer_banned() -> TestR
     // A ban of an honest producer is a violation.
     let (get_traffic, _) = measure_traffic(&mut simulation)?;
     assert!(get_traffic("chunks", false).message_count > 0, "no replica had to fetch a body");
+    Ok(())
+}
+
+/// The coalition answers pings, so producers choose it as relays. It relays and endorses nothing.
+/// Each of its members keeps at most one part, and so requests all others from the producer.
+#[test]
+fn fifth_of_stake_that_withholds_parts_cannot_exhaust_the_repairs_of_the_producer() -> TestResult {
+    const COALITION_SIZE: u16 = 10;
+    let mut counts = Vec::new();
+    for max_upload_bytes in [usize::MAX, 0] {
+        let mut scenario = build_scenario(max_upload_bytes);
+        // This quorum needs no member of the coalition.
+        scenario.config.fixed_seat_count = Some(180);
+        let mut simulation = start_simulation(scenario)?;
+        let mut producers = BTreeMap::new();
+        simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+            let mut copies = vec![(Duration::ZERO, message.clone())];
+            if let Some(part) = message.find_part() {
+                let producer = *producers.entry(part.parts_root).or_insert(from);
+                let is_withheld = from.0 < COALITION_SIZE && from != producer;
+                let is_copy =
+                    matches!(message, Message::AtHeight(_, HeightMessage::WitnessPart { .. }));
+                if is_withheld || (to.0 < COALITION_SIZE && is_copy && part.index > 0) {
+                    copies.clear();
+                }
+            }
+            copies
+        })));
+        counts.push(count_chunks(finalize_blocks(&mut simulation, 20)?));
+    }
+    // A region whose active relays all withhold learns of no payload, and so requests nothing.
+    assert!(counts.iter().sum::<usize>() >= 68, "{counts:?} of 40 chunks each were included");
     Ok(())
 }

@@ -7,15 +7,12 @@ use basalt_types::{Bitmap, ValidatorId};
 
 use crate::{Event, HeightMessage, WitnessPart, driver::context::Context};
 
-/// Limit of the parts that a producer serves, as a multiple of its payload.
-const MAX_PULLED_PAYLOAD_COUNT: usize = 8;
-
 pub(super) struct Reserve {
     parts: Vec<Arc<WitnessPart>>,
     /// The validators that may request each part once.
     members: Vec<ValidatorId>,
     served: BTreeSet<(ValidatorId, u16)>,
-    /// The producer's limit of `served`.
+    /// The producer's limit of parts for each member. Faulty members could exhaust a shared limit.
     max_served_count: Option<usize>,
 }
 
@@ -28,8 +25,7 @@ impl Reserve {
     /// Returns the reserve of the producer of `parts`.
     pub fn from_payload(parts: Vec<Arc<WitnessPart>>, members: Vec<ValidatorId>) -> Self {
         let data_part_count = usize::from(parts[0].manifest.layout.data_part_count);
-        let max_served_count = Some(MAX_PULLED_PAYLOAD_COUNT * data_part_count);
-        Self { parts, max_served_count, ..Self::new(members) }
+        Self { parts, max_served_count: Some(data_part_count), ..Self::new(members) }
     }
 
     pub fn add_part(&mut self, part: Arc<WitnessPart>) {
@@ -41,7 +37,8 @@ impl Reserve {
             return;
         }
         for part in self.parts.iter().filter(|part| indexes.contains(part.index.into())) {
-            if self.max_served_count.is_none_or(|max_count| self.served.len() < max_count)
+            let served_count = self.served.range((from, 0)..=(from, u16::MAX)).count();
+            if self.max_served_count.is_none_or(|max_count| served_count < max_count)
                 && self.served.insert((from, part.index))
             {
                 let (part, standby_indexes) = (part.clone(), Bitmap::default());
