@@ -148,15 +148,18 @@ fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
 
 #[test]
 fn saturated_ring_of_shards_drains() -> TestResult {
-    [20, 80].into_iter().try_for_each(check_saturated_ring)
+    for uses_payment_ids in [false, true] {
+        check_saturated_ring(20, uses_payment_ids)?;
+        check_saturated_ring(80, uses_payment_ids)?;
+    }
+    Ok(())
 }
 
-fn check_saturated_ring(requests_per_second: u32) -> TestResult {
+fn check_saturated_ring(requests_per_second: u32, uses_payment_ids: bool) -> TestResult {
     let workload =
         Workload { requests_per_second, max_batch_length: 10, recipients: Recipients::NextShard };
     let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(1, 6, 4) };
-    // The expected share of refusals includes those of used nonces.
-    scenario.uses_payment_ids = false;
+    scenario.uses_payment_ids = uses_payment_ids;
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (8, 8);
     let mut simulation = start_simulation(scenario)?;
     let blocks = finalize_blocks(&mut simulation, 20)?;
