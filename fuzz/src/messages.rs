@@ -84,6 +84,7 @@ pub fn build_message_seeds() -> Seeds {
         Request::SnapshotPart { shard, height, index: 0 },
     ];
     let reply = HeadReply {
+        allows_observers: true,
         nonce: 1,
         height,
         voting_state: VotingState::Voting,

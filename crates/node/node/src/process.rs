@@ -244,6 +244,7 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         config: config.map_err(|error| NodeError::ProtocolConfig(Box::new(error)))?,
         spec: Arc::new(ChainSpec::new(home.genesis.clone())?),
         role,
+        allows_observers: !home.config.network.allowed_observers.is_empty(),
         random_seed: rand::random(),
     })
 }

@@ -23,11 +23,13 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
+    pub allows_observers: bool,
 }
 
 impl Context {
     pub fn new(setup: NodeSetup, head: Arc<ChainHead>, now: Now) -> Self {
         let rng = ChaCha8Rng::from_seed(setup.random_seed);
+        let allows_observers = setup.allows_observers;
         let chain = HeightContext::new(setup, head, now.monotonic);
         Self {
             timers: Timers::new(now, chain.spec.parameters().block_interval_ms),
@@ -36,6 +38,7 @@ impl Context {
             chain,
             rng,
             delayed_messages: Vec::new(),
+            allows_observers,
         }
     }
 

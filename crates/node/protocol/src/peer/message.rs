@@ -124,6 +124,8 @@ pub struct HeadReply {
     pub height: Height,
     /// Whether it votes.
     pub voting_state: VotingState,
+    /// Whether an observer may yet connect to it and reveal a higher head.
+    pub allows_observers: bool,
     /// The latest vote that it has received from the querying validator.
     pub latest_vote: Option<SignedVote>,
 }

@@ -42,7 +42,8 @@ const PROVEN_HALT_MS: u32 = 1000;
 const SUSPECTED_HALT_MS: u32 = 3000;
 /// Time from its start before a node may resume, because an observer may hold the only newer blocks.
 /// Whatever the block interval, it needs up to 6.5 s to replace a connection to a killed process.
-/// It then sends its head with its next check.
+/// It then sends its head with its next check. Disks from before block 1 look like a new network,
+/// which therefore waits too, unless the replies exclude that any node has a block.
 const OBSERVER_RECONNECT_MS: u32 = 7000;
 /// Number of blocks above the reported heads after which a node resumes although the chain
 /// advances. Faulty validators could otherwise exclude it for ever by reporting a false head.
@@ -187,6 +188,7 @@ impl Recovery {
                 nonce,
                 height,
                 voting_state: self.voting_state,
+                allows_observers: context.allows_observers,
                 latest_vote,
             }),
         );
@@ -306,7 +308,7 @@ impl Recovery {
             .timers
             .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
             .is_ready()
-            && (is_new_network
+            && ((is_new_network && probe.excludes_earlier_blocks(&context.chain))
                 || context.timers.poll_deadline(self.earliest_resume_time).is_ready())
         {
             if !is_new_network {

@@ -41,6 +41,8 @@ pub(super) struct Probe {
     voting_or_resumable: HeightStakes,
     /// Stake that was not voting when it first replied.
     pub recovering_stake: u64,
+    /// Number of validators whose first reply showed no block and no allowed observer.
+    new_validator_count: usize,
 }
 
 impl Probe {
@@ -53,6 +55,7 @@ impl Probe {
             voting: HeightStakes::default(),
             voting_or_resumable: HeightStakes::default(),
             recovering_stake: 0,
+            new_validator_count: 0,
         }
     }
 
@@ -81,7 +84,15 @@ impl Probe {
         if previous.is_none() && reply.voting_state != VotingState::Voting {
             self.recovering_stake = self.recovering_stake.strict_add(stake);
         }
+        if previous.is_none() && reply.height == Height(0) && !reply.allows_observers {
+            self.new_validator_count += 1;
+        }
         true
+    }
+
+    /// Returns whether no node, whether validator or observer, can hold a block from before the query.
+    pub fn excludes_earlier_blocks(&self, chain: &HeightContext) -> bool {
+        self.new_validator_count == chain.head.validators().validator_count()
     }
 
     /// Returns the bound `h` of the module documentation. It can only fall with further replies.

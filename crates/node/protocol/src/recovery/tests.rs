@@ -44,8 +44,13 @@ impl Fixture {
             StoreOptions::default(),
         )
         .unwrap();
-        let setup =
-            NodeSetup { spec, config: Default::default(), role, random_seed: [start_ms; 32] };
+        let setup = NodeSetup {
+            spec,
+            config: Default::default(),
+            role,
+            allows_observers: false,
+            random_seed: [start_ms; 32],
+        };
         let mut context = Context::new(setup, head, build_time(start_ms.into()));
         let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
         let consensus = Consensus::new(&mut context, &record);
@@ -93,17 +98,29 @@ impl Fixture {
     }
 
     fn receive_replies(&mut self, voting_states: &[VotingState]) {
+        self.receive_edited_replies(voting_states, |_| {});
+    }
+
+    fn receive_edited_replies(
+        &mut self,
+        voting_states: &[VotingState],
+        edit_last: fn(&mut HeadReply),
+    ) {
         let nonce = self.sent_messages.iter().find_map(|message| match message {
             Message::HeadQuery { nonce } => Some(*nonce),
             _ => None,
         });
-        for (&voting_state, id) in voting_states.iter().zip(0..) {
-            let reply = HeadReply {
+        for (&voting_state, id) in voting_states.iter().zip(0_u16..) {
+            let mut reply = HeadReply {
                 nonce: nonce.unwrap(),
                 height: Height(0),
                 voting_state,
+                allows_observers: false,
                 latest_vote: None,
             };
+            if usize::from(id) + 1 == voting_states.len() {
+                edit_last(&mut reply);
+            }
             self.recovery.handle_reply(&mut self.context, &self.record, ValidatorId(id), &reply);
         }
         self.poll_recovery();
@@ -183,6 +200,21 @@ fn does_not_resume_before_observers_can_have_reconnected() {
     let mut fixture = Fixture::start_after_power_loss();
     assert_eq!(fixture.advance_clock(6999), VotingState::Resumable);
     assert_eq!(fixture.advance_clock(7000), VotingState::Voting);
+}
+
+#[test]
+fn starts_before_block_1_without_the_wait_only_if_no_node_can_have_a_block() {
+    let check_start = |reply_count, edit_last: fn(&mut HeadReply), expected_ms: u64| {
+        let mut fixture = Fixture::start_process(0, true);
+        fixture.record = VoteRecord::default();
+        fixture.receive_edited_replies(&vec![VotingState::Resumable; reply_count], edit_last);
+        assert_eq!(fixture.advance_clock(expected_ms - 1), VotingState::Resumable);
+        assert_eq!(fixture.advance_clock(expected_ms), VotingState::Voting);
+    };
+    check_start(4, |_| {}, 1000);
+    check_start(3, |_| {}, 7000);
+    check_start(4, |reply| reply.allows_observers = true, 7000);
+    check_start(4, |reply| reply.height = Height(1), 7000);
 }
 
 #[test]

@@ -37,7 +37,13 @@ fn repeats_queries_to_a_sample_that_grows_with_the_voting_validators() {
     assert_eq!(take_recipient_counts(&mut node).0, [32, 33]);
     for id in (1..=10).map(ValidatorId) {
         let voting_state = VotingState::Voting;
-        let reply = HeadReply { nonce, height: Height(0), voting_state, latest_vote: None };
+        let reply = HeadReply {
+            nonce,
+            height: Height(0),
+            voting_state,
+            allows_observers: false,
+            latest_vote: None,
+        };
         node.receive_message(id, Message::HeadReply(reply));
     }
     node.advance_time(Duration::from_millis(750));

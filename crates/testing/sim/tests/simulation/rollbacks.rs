@@ -84,6 +84,30 @@ fn restart_outdated_quorum(observer_outage: Duration) -> Result<Simulation, Viol
 }
 
 #[test]
+fn reconnecting_observer_keeps_disks_from_before_block_1_from_starting_a_second_chain() -> TestResult
+{
+    let (validators, observer) = ((0..4).map(PeerId), PeerId(4));
+    let mut scenario = Scenario {
+        observers: vec![Vec::new()],
+        permits_undetected_rollback: true,
+        ..Scenario::new(1, 4, 2)
+    };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = Simulation::new(scenario);
+    simulation.inject_fault(FaultKind::Backup, validators.clone(), Duration::ZERO);
+    finalize_blocks(&mut simulation, 10)?;
+    simulation.inject_fault(KILL, validators.clone(), SECOND);
+    simulation.inject_fault(ISOLATION, [observer], 7 * SECOND);
+    simulation.run_for(SECOND / 2)?;
+    validators.clone().for_each(|node| simulation.restore_backup(node));
+    simulation.run_for(30 * SECOND)?;
+    for node in validators {
+        assert!(simulation.get_status(node).unwrap().voting_state < VotingState::Voting);
+    }
+    Ok(())
+}
+
+#[test]
 fn observer_with_newer_blocks_keeps_an_outdated_quorum_from_resuming() -> TestResult {
     let mut simulation = restart_outdated_quorum(Duration::ZERO)?;
     simulation.run_for(35 * SECOND)?;
