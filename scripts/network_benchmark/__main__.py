@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     init.add_argument("--validators", type=int, default=800)
     init.add_argument("--shards", type=int, default=64)
     init.add_argument("--accounts", type=int, default=40_000_000)
+    init.add_argument("--genesis", type=Path, help="genesis.json of an equal network; saves time")
     steps.add_parser("start", parents=[timed], help="start the nodes and time their start")
     run = steps.add_parser("run", parents=[timed], help="run the cases; repeat it after a boot")
     run.add_argument(
@@ -81,6 +82,7 @@ def initialize_network(machine: Machine, arguments: argparse.Namespace) -> int:
         f"--validators={arguments.validators}",
         f"--shards={arguments.shards}",
         f"--accounts={arguments.accounts}",
+        *([f"--genesis={arguments.genesis}"] if arguments.genesis else []),
     ).wait()
 
 

@@ -87,7 +87,9 @@ def print_summary(directory: Path, binary_directory: Path) -> bool:
     for label in sorted({path.name.split(".")[0] for path in directory.rglob("*.json.gz")}):
         print(label)
         transfer_count = 0
-        if parts := sorted(directory.rglob(f"{label}.*.report.json")):
+        parts = sorted(directory.rglob(f"{label}.*.report.json"))
+        # A partition that failed to start leaves an empty report and a nonzero exit status.
+        if parts and all(part.stat().st_size for part in parts):
             merged_path = directory / f"{label}.json"
             command = [binary_directory / "basalt", "report", "merge", *parts, "--output"]
             merge = subprocess.run([*map(str, command), merged_path], stdout=subprocess.DEVNULL)

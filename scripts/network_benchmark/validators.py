@@ -15,7 +15,7 @@ from .cases import ScheduledCase
 from .machine import Machine, fetch_text, sleep_until
 from .metrics import compare_samples, take_sample
 
-START_TIMEOUT_SECONDS = 120
+START_TIMEOUT_SECONDS = 45
 BUSY_PROCESS_COUNT = 16
 PAUSED_SECONDS, RUNNING_SECONDS = 0.33, 0.04
 STALLED_SHARD = 0
