@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cases import SETUP_SECONDS, ScheduledCase
@@ -9,6 +10,7 @@ from .machine import LOAD_ROLE, Machine, fetch_text, sleep_until
 
 REFERENCE_SHARD_COUNT = 64
 MAX_BLOCK_RANGE = 256
+CONCURRENT_TOOL_COUNT = 4
 
 
 def get_partition(machine: Machine) -> tuple[int, int]:
@@ -57,22 +59,24 @@ def record_blocks(machine: Machine, scheduled: ScheduledCase) -> None:
         machine.write_result(scheduled.label, "blocks", json.loads(text)["blocks"])
 
 
+def run_tool(machine: Machine, label: str, tool: str, command: list[str]) -> None:
+    network = f"--network={machine.network_path}"
+    status = machine.spawn_command(label, *command, network).wait()
+    machine.write_result(label, f"{tool}-status", status)
+
+
 def verify_results(machine: Machine) -> None:
     """Checks this machine's histories against its share of the shards. The first also audits."""
     index, count = get_partition(machine)
-    network = f"--network={machine.network_path}"
-    audit = machine.spawn_command("audit", "basalt", "audit", network) if index == 0 else None
+    jobs = [("audit", "audit", ["basalt", "audit"])] if index == 0 else []
     for path in sorted(machine.history_directory.glob(get_history_path(machine, "*").name)):
-        label = path.name.split(".")[0]
-        checker = machine.spawn_command(
-            label,
+        command = [
             "basalt-check",
-            network,
             f"--history={path}",
             "--skip-earlier-blocks",
             f"--complete-for={index}/{count}",
             "--shards=" + ",".join(map(str, range(index, machine.shard_count, count))),
-        )
-        machine.write_result(label, "check-status", checker.wait())
-    if audit:
-        machine.write_result("audit", "audit-status", audit.wait())
+        ]
+        jobs.append((path.name.split(".")[0], "check", command))
+    with ThreadPoolExecutor(CONCURRENT_TOOL_COUNT) as pool:
+        list(pool.map(lambda job: run_tool(machine, *job), jobs))
