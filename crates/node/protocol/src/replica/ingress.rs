@@ -22,7 +22,8 @@ const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
 const RESEND_INTERVAL_BLOCKS: u64 = 2;
 /// Within this time before a chunk is built, batching would make transactions miss it.
 const URGENT_WINDOW_MS: u32 = 130;
-const URGENT_BATCH_DELAY_MS: u32 = 8;
+/// The least time between two batches within that window.
+const URGENT_BATCH_INTERVAL_MS: u32 = 8;
 const BATCH_DELAY_MS: u32 = 200;
 
 pub(crate) struct Ingress {
@@ -33,6 +34,7 @@ pub(crate) struct Ingress {
     applied_chunk_count: usize,
     unsent: Vec<Arc<VerifiedTransaction>>,
     unsent_since: Duration,
+    forwarded_at: Duration,
     /// Transactions accepted here, by the height after which they are broadcast.
     broadcasts: Schedule,
     /// Broadcast transactions, by the height after which they go to the next producers again.
@@ -74,6 +76,7 @@ impl Ingress {
             applied_chunk_count: 0,
             unsent: Vec::new(),
             unsent_since: context.timers.now(),
+            forwarded_at: Duration::ZERO,
             broadcasts: Schedule::new(),
             resends: Schedule::new(),
         }
@@ -137,6 +140,7 @@ impl Ingress {
             (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
         };
         if !self.unsent.is_empty() && self.poll_batch(&mut context.timers, build_time).is_ready() {
+            self.forwarded_at = context.timers.now();
             let pending = std::mem::take(&mut self.unsent);
             for transactions in schedule_transactions(&mut self.broadcasts, open_height, &pending) {
                 self.send_to_producers(context, open_height, transactions);
@@ -194,8 +198,8 @@ impl Ingress {
     /// Awaits the time at which the unsent transactions must leave for a chunk at `build_time`.
     fn poll_batch(&self, timers: &mut Timers, build_time: Duration) -> Poll<()> {
         let urgent_from = build_time.saturating_sub(timers.scale_ms(URGENT_WINDOW_MS));
-        let [earliest, latest] = [URGENT_BATCH_DELAY_MS, BATCH_DELAY_MS]
-            .map(|delay_ms| self.unsent_since + timers.scale_ms(delay_ms));
+        let earliest = self.forwarded_at + timers.scale_ms(URGENT_BATCH_INTERVAL_MS);
+        let latest = self.unsent_since + timers.scale_ms(BATCH_DELAY_MS);
         timers.poll_deadline(urgent_from.clamp(earliest, latest))
     }
 
