@@ -47,6 +47,20 @@ fn validator_with_outdated_memory_stops_voting_and_rejoins() -> TestResult {
 }
 
 #[test]
+fn read_that_waits_on_a_validator_with_outdated_memory_is_not_stale() -> TestResult {
+    (1..9).into_par_iter().try_for_each(|seed| {
+        let scenario = Scenario { permits_undetected_rollback: true, ..Scenario::new(seed, 7, 2) };
+        let mut simulation = start_simulation(scenario)?;
+        for kind in [FaultKind::Pause, FaultKind::Duplicate] {
+            simulation.inject_fault(kind, [NODE], 15 * SECOND);
+        }
+        simulation.run_for(15 * SECOND)?;
+        simulation.request_read_barrier(NODE);
+        simulation.run_until_recovered()
+    })
+}
+
+#[test]
 fn second_process_with_a_validator_key_halts_and_the_first_continues() -> TestResult {
     (1..9).into_par_iter().try_for_each(|seed| {
         let mut simulation = start_simulation(Scenario::new(seed, 7, 2))?;
