@@ -18,6 +18,8 @@ Of the first row, the load generator's linger takes 7 ms, admission 4 ms at each
 build 9 ms and the status request 9 ms. Executing the chunk is 8 ms of that request, so pushing results would save a
 nearby client only 1 or 2 ms, and was not built. The three disk syncs take 5 ms each, and safety needs them all.
 
+A replica now forwards at once in the last 130 ms before a chunk, at most every 8 ms. That should save the 8 ms of batching.
+
 ## Voting
 
 Eight validators verify a block at once on four cores, which takes 68 to 78 ms. A collector handles about 100 µs of work
@@ -61,4 +63,20 @@ real network's 267 ms, so the real gains are probably smaller. Times are means f
 | Empty blocks of a later round, although most chunks were certified in time | A proposer that is over a block behind drops certificates, and each was sent once | Aggregators repeat them after 350 ms without a proposal |
 | A debit took 9.8 s in the run with a power loss | A restarted replica accepts transfers 5 s before it has all connections, and the second broadcast came 8 blocks after the first | Each further pair of producers gets a copy |
 
-Each cause is inferred from blocks and metrics, and has a simulator test.
+Each cause is inferred from blocks and metrics, and has a simulator test that fails without the change.
+
+The new timing also exposed a stale read. A validator that resumed with old memory answered a waiting read from the
+acknowledgement of a later process. Waiting reads now query a quorum once the validator stops voting.
+
+## Blocks of 500 ms
+
+From `--load healthy --cores 3 --rate 10000 --seconds 10 --block-interval-ms`, with 160 validators, one run each:
+
+| Interval | Credits | Finalized | Debit p99 | Credit p99 | Last certificate | Final |
+|---|---|---|---|---|---|---|
+| 1,000 ms | Same block | All | 1.54 s | 1.54 s | 288 ms | 500 ms |
+| 500 ms | Next block | All | 1.08 s | 1.57 s | 197 ms | 421 ms |
+| 500 ms | Same block | 3,700/s | 10.4 s | 10.6 s | 277 ms | 504 ms |
+
+Round trips limit them. The planner aims at 78% of the 300 ms timeout, which is the 234 ms floor of the exchange, so it
+shrinks chunks to their minimum. The height as a whole also needs the entire interval.
