@@ -112,7 +112,10 @@ impl AcknowledgementPool {
             let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
             let has_quorum = record.sum_timely_stake(&context.chain.spec)
                 >= context.chain.head.validators().quorum_stake();
-            self.latest = Some(if has_quorum { record } else { build_record(&self.late_signers) });
+            // Which of the stalling signers arrive late is then a matter of chance.
+            let mut late = self.late_signers.clone();
+            late.retain(|id| !self.stalling_signers.contains(id));
+            self.latest = Some(if has_quorum { record } else { build_record(&late) });
         }
     }
 }
