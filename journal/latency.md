@@ -67,6 +67,8 @@ Each cause is inferred from blocks and metrics, and has a simulator test that fa
 
 The new timing also exposed a stale read. A validator that resumed with old memory answered a waiting read from the
 acknowledgement of a later process. Waiting reads now query a quorum once the validator stops voting.
+With nine of ten validators stalling, 3 to 8 of 60 seeds recorded one of them as absent. Now none does, because a
+stalling validator is not marked late while too many stall.
 
 ## Blocks of 500 ms
 
