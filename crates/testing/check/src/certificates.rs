@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rayon::prelude::*;
+
 use crate::Report;
 use crate::chain::{Block, Chain, ChunkHeader};
 use crate::committee::{MAX_YEARLY_RISK, hash_seed_input};
@@ -84,13 +86,16 @@ impl Chain {
 
     pub fn check_certificates(&self, genesis: &Genesis, report: &Report) {
         let (mut sizes_by_level, mut seat_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
-        for block in &self.blocks {
-            for chunk in &block.chunks {
-                let size = check_chunk(genesis, block, chunk, report);
-                if block.seed.is_some() {
-                    sizes_by_level.entry(block.seed_bias_level).or_default().insert(size);
-                    seat_counts.push(size.seat_count);
-                }
+        let check_block = |block: &Block| {
+            Vec::from_iter(
+                block.chunks.iter().map(|chunk| check_chunk(genesis, block, chunk, report)),
+            )
+        };
+        let block_sizes: Vec<_> = self.blocks.par_iter().map(check_block).collect();
+        for (block, sizes) in self.blocks.iter().zip(block_sizes) {
+            for size in sizes.into_iter().filter(|_| block.seed.is_some()) {
+                sizes_by_level.entry(block.seed_bias_level).or_default().insert(size);
+                seat_counts.push(size.seat_count);
             }
         }
         // Every size that a level has permitted once is open to an adversary at each such height.

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 
-use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::{
@@ -13,6 +12,7 @@ use crate::{
     values::{BlsSignature, Hash, Height},
 };
 
+const BLOCK_CONNECTION_COUNT: usize = 128;
 const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
 /// A shard is stalled while this number of consecutive blocks lack its chunk.
 const STALL_BLOCKS: u64 = 4;
@@ -34,6 +34,7 @@ pub struct Block {
     pub height: Height,
     hash: Hash,
     parent_hash: Hash,
+    timestamp_ms: u64,
     pub seed: Option<Hash>,
     pub seed_bias_level: i32,
     pub seed_reveal: Option<BlsSignature>,
@@ -48,14 +49,18 @@ pub struct Chain {
 impl Chain {
     /// Consecutive blocks come from different nodes, so their links also compare the nodes.
     pub fn fetch(network: &Network, heights: RangeInclusive<Height>) -> Result<Self, CheckError> {
-        let fetch_block =
-            |height| network.fetch_with_failover(None, height, &format!("/v1/blocks/{height}"));
-        let blocks = heights.clone().into_par_iter().map(fetch_block).collect::<Result<_, _>>()?;
+        let (mut blocks, list) = (Vec::new(), Vec::from_iter(heights.clone()));
+        let add_block = |_, block| blocks.push(block);
+        network.stream_heights(None, "/v1/blocks", &list, BLOCK_CONNECTION_COUNT, add_block)?;
         Ok(Self { heights, blocks })
     }
 
     fn get_block(&self, height: Height) -> Option<&Block> {
         self.blocks.get(height.checked_sub(*self.heights.start())? as usize)
+    }
+
+    pub fn get_timestamp_ms(&self, height: Height) -> Option<u64> {
+        Some(self.get_block(height)?.timestamp_ms)
     }
 
     pub fn get_chunk_header(&self, shard: usize, height: Height) -> Option<&ChunkHeader> {

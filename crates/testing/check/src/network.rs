@@ -2,24 +2,33 @@
 
 use std::{
     fs,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
+use reqwest::{blocking::RequestBuilder, header::CONNECTION};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
     CheckError,
-    values::{Account, Currency, Decimal, Hash},
+    values::{Account, Currency, Decimal, Hash, Height, PaymentId},
 };
 
 /// The opening USD balance of each user account of a test network.
 const TEST_BALANCE: i128 = 1_000_000_000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
+const MAX_PAYMENT_ID_LEAD_MS: u64 = 300_000;
+/// Allows for a link that the concurrent downloads saturate.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A fetch starts no further pass over its nodes after this time.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Number of responses by which one connection may be ahead of their consumer.
+const PREFETCHED_RESPONSES: usize = 4;
 
 #[derive(Deserialize)]
 struct NetworkFile {
@@ -54,6 +63,17 @@ pub struct Genesis {
 #[derive(Deserialize)]
 pub struct Parameters {
     pub block_interval_ms: u32,
+    /// Absent in a version-1 genesis.
+    payment_id_window_ms: Option<u64>,
+}
+
+impl Parameters {
+    /// Returns the timestamps of the blocks whose child may execute `payment_id`.
+    pub fn get_payment_window(&self, payment_id: PaymentId) -> RangeInclusive<u64> {
+        let created_ms = payment_id.get_created_ms();
+        let window_ms = self.payment_id_window_ms.unwrap_or(DEFAULT_PAYMENT_ID_WINDOW_MS);
+        created_ms.saturating_sub(MAX_PAYMENT_ID_LEAD_MS)..=created_ms.saturating_add(window_ms)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -86,6 +106,17 @@ pub struct Network {
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, CheckError> {
     let bytes = fs::read(path).map_err(|error| CheckError::from_file(path, error))?;
     serde_json::from_slice(&bytes).map_err(|error| CheckError::from_file(path, error))
+}
+
+fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, CheckError> {
+    let response = request.send()?;
+    let (url, is_success) = (response.url().to_string(), response.status().is_success());
+    let body = response.bytes()?;
+    if !is_success {
+        return Err(CheckError::Response { url, cause: String::from_utf8_lossy(&body).into() });
+    }
+    serde_json::from_slice(&body)
+        .map_err(|error| CheckError::Response { url, cause: error.to_string() })
 }
 
 impl Network {
@@ -123,20 +154,14 @@ impl Network {
         Some(issued.map_or(0, |entry| i128::from(entry.supply.0) - user_total))
     }
 
-    pub fn fetch_from_node<T: DeserializeOwned>(
-        &self,
-        node: &Node,
-        path: &str,
-    ) -> Result<T, CheckError> {
-        let url = format!("{}{path}", node.api_url);
-        let response = self.http_client.get(&url).send()?;
-        let is_success = response.status().is_success();
-        let body = response.bytes()?;
-        if !is_success {
-            return Err(CheckError::Response { url, cause: String::from_utf8_lossy(&body).into() });
-        }
-        serde_json::from_slice(&body)
-            .map_err(|error| CheckError::Response { url, cause: error.to_string() })
+    fn build_request(&self, node: &Node, path: &str) -> RequestBuilder {
+        self.http_client.get(format!("{}{path}", node.api_url))
+    }
+
+    /// Sends one request and closes the connection, so that polling all nodes leaves none open.
+    pub fn poll_node<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Option<T> {
+        let request = self.build_request(node, path).header(CONNECTION, "close");
+        fetch_json(request.timeout(POLL_TIMEOUT)).ok()
     }
 
     /// Tries the replicas of `shard`, or all nodes, in turn. `rotation` selects the first one.
@@ -153,7 +178,7 @@ impl Network {
         while !nodes.is_empty() && Instant::now() < deadline {
             for offset in 0..nodes.len() {
                 let node = nodes[(rotation as usize + offset) % nodes.len()];
-                match self.fetch_from_node(node, path) {
+                match fetch_json(self.build_request(node, path)) {
                     Ok(value) => return Ok(value),
                     Err(error) => last_error = error,
                 }
@@ -161,5 +186,37 @@ impl Network {
             thread::sleep(RETRY_DELAY);
         }
         Err(last_error)
+    }
+
+    /// Fetches `{route}/{height}` for each of `heights`, and passes the responses to
+    /// `handle_response` in order. Each connection stays with one node, which avoids TCP's slow
+    /// start, and consecutive heights come from different nodes.
+    pub fn stream_heights<T: DeserializeOwned + Send>(
+        &self,
+        shard: Option<usize>,
+        route: &str,
+        heights: &[Height],
+        connection_count: usize,
+        mut handle_response: impl FnMut(Height, T),
+    ) -> Result<(), CheckError> {
+        thread::scope(|scope| {
+            let spawn_fetcher = |index: usize| {
+                let (sender, receiver) = mpsc::sync_channel(PREFETCHED_RESPONSES);
+                let fetch_height = move |height| {
+                    self.fetch_with_failover(shard, index as u64, &format!("{route}/{height}"))
+                };
+                scope.spawn(move || {
+                    let mut own_heights = heights[index..].iter().step_by(connection_count);
+                    own_heights.all(|height| sender.send(fetch_height(height)).is_ok())
+                });
+                receiver
+            };
+            let receivers =
+                Vec::from_iter((0..connection_count.min(heights.len())).map(spawn_fetcher));
+            for (&height, receiver) in heights.iter().zip(receivers.iter().cycle()) {
+                handle_response(height, receiver.recv().expect("a fetcher sends each result")?);
+            }
+            Ok(())
+        })
     }
 }

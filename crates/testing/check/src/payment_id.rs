@@ -8,6 +8,7 @@ use serde::Deserialize;
 
 use crate::{
     Report,
+    chain::Chain,
     record::{ErrorCode, State, Status},
     report::require,
     transfer::Transfer,
@@ -46,6 +47,20 @@ impl PaymentAnswer {
     }
 }
 
+/// Counts `answers` by their claim, which shows whether a history exercised each rule.
+pub fn describe_answers<'a>(answers: impl Iterator<Item = &'a PaymentAnswer>) -> String {
+    let [mut used_count, mut conflict_count, mut pending_count, mut expired_count] = [0; 4];
+    for answer in answers {
+        used_count += u64::from(answer.status.debit_height.is_some());
+        conflict_count += u64::from(answer.has_code(ErrorCode::PaymentConflict));
+        pending_count += u64::from(answer.status.state == State::Pending);
+        expired_count += u64::from(answer.is_final_absence());
+    }
+    format!(
+        "payment ids: {used_count} answers with an outcome, {conflict_count} conflicts, {pending_count} pending, {expired_count} expired"
+    )
+}
+
 /// The transaction that used a payment id on the chain.
 #[derive(Clone, Copy, Debug)]
 pub struct FirstUse {
@@ -71,6 +86,27 @@ impl PaymentAnswers {
         require!(report, P1, other.is_none(), "{key:?} changed from {first:?} to {other:?}");
         let is_expired = self.answers.iter().any(PaymentAnswer::is_final_absence);
         require!(report, P6, !is_expired, "{key:?} was reported expired, and as {first:?}");
+    }
+
+    /// Checks that no answer called the id expired at a block through `window_end_ms`.
+    pub fn check_expiry(
+        &self,
+        key: &PaymentKey,
+        window_end_ms: u64,
+        chain: &Chain,
+        report: &Report,
+    ) {
+        for answer in self.answers.iter().filter(|answer| answer.is_final_absence()) {
+            let height = answer.height.unwrap_or(*chain.heights.end());
+            require!(
+                report,
+                P6,
+                chain
+                    .get_timestamp_ms(height)
+                    .is_none_or(|timestamp_ms| timestamp_ms > window_end_ms),
+                "{key:?} was reported expired at height {height}, before window_end_ms {window_end_ms} had passed"
+            );
+        }
     }
 
     /// Compares the answers with a replay from `first_height`. Reported outcomes are added to the

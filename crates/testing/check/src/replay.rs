@@ -5,7 +5,6 @@ use std::{
     ops::RangeInclusive,
 };
 
-use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Deserialize;
 
@@ -23,9 +22,6 @@ use crate::{
         TransactionId,
     },
 };
-
-/// Maximum number of one shard's chunks that are requested or held in memory at a time.
-const FETCH_WINDOW: usize = 64;
 
 #[derive(Deserialize)]
 struct Chunk {
@@ -115,6 +111,8 @@ pub struct ReplayContext<'a> {
     pub network: &'a Network,
     pub chain: &'a Chain,
     pub report: &'a Report,
+    /// Concurrent requests for the chunks of one shard.
+    pub connection_count: usize,
     pub listed_subjects: FxHashSet<Subject>,
     /// The senders and heights for which the history has every submission.
     pub complete_range: Option<(Partition, RangeInclusive<Height>)>,
@@ -152,39 +150,17 @@ pub fn replay_shard(
         used_replay_keys: FxHashSet::default(),
         replay: ShardReplay { shard, ..ShardReplay::default() },
     };
-    let get_header = |height| Some((height, chain.get_chunk_header(shard, height)?));
-    let headers: Vec<_> = chain.heights.clone().filter_map(get_header).collect();
-    for window in headers.chunks(FETCH_WINDOW) {
-        let chunks = window.par_iter().map(|&(height, _)| {
-            let path = format!("/v1/shards/{shard}/chunks/{height}");
-            network.fetch_with_failover(Some(shard), height, &path)
-        });
-        for (chunk, &(height, header)) in
-            chunks.collect::<Result<Vec<Chunk>, _>>()?.iter().zip(window)
-        {
-            let is_included =
-                chunk.hash == header.hash && chunk.transactions.len() == header.transaction_count;
-            require!(
-                report,
-                P1,
-                is_included,
-                "chunk {height} of shard {shard} differs from its block"
-            );
-            model.check_reads_below(height);
-            let (same_block_batches, inbox_batches): (Vec<_>, Vec<_>) =
-                chunk.applied_batches.iter().partition(|batch| batch.debit_height == height);
-            inbox_batches.into_iter().for_each(|batch| model.apply_batch(height, batch));
-            chunk
-                .transactions
-                .iter()
-                .for_each(|executed| model.apply_transaction(height, executed));
-            same_block_batches.into_iter().for_each(|batch| model.apply_batch(height, batch));
-        }
-    }
+    let has_chunk = |&height: &Height| chain.get_chunk_header(shard, height).is_some();
+    let heights = Vec::from_iter(chain.heights.clone().filter(has_chunk));
+    let route = format!("/v1/shards/{shard}/chunks");
+    let apply_chunk = |height, chunk| model.apply_chunk(height, &chunk);
+    network.stream_heights(Some(shard), &route, &heights, context.connection_count, apply_chunk)?;
     model.check_reads_below(chain.heights.end() + 1);
     let ShardHistory { payments, transfers, .. } = model.history;
     for (key, answers) in payments {
         answers.check_first_use(key, *chain.heights.start(), transfers, report);
+        let window = network.genesis.parameters.get_payment_window(key.payment_id);
+        answers.check_expiry(key, *window.end(), chain, report);
     }
     model.replay.total_change = model.balances.values().map(|balance| balance.change).sum();
     Ok(model.replay)
@@ -203,6 +179,26 @@ impl ShardModel<'_> {
         let subjects =
             [Subject::Account(account), Subject::Shard(account.get_shard(self.shard_count))];
         subjects.iter().any(|subject| self.context.listed_subjects.contains(subject))
+    }
+
+    fn apply_chunk(&mut self, height: Height, chunk: &Chunk) {
+        let shard = self.replay.shard;
+        let is_included =
+            self.context.chain.get_chunk_header(shard, height).is_some_and(|header| {
+                chunk.hash == header.hash && chunk.transactions.len() == header.transaction_count
+            });
+        require!(
+            self.report,
+            P1,
+            is_included,
+            "chunk {height} of shard {shard} differs from its block"
+        );
+        self.check_reads_below(height);
+        let (same_block_batches, inbox_batches): (Vec<_>, Vec<_>) =
+            chunk.applied_batches.iter().partition(|batch| batch.debit_height == height);
+        inbox_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
+        chunk.transactions.iter().for_each(|executed| self.apply_transaction(height, executed));
+        same_block_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
     }
 
     fn check_reads_below(&mut self, end_height: Height) {
@@ -283,10 +279,11 @@ impl ShardModel<'_> {
             "{id:?} has the wrong sender, shard or expiry at height {height}"
         );
         let payment = operation.to_payment();
-        if let Some(payment_id) = payment_id
-            && let Some(answers) = self.history.payments.get_mut(&PaymentKey { from, payment_id })
-        {
-            answers.first_use.get_or_insert(FirstUse { id, height, terms: payment });
+        if let Some(payment_id) = payment_id {
+            self.use_payment_id(
+                PaymentKey { from, payment_id },
+                FirstUse { id, height, terms: payment },
+            );
         }
         let kind = match (decline_reason, payment) {
             (Some(_), _) => EntryKind::Declined,
@@ -303,6 +300,21 @@ impl ShardModel<'_> {
         self.check_outcome(id, payment, execution);
         if kind == EntryKind::Debit {
             self.apply_debit(entry, payment);
+        }
+    }
+
+    fn use_payment_id(&mut self, key: PaymentKey, usage: FirstUse) {
+        let ReplayContext { network, chain, .. } = self.context;
+        let window = network.genesis.parameters.get_payment_window(key.payment_id);
+        let parent_timestamp_ms = chain.get_timestamp_ms(usage.height - 1);
+        require!(
+            self.report,
+            P6,
+            parent_timestamp_ms.is_none_or(|timestamp_ms| window.contains(&timestamp_ms)),
+            "{key:?} has {usage:?} with parent_timestamp_ms {parent_timestamp_ms:?}, outside its window {window:?}"
+        );
+        if let Some(answers) = self.history.payments.get_mut(&key) {
+            answers.first_use.get_or_insert(usage);
         }
     }
 

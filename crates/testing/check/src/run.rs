@@ -11,14 +11,16 @@ use crate::{
     history::{AccountRead, History},
     network::Network,
     ordering::check_order,
+    payment_id::describe_answers,
     replay::{ReplayContext, replay_shard},
     report::require,
     settlement::{check_outcomes, check_receipts},
     values::{Account, Hash, Height},
 };
 
-/// Each thread has one blocking request in flight.
-const REQUEST_THREAD_COUNT: usize = 96;
+/// Each request blocks one thread.
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+const MAX_SHARD_REQUESTS: usize = 32;
 const HEAD_PATH: &str = "/v1/head?min_height=1&timeout_ms=1000";
 
 #[derive(Deserialize)]
@@ -54,7 +56,7 @@ pub fn run_check(options: &CheckOptions) -> Result<Report, CheckError> {
         report.add_coverage("not checked: the chain, balances and listings".to_owned());
         Ok(())
     } else {
-        let pool = ThreadPoolBuilder::new().num_threads(REQUEST_THREAD_COUNT).build()?;
+        let pool = ThreadPoolBuilder::new().num_threads(MAX_CONCURRENT_REQUESTS).build()?;
         pool.install(|| check_chain(options, &mut network, &mut history, heights, &report))
     };
     history.shards.par_iter().flat_map_iter(|shard| &shard.transfers).for_each(|(id, transfer)| {
@@ -62,8 +64,7 @@ pub fn run_check(options: &CheckOptions) -> Result<Report, CheckError> {
     });
     let payments = history.shards.iter().flat_map(|shard| &shard.payments);
     payments.clone().for_each(|(key, answers)| answers.check_answers(key, &report));
-    let answer_count: usize = payments.map(|(_, answers)| answers.answers.len()).sum();
-    report.add_coverage(format!("payment ids: {answer_count} repeats, conflicts and look-ups"));
+    report.add_coverage(describe_answers(payments.flat_map(|(_, answers)| &answers.answers)));
     match result {
         Err(error) if report.has_passed() => return Err(error),
         Err(error) => report.add_coverage(format!("stopped early: {error}")),
@@ -105,10 +106,11 @@ fn check_chain(
         network,
         chain: &chain,
         report,
+        connection_count: (MAX_CONCURRENT_REQUESTS / shards.len()).clamp(1, MAX_SHARD_REQUESTS),
         listed_subjects: history.listings.list_subjects(),
         complete_range: options.complete_for.map(|partition| (partition, history_heights)),
     };
-    let replays = (history.shards.par_iter_mut().enumerate())
+    let replays = (history.shards.par_iter_mut().with_max_len(1).enumerate())
         .filter(|(shard, _)| is_selected(shard))
         .map(|(shard, shard_history)| replay_shard(&context, shard, shard_history))
         .collect::<Result<Vec<_>, _>>()?;
@@ -145,7 +147,7 @@ fn poll_heads(
         .nodes
         .par_iter()
         .with_max_len(1)
-        .map(|node| network.fetch_from_node(node, HEAD_PATH).ok())
+        .map(|node| network.poll_node(node, HEAD_PATH))
         .collect();
     let mut replies = heads.iter();
     network.nodes.retain(|_| replies.next().is_some_and(Option::is_some));
@@ -167,7 +169,8 @@ fn read_closing_balances(
     let reads = shards.par_iter().flat_map(|&shard| {
         let account_count = network.genesis.shards[shard].account_count;
         let read_count = account_count.min(max_count / shards.len() as u64);
-        (0..read_count).into_par_iter().map(move |index| {
+        (0..read_count as usize).into_par_iter().with_max_len(1).map(move |index| {
+            let index = index as u64;
             let account = Account(index * account_count / read_count * shard_count + shard as u64);
             let path = format!("/v1/accounts/{account}?min_height={min_height}");
             network.fetch_with_failover(Some(shard), index, &path)

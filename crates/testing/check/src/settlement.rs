@@ -18,7 +18,7 @@ fn find_replay(replays: &[ShardReplay], shard: usize) -> Option<&ShardReplay> {
 
 /// Matches the debits and credits between the replayed shards.
 pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize, report: &Report) {
-    let (mut matched_count, mut in_flight_count) = (0, 0);
+    let (mut matched_count, mut same_block_count, mut in_flight_count) = (0, 0, 0);
     let mut supply_change: i128 = replays.iter().map(|replay| replay.total_change).sum();
     for replay in replays {
         for (id, (height, totals)) in &replay.applied_batches {
@@ -33,6 +33,7 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
                     "the credits of {id:?} at height {height} differ from its debits"
                 );
                 matched_count += 1;
+                same_block_count += u64::from(*height == id.debit_height);
             }
         }
         for (id, totals) in &replay.sent_batches {
@@ -59,7 +60,7 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
         "the sum of balances and credits in flight changed by {supply_change}"
     );
     let supply = if is_complete { "summed" } else { "not summed" };
-    report.add_coverage(format!("receipts: {matched_count} batches compared with their debits, {in_flight_count} in flight; supply {supply}"));
+    report.add_coverage(format!("receipts: {matched_count} batches compared with their debits, {same_block_count} of them in the same block, {in_flight_count} in flight; supply {supply}"));
 }
 
 /// Compares the outcomes that clients received with those of the replayed shards.

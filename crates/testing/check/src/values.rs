@@ -146,6 +146,13 @@ impl fmt::Debug for TransactionId {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PaymentId([u8; 16]);
 
+impl PaymentId {
+    /// Returns the Unix time in the first 48 bits.
+    pub fn get_created_ms(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
 impl ParseText for PaymentId {
     fn parse_text(text: &str) -> Option<Self> {
         const_hex::decode_to_array(text.replace('-', "")).ok().map(Self)

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
+pub const GENESIS_TIME_MS: u64 = 0x01a2_f3c4_d5e6;
 pub const HEAD_HEIGHT: u64 = 20;
 pub const EXPIRY_HEIGHT: u64 = 9;
 
@@ -74,6 +75,7 @@ impl Fixture {
             });
             responses[format!("/v1/blocks/{height}")] = json!({
                 "height": height, "hash": hash, "parent_hash": format_hash(height - 1),
+                "timestamp_ms": GENESIS_TIME_MS + 1000 * height,
                 "seed": const_hex::encode(derive_seed(height)), "seed_bias_level": 0,
                 "seed_reveal": const_hex::encode([0; 48]), "chunks": chunks,
             });
