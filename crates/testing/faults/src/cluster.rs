@@ -170,6 +170,11 @@ impl Cluster {
         indexes.iter().try_for_each(|&index| self.nodes[index].send_signal(signal))
     }
 
+    /// Returns once every process has exited and released its ports and data directory.
+    pub async fn kill_all_nodes(mut self) -> Result<()> {
+        self.kill_nodes(&Vec::from_iter(0..self.nodes.len())).await
+    }
+
     async fn kill_nodes(&mut self, indexes: &[usize]) -> Result<()> {
         self.check_processes()?;
         self.send_signals(indexes, Signal::KILL)?;

@@ -20,13 +20,18 @@ use crate::{
 
 const HOST: &str = "127.0.0.1";
 const MAX_CLOSING_READS: u64 = 20_000;
+/// Duration of the load of `--upgrade-from`. The upgrade is in its middle.
+const UPGRADE_LOAD_SECONDS: u64 = 20;
 
 /// Inject faults into a new local network under load, then check the histories and audit the chain.
-#[derive(clap::Parser)]
+#[derive(Clone, clap::Parser)]
 pub struct RunOptions {
     /// Path of the basalt binary
     #[arg(long, value_name = "FILE")]
     binary: PathBuf,
+    /// Path of an earlier basalt binary that creates and loads the network first. Its nodes are killed under that load
+    #[arg(long, value_name = "FILE")]
+    upgrade_from: Option<PathBuf>,
     /// New directory for the network, histories and logs
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
@@ -60,6 +65,9 @@ pub struct RunOptions {
     /// Override a config.toml value of every node; repeatable
     #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
     overrides: Vec<String>,
+    /// Chain parameters for `basalt testnet init`, such as --block-interval-ms 250
+    #[arg(last = true)]
+    chain_parameters: Vec<String>,
 }
 
 /// Runs the schedule. It fails on a violation, a crashed node, a failed audit or no recovery.
@@ -68,10 +76,10 @@ pub async fn run_faults(options: &RunOptions) -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 
-    let network = options.create_network().await?;
-    let mut cluster =
-        Cluster::start(&options.binary, &network, options.base_port, &options.overrides).await?;
-    cluster.wait_for_recovery().await?;
+    let (network, mut cluster) = match &options.upgrade_from {
+        Some(old_binary) => options.start_upgraded_network(old_binary.clone()).await?,
+        None => options.start_network().await?,
+    };
     let probe = Probe::create(&network, &options.directory.join("probe.jsonl")).await?;
     let load = options.start_load().await?;
     let fault_result = probe.run_during(options.run_schedule(&network, &mut cluster)).await;
@@ -118,6 +126,33 @@ impl RunOptions {
         Ok(last_line.to_owned())
     }
 
+    async fn start_cluster(&self, network: &NetworkFile) -> Result<Cluster> {
+        let mut cluster =
+            Cluster::start(&self.binary, network, self.base_port, &self.overrides).await?;
+        cluster.wait_for_recovery().await?;
+        Ok(cluster)
+    }
+
+    async fn start_network(&self) -> Result<(NetworkFile, Cluster)> {
+        let network = self.create_network().await?;
+        let cluster = self.start_cluster(&network).await?;
+        Ok((network, cluster))
+    }
+
+    /// Starts the network with `old_binary`, and replaces its nodes while its generator runs.
+    async fn start_upgraded_network(&self, old_binary: PathBuf) -> Result<(NetworkFile, Cluster)> {
+        let old = Self { binary: old_binary, seconds: UPGRADE_LOAD_SECONDS, ..self.clone() };
+        let (network, old_cluster) = old.start_network().await?;
+        let mut load = old.start_load().await?;
+        sleep(Duration::from_secs(UPGRADE_LOAD_SECONDS / 2)).await;
+        old_cluster.kill_all_nodes().await?;
+        let cluster = self.start_cluster(&network).await?;
+        // The old generator's own check may not decode the new blocks. The checker judges its history.
+        println!("upgrade: the old load generator ended with {}", load.wait().await?);
+        fs::rename(self.directory.join("load.jsonl"), self.directory.join("old-load.jsonl"))?;
+        Ok((network, cluster))
+    }
+
     async fn create_network(&self) -> Result<NetworkFile> {
         let Self { directory, seed, validators, shards, accounts, base_port, .. } = self;
         fs::create_dir(directory)
@@ -126,7 +161,8 @@ impl RunOptions {
         let arguments = format!(
             "init --dir . --hosts hosts.csv --host {HOST} --listen-ip {HOST} --observer {HOST}
              --seed {seed} --validators {validators} --shards {shards} --accounts {accounts}
-             --base-port {base_port}"
+             --base-port {base_port} {}",
+            self.chain_parameters.join(" ")
         );
         self.wait_for_success("testnet", self.spawn_basalt("testnet", &arguments)?).await?;
         Ok(NetworkFile::read(&directory.join("network.json"))?)
@@ -194,9 +230,11 @@ impl RunOptions {
     }
 
     async fn check_histories(&self) -> Result<()> {
+        let old_history = self.upgrade_from.as_ref().map(|_| "old-load.jsonl");
+        let names = ["load.jsonl", "probe.jsonl"].into_iter().chain(old_history);
         let options = CheckOptions {
             network: self.directory.join("network.json"),
-            histories: ["load.jsonl", "probe.jsonl"].map(|name| self.directory.join(name)).into(),
+            histories: names.map(|name| self.directory.join(name)).collect(),
             complete_for: Some(Partition::ALL),
             closing_reads: MAX_CLOSING_READS,
             ..CheckOptions::default()
