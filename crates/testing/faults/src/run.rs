@@ -92,6 +92,7 @@ pub async fn run_faults(options: &RunOptions) -> Result<()> {
         options.finish_load(load).await,
         options.check_histories().await,
         options.audit_chain().await,
+        cluster.kill_all_nodes().await,
     ];
     let failures: Vec<_> =
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
