@@ -69,14 +69,15 @@ def verify_results(machine: Machine) -> None:
     """Checks this machine's histories against its share of the shards. The first also audits."""
     index, count = get_partition(machine)
     jobs = [("audit", "audit", ["basalt", "audit"])] if index == 0 else []
-    for path in sorted(machine.history_directory.glob(get_history_path(machine, "*").name)):
+    # Each check replays up to the head, so one check of all histories downloads the least.
+    if paths := sorted(machine.history_directory.glob(get_history_path(machine, "*").name)):
         command = [
             "basalt-check",
-            f"--history={path}",
+            *(f"--history={path}" for path in paths),
             "--skip-earlier-blocks",
             f"--complete-for={index}/{count}",
             "--shards=" + ",".join(map(str, range(index, machine.shard_count, count))),
         ]
-        jobs.append((path.name.split(".")[0], "check", command))
+        jobs.append(("check", "check", command))
     with ThreadPoolExecutor(CONCURRENT_TOOL_COUNT) as pool:
         list(pool.map(lambda job: run_tool(machine, *job), jobs))
