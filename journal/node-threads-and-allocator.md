@@ -46,3 +46,24 @@ heavy API traffic during validation, was not measured.
 time a second and at most 182 MB per validator, credit p99 2,492 ms, every chunk included. Validation
 took 52% of the CPU time, the network thread with the event loop 25%, urgent jobs 9% and admission 6%.
 On the network thread, the largest user-space items were BLAKE3 (1.7% of the node) and AES-GCM (1.2%).
+
+## Second profile
+
+On a machine of the reference network at 50,000 transfers/s, the busy time was 28% network thread, 25% block
+verification, 22% tunnels and 11% witness validation. That led to the IFMA code for [pairings](pairings-with-ifma.md)
+and [Ed25519](ed25519-with-ifma.md). These suspects were too small to change:
+
+| Suspect | Finding |
+|---|---|
+| Polling every component after each input | `Node::handle` and each `poll` had at most 0.3% of a local profile |
+| Scrubbing and pruning | 1% of the busy time |
+| Snapshots at one height | Shards are already staggered |
+| Witness bytes | Almost all are signatures, keys and sibling hashes, which a member without state needs |
+
+`malloc` and `free` took about 6% of a local profile. mimalloc, glibc without fast bins and a single API thread ran
+beside the defaults three times, with 8 validators at 4,000/s. Thousands of samples were 7.5, 4.6, 7.5; 6.7, 4.6, 6.1;
+and 4.3, 4.6, 5.3, against 7.5, 5.5, 6.2. The defaults' own spread is as large as most differences, so none was adopted.
+The single API thread deserves a run on a quiet machine.
+
+An index segment is now sealed after its last chunk, not before the next one, whose statuses waited for the sort.
+That was found by reading, and its gain was not measured.

@@ -83,3 +83,20 @@ not establish the cause, so the capacity above does not cover a step from idle t
 | E | c838e27 | 9,000 | 15 | 10,880 | 95.4% |
 | E | b4a9e9f | 58,000 | 15 | 6,632 | 94.7% |
 | F | 58aabd6 | 54,000 | 15 | 6,848 | 94.4% |
+
+## Version 2 on a contended host
+
+fbd5508 and 9a3ab12 alternated for 30 s runs on 32 cores without IFMA, each with its own generator. Every audit passed.
+Host wait covers both rates, and only the third pair is near a quiet host.
+
+| Commit | Host wait, s | 10,000/s: credit p99 | CPU, s | 54,000/s: finalized/s | Credit p99 | Chunks | CPU, s |
+|---|---|---|---|---|---|---|---|
+| fbd5508 | 469 | 2,324 | 476 | 39,644 | - | 92.1% | 1,064 |
+| 9a3ab12 | 896 | 1,935 | 525 | 26,940 | - | 91.4% | 1,456 |
+| fbd5508 | 232 | 2,302 | 450 | 47,327 | - | 95.6% | 1,153 |
+| 9a3ab12 | 372 | 1,892 | 519 | 46,733 | - | 96.8% | 1,202 |
+| fbd5508 | 40 | 2,239 | 413 | 52,470 | 4,932 | 98.6% | 1,054 |
+| 9a3ab12 | 51 | 1,298 | 436 | 49,410 | 7,936 | 94.8% | 1,173 |
+
+Neither commit held 54,000/s. In the third pair, version 2 used 11% more CPU time for the same transfers. We did not
+establish the cause; payment ids and the second witness add work to every member.
