@@ -133,8 +133,7 @@ fn share_cores(node_count: usize) -> ThreadConfig {
     let share = core_count / node_count.max(1);
     ThreadConfig {
         worker_count: NonZeroUsize::new((2 * share).max(4).min(core_count)),
-        // Without a core of its own, a second network thread only adds wake-ups.
-        io_count: NonZeroUsize::new(share.clamp(1, 2)),
+        io_count: None,
         api_count: None,
     }
 }

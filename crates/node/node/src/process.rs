@@ -57,7 +57,7 @@ pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
     configure_allocator();
     let threads = home.config.threads;
     let network_runtime = SchedulingClass::Critical
-        .build_runtime("network", resolve_thread_count(threads.io_count, 2), MAX_RESOLVER_THREADS)
+        .build_runtime("network", resolve_thread_count(threads.io_count, 1), MAX_RESOLVER_THREADS)
         .map_err(NodeError::Threads)?;
     // Serving the API is the purpose of an observer, and secondary for a validator.
     let max_api_count = if home.config.observer.is_some() { usize::MAX } else { 2 };

@@ -73,10 +73,10 @@ impl Default for ProtocolConfig {
             min_pipelined_bytes: 64 << 10,
             #[cfg(feature = "byzantine")]
             withhold_chunks: false,
-            part_bytes: 58_000,
+            part_bytes: 120_000,
             spare_part_percent: 0,
             standby_part_percent: 40,
-            max_upload_bytes: 256 << 10,
+            max_upload_bytes: 1 << 20,
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
             fixed_seat_count: None,
