@@ -30,3 +30,10 @@ square roots and the sum have a second backend, `ed25519/ifma`.
 - Hints stay off by default with IFMA. They save 1.2 µs, and their 64 bytes cost 1.6 µs at an MTU of 1500.
 
 What remains, for 800 signatures: buckets 37%, squarings 24%, SHA-512 7%, and the rest in conversions and scalars.
+
+## Removed
+
+Commit c42cdde has this code; a later one removed it. It saves about 4% of a reference machine's busy time at peak and
+7% at 60,000/s (calculated). In exchange, every CPU would run the same unaudited point arithmetic, and an invalid batch
+would pass with probability 2^-64 instead of 2^-128. The build with both IFMA changes used 128 CPU ms per validator and
+second at peak against 149 before, on different clusters and with other changes in between.

@@ -24,3 +24,9 @@ The variants alternate in one process; each figure is the median of 21 samples, 
 
 What remains: hashing to the curve and decompression about 40%, Miller loops 35% and key sums 15%. The first and
 last could also use the lanes, but would move the hash's constants and the exceptional cases of addition out of blst.
+
+## Removed
+
+Commit 22f455f has this code; a later one removed it. It saves 10 ms per validator and block, or about 5% of a reference
+machine's busy time at peak (calculated). That does not justify replacing an audited library with our own field
+arithmetic in the check on which every chunk certificate rests. It is worth restoring after an external audit.

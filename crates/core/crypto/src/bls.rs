@@ -1,16 +1,15 @@
 //! Aggregate BLS12-381 signatures of validators: signatures in G1, keys in G2, with proofs of
 //! possession.
 
-#[cfg(target_arch = "x86_64")]
-mod ifma;
 mod key_table;
-mod pairing;
 
 use std::marker::PhantomData;
 
-use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_sig};
+use blst::{
+    BLST_ERROR::BLST_SUCCESS, MultiPoint, Pairing, blst_p1_affine, blst_p2_affine, min_sig,
+};
 
-use self::{key_table::KeyTable, pairing::PairingProduct};
+use self::key_table::KeyTable;
 use crate::Hash;
 
 const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -125,20 +124,33 @@ impl<Signer: Copy + Into<usize>> BlsScheme<Signer> {
         Ok(Self { keys: KeyTable::new(public_keys), signer_type: PhantomData })
     }
 
+    /// Adds the pairing of the digest and the signers of `claim`, raised to the little-endian
+    /// `randomizer` unless that is empty.
+    fn add_signers(
+        &self,
+        pairing: &mut Pairing,
+        claim: &AggregateClaim<Signer>,
+        randomizer: &[u8],
+    ) -> Option<()> {
+        let key = blst_p2_affine::from(self.keys.sum_keys(&claim.signers)?);
+        let (digest, bit_count) = (&claim.digest.0, 8 * randomizer.len());
+        // blst takes an argument of any other type, such as `()`, as an absent point.
+        let result =
+            pairing.mul_n_aggregate(&key, false, &(), false, randomizer, bit_count, digest, &[]);
+        (result == BLST_SUCCESS).then_some(())
+    }
+
     /// Adds the signers of all claims, of which one must be summed, to `pairing`. Returns the
     /// matching combination of their signatures, or `None` if a claim is malformed.
     fn combine_claims(
         &self,
-        pairing: &mut PairingProduct,
+        pairing: &mut Pairing,
         summed_claims: &[AggregateClaim<Signer>],
         separate_claims: &[AggregateClaim<Signer>],
-    ) -> Option<min_sig::AggregateSignature> {
-        let mut add_signers = |claim: &AggregateClaim<Signer>, randomizer: &[u8]| {
-            pairing.add_pair(self.keys.sum_keys(&claim.signers)?, &claim.digest, randomizer)
-        };
+    ) -> Option<min_sig::Signature> {
         let mut combination = decode_signatures(summed_claims)?.add();
         combination.validate().ok()?;
-        summed_claims.iter().try_for_each(|claim| add_signers(claim, &[]))?;
+        summed_claims.iter().try_for_each(|claim| self.add_signers(pairing, claim, &[]))?;
         if !separate_claims.is_empty() {
             // The cofactor is a multiple of 3, so one subgroup check of the random combination
             // would miss a point outside the subgroup in a third of the attempts.
@@ -146,12 +158,12 @@ impl<Signer: Copy + Into<usize>> BlsScheme<Signer> {
             signatures.validate().ok()?;
             let randomizers = Vec::from_iter(separate_claims.iter().map(|_| draw_randomizer()));
             for (claim, randomizer) in separate_claims.iter().zip(&randomizers) {
-                add_signers(claim, randomizer)?;
+                self.add_signers(pairing, claim, randomizer)?;
             }
             combination
                 .add_aggregate(&signatures.mult(randomizers.as_flattened(), RANDOMIZER_BITS));
         }
-        Some(combination)
+        Some(combination.to_signature())
     }
 }
 
@@ -177,9 +189,13 @@ impl<Signer: Copy + Into<usize>> AggregateScheme for BlsScheme<Signer> {
         if summed_claims.is_empty() {
             return self.verify_claims(separate_claims);
         }
-        let mut pairing = PairingProduct::default();
-        let signature = self.combine_claims(&mut pairing, summed_claims, separate_claims);
-        signature.is_some_and(|signature| pairing.verify_signature(signature))
+        let mut pairing = Pairing::new(true, SIGNATURE_SUITE);
+        self.combine_claims(&mut pairing, summed_claims, separate_claims).is_some_and(|signature| {
+            let mut signature_pairing = Default::default();
+            Pairing::aggregated(&mut signature_pairing, &blst_p1_affine::from(signature));
+            pairing.commit();
+            pairing.finalverify(Some(&signature_pairing))
+        })
     }
 }
 

@@ -1,34 +1,29 @@
 //! Ed25519 signatures of accounts and of validators' network keys.
 //!
 //! The signed message is `0x06 || "basalt" || digest`. Single and batch verification both follow
-//! ZIP-215, so they accept the same signatures. Batches use the `batch` module. Small ones use
-//! commonware's implementation with AVX-512 IFMA, and ed25519-zebra on other CPUs. Secret keys
+//! ZIP-215, so they accept the same signatures. CPUs with AVX-512 IFMA use commonware's
+//! implementation, which is slow on all others. Those use the `portable` module. Secret keys
 //! are handled by ed25519-zebra alone.
 
 #[cfg(test)]
 mod arithmetic_tests;
-mod batch;
 mod curve;
-#[cfg(target_arch = "x86_64")]
-mod ifma;
+mod portable;
 
 use std::fmt;
 
-pub use batch::{
-    SignatureHint, build_message, compute_hints, verify_batch_without_ifma, verify_with_zebra,
-};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+pub use portable::{
+    SignatureHint, build_message, compute_hints, verify_batch_without_ifma, verify_with_zebra,
+};
 
-use self::curve::Backend;
 use crate::Hash;
 
 const NAMESPACE: &[u8] = b"basalt";
-/// commonware's implementation is faster for fewer claims than this.
-const MIN_IFMA_CLAIM_COUNT: usize = 12;
 
 define_byte_array! {
     /// An Ed25519 public key.
@@ -99,12 +94,10 @@ pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
 
 /// Like [`verify_batch`], with untrusted `hints` for the first claims.
 pub fn verify_hinted_batch(claims: &[SignatureClaim], hints: &[SignatureHint]) -> bool {
-    if !has_ifma() {
-        verify_batch_without_ifma(claims, hints)
-    } else if claims.len() < MIN_IFMA_CLAIM_COUNT {
+    if has_ifma() {
         verify_with_commonware(claims)
     } else {
-        batch::verify_with_buckets(Backend::detect(), claims, hints)
+        verify_batch_without_ifma(claims, hints)
     }
 }
 
@@ -124,15 +117,17 @@ pub fn find_invalid_indexes<T>(items: &[T], verify: &impl Fn(&[T]) -> bool) -> V
 
 /// Returns whether this CPU runs the AVX-512 IFMA implementation.
 pub fn has_ifma() -> bool {
-    Backend::detect() != Backend::Portable
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
     T::decode(Copying(bytes)).expect("decoding checks only the length")
 }
 
-/// Like [`verify_batch`], but always uses commonware's implementation.
-pub fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
+fn verify_with_commonware(claims: &[SignatureClaim]) -> bool {
     let items: Vec<(commonware::VerifyingKey, commonware::Signature, Hash)> = claims
         .iter()
         .map(|claim| {
@@ -184,12 +179,11 @@ mod tests {
         let hints = compute_hints(claims);
         for hints in [&[], &hints[..], &hints[1..]] {
             assert_eq!(verify_batch_without_ifma(claims, hints), expected, "portable, {claims:?}");
-            assert_eq!(verify_hinted_batch(claims, hints), expected, "native, {claims:?}");
         }
     }
 
     fn assert_verdict(claim: SignatureClaim, expected: bool) {
-        let claim_count = batch::MIN_BUCKETED_CLAIM_COUNT;
+        let claim_count = portable::MIN_BUCKETED_CLAIM_COUNT;
         for mut claims in [Vec::new(), vec![claim; claim_count], build_claims(claim_count as u8)] {
             claims.push(claim);
             assert_batch_verdict(&claims, expected);
@@ -205,7 +199,7 @@ mod tests {
             digest: Hash([1; 32]),
             signature,
         };
-        let challenge = Scalar::from_bytes_mod_order(batch::compute_challenge(&claim).encode());
+        let challenge = Scalar::from_bytes_mod_order(portable::compute_challenge(&claim).encode());
         claim.signature.0[32..].copy_from_slice((nonce + challenge * secret).as_bytes());
         claim
     }

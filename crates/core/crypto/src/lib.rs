@@ -7,8 +7,6 @@ mod text;
 pub mod bls;
 pub mod ed25519;
 mod hash;
-#[cfg(target_arch = "x86_64")]
-mod ifma;
 
 pub use bls::{BlsPublicKey, BlsSecretKey, BlsSignature, SignatureShare};
 pub use ed25519::{PublicKey, SecretKey, Signature};

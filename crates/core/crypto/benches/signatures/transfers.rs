@@ -1,8 +1,7 @@
 //! Ed25519 batches with distinct and with skewed senders.
 
 use basalt_crypto::ed25519::{
-    SignatureClaim, compute_hints, verify_batch, verify_batch_without_ifma, verify_with_commonware,
-    verify_with_zebra,
+    SignatureClaim, compute_hints, verify_batch, verify_batch_without_ifma, verify_with_zebra,
 };
 use basalt_crypto::{Hash, HashDomain, SecretKey};
 use rand::RngExt;
@@ -31,7 +30,6 @@ fn measure_batch(title: &str, senders: impl Iterator<Item = u64>) {
             ("verify_batch_without_ifma", &|| verify_batch_without_ifma(&claims, &[])),
             ("the same with hints", &|| verify_batch_without_ifma(&claims, &hints)),
             ("step: compute_hints", &|| compute_hints(&claims) == hints),
-            ("commonware", &|| verify_with_commonware(&claims)),
             ("verify_batch", &|| verify_batch(&claims)),
         ],
     );

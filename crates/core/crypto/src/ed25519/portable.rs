@@ -1,4 +1,4 @@
-//! ZIP-215 batch verification.
+//! ZIP-215 batch verification for CPUs without AVX-512 IFMA.
 //!
 //! With a secret random `z` for each signature `(R, s)` of key `A` and challenge `k`, the batch is
 //! valid if `sum(z R + z k A - z s B)` has small order. `z` has 64 bits, so a batch with an invalid
@@ -10,7 +10,7 @@ use crrl::ed25519::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
-use super::curve::{Backend, Term};
+use super::curve::{Term, decompress_points, sum_terms};
 use super::{NAMESPACE, SignatureClaim};
 use crate::Hash;
 
@@ -54,7 +54,7 @@ fn get_halves(claim: &SignatureClaim) -> &[[u8; 32]] {
 /// Returns the hint of each of `claims`.
 pub fn compute_hints(claims: &[SignatureClaim]) -> Vec<SignatureHint> {
     let PointList { inputs, key_indexes } = PointList::new(claims, &[]);
-    let points = Backend::detect().decompress_points(&inputs);
+    let points = decompress_points(&inputs);
     let encode_x = |index: usize| points[index].map_or([0; 32], |point| point.encode_x());
     (0..).zip(key_indexes).map(|(index, key_index)| [index, key_index].map(encode_x)).collect()
 }
@@ -64,16 +64,7 @@ pub fn verify_batch_without_ifma(claims: &[SignatureClaim], hints: &[SignatureHi
     if claims.len() < MIN_BUCKETED_CLAIM_COUNT {
         return verify_with_zebra(claims);
     }
-    verify_with_buckets(Backend::Portable, claims, hints)
-}
-
-pub(super) fn verify_with_buckets(
-    backend: Backend,
-    claims: &[SignatureClaim],
-    hints: &[SignatureHint],
-) -> bool {
-    let terms = build_terms(backend, claims, hints);
-    terms.is_some_and(|terms| backend.sum_terms(&terms).has_small_order())
+    build_terms(claims, hints).is_some_and(|terms| sum_terms(&terms).has_small_order())
 }
 
 /// Like [`super::verify_batch`], but always uses ed25519-zebra.
@@ -90,27 +81,20 @@ pub fn verify_with_zebra(claims: &[SignatureClaim]) -> bool {
 }
 
 /// Returns `None` if an `s` is not canonical or an encoding is not a curve point.
-fn build_terms(
-    backend: Backend,
-    claims: &[SignatureClaim],
-    hints: &[SignatureHint],
-) -> Option<Vec<Term>> {
+fn build_terms(claims: &[SignatureClaim], hints: &[SignatureHint]) -> Option<Vec<Term>> {
     let PointList { mut inputs, key_indexes } = PointList::new(claims, hints);
     let base_index = inputs.len();
     inputs.push((ED25519_BASEPOINT_COMPRESSED.0, [0; 32]));
-    let points = backend.decompress_points(&inputs);
     let mut scalars = vec![Scalar::ZERO; inputs.len()];
-    let mut terms = Vec::with_capacity(inputs.len());
-    for ((claim, key_index), commitment) in claims.iter().zip(key_indexes).zip(&points) {
-        // An unsigned randomizer would need a 65th bit for its signed digits.
-        let randomizer: i64 = rand::random();
-        terms.push(Term::new((*commitment)?, &randomizer.to_le_bytes()));
-        let randomizer = Scalar::from_i64(randomizer);
+    for (index, (claim, key_index)) in claims.iter().zip(key_indexes).enumerate() {
+        let randomizer = Scalar::from_u64(rand::random());
+        scalars[index] = randomizer;
         scalars[key_index] += randomizer * compute_challenge(claim);
         scalars[base_index] -= randomizer * Scalar::decode(&get_halves(claim)[1])?;
     }
-    for (point, scalar) in points.into_iter().zip(scalars).skip(claims.len()) {
-        terms.push(Term::new(point?, &scalar.encode()));
+    let mut terms = Vec::with_capacity(inputs.len());
+    for (point, scalar) in decompress_points(&inputs).into_iter().zip(scalars) {
+        terms.push(Term::new(point?, scalar));
     }
     Some(terms)
 }
