@@ -51,7 +51,7 @@ pub(crate) struct Planner {
     /// The size of the shard's latest included chunk.
     witness_bytes: usize,
     /// The lead that was still possible when the head became final.
-    max_lead_time: Duration,
+    available_lead_time: Duration,
     next_ping_time: Duration,
     plan: Plan,
 }
@@ -63,7 +63,7 @@ impl Planner {
             observations: Vec::new(),
             current_report: None,
             witness_bytes: 0,
-            max_lead_time: Duration::ZERO,
+            available_lead_time: Duration::ZERO,
             next_ping_time: Duration::ZERO,
             plan: Plan::default(),
         };
@@ -117,8 +117,7 @@ impl Planner {
         }
         // The head's chunk has to be applied before the next one is built.
         let ready_at = context.timers.now() + 2 * self.estimate_build_time(context);
-        let max_lead_time = context.timers.scale_ms(context.chain.config.max_lead_ms.into());
-        self.max_lead_time = max_lead_time.min(context.chain.height_start.saturating_sub(ready_at));
+        self.available_lead_time = context.chain.height_start.saturating_sub(ready_at);
         let recipients = self.update_plan(context);
         self.check_reachability(context, &recipients);
     }
@@ -138,10 +137,12 @@ impl Planner {
             .take(BACKLOG_MEMORY_BLOCKS)
             .any(|observation| observation.is_full);
         let hop_count = 2 + u32::from(chain.config.same_block_credits && !has_backlog);
+        let max_lead_time = context.timers.scale_ms(chain.config.max_lead_ms.into());
         let limits = Limits {
             endorsement_timeout: Duration::from_millis(parameters.endorsement_timeout_ms.into()),
             round_trip: get_upper_quartile(&round_trips).unwrap_or_default() * hop_count / 2,
-            max_lead_time: self.max_lead_time,
+            max_lead_time,
+            available_lead_time: self.available_lead_time.min(max_lead_time),
             max_chunk_bytes: chain.config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES),
             shard_count: chain.spec.shard_count().into(),
             copy_count: recipients.estimate_endorser_count(),
@@ -180,6 +181,9 @@ impl Planner {
             chunk: own_chunk.map(measure_chunk),
             is_full: own_chunk.is_some_and(|chunk| {
                 f64::from(chunk.witness_bytes) > FULL_SHARE * self.plan.byte_budget as f64
+            }),
+            has_credits: own_chunk.is_some_and(|chunk| {
+                chunk.header.same_block_credits.is_some() || chunk.dropped_credits.is_some()
             }),
             last_time: chunks.last().map_or(Duration::ZERO, |chunk| chunk.time),
             report: None,

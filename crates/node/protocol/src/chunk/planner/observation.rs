@@ -40,6 +40,8 @@ pub(in crate::chunk) struct Observation {
     pub(super) chunk: Option<Certified>,
     /// Whether that chunk has left transactions behind for lack of space.
     pub(super) is_full: bool,
+    /// Whether that chunk has applied batches of its own height.
+    pub(super) has_credits: bool,
     /// The time of the last certificate.
     pub(super) last_time: Duration,
     pub(super) report: Option<ChunkReport>,
@@ -52,6 +54,8 @@ pub(super) struct Limits {
     /// The time that messages travel until distant members have endorsed a chunk.
     pub round_trip: Duration,
     pub max_lead_time: Duration,
+    /// The part of `max_lead_time` that was still possible when the parent became final.
+    pub available_lead_time: Duration,
     pub max_chunk_bytes: usize,
     pub shard_count: usize,
     pub copy_count: usize,

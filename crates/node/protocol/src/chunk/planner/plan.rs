@@ -18,11 +18,13 @@ use super::units::{Share, Throughput, Work};
 /// Factors of the distance to `LEAD_TARGET_TIME`. A lead that is too long costs much less.
 const LEAD_INCREASE_GAIN: f64 = 2.0;
 const LEAD_DECREASE_GAIN: f64 = 0.25;
+/// Makes the lead of a node that has restarted converge to that of the others.
+const LEAD_DECAY_PER_BLOCK: f64 = 0.98;
 /// Credits may delay a certificate until this share of the endorsement timeout. It is above
 /// `TARGET_TIME` because their number varies, and the next chunk would have to carry them anyway.
 const CREDIT_TARGET_TIME: f64 = 0.85;
-/// A shard with this multiple of the mean work is hot.
-const HOT_SHARE_FACTOR: f64 = 1.5;
+/// A shard that demands this multiple of the mean work is hot. A full chunk counts twice.
+const HOT_SHARE_FACTOR: f64 = 3.0;
 
 /// The size and timing of one chunk.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +34,8 @@ pub(crate) struct Plan {
     pub lead_time: Duration,
     /// The same for all shards without a limit of their own.
     pub(super) common_lead_time: Duration,
+    /// That lead if every parent became final in time.
+    target_lead_time: Duration,
     pub(super) copy_count: usize,
     /// What all shards together may send.
     network_work: Work,
@@ -92,25 +96,34 @@ fn choose_lead_time(observations: &[Observation], limits: &Limits) -> Duration {
     let last_time = last_time.clamp(predicted_time, limits.endorsement_timeout);
     let target_time = limits.convert_time(LEAD_TARGET_TIME);
     let increase = last_time.saturating_sub(target_time).mul_f64(LEAD_INCREASE_GAIN);
-    let decrease = target_time.saturating_sub(last_time).mul_f64(LEAD_DECREASE_GAIN);
-    (latest.plan.common_lead_time + increase).saturating_sub(decrease).min(limits.max_lead_time)
+    // A decrease adds to the wait of a block's transfers, while a constant lead costs nothing until
+    // certificates precede their height. So the decrease is fast only near that point.
+    let slack = target_time.saturating_sub(last_time);
+    let decrease = slack.mul_f64(LEAD_DECREASE_GAIN * slack.div_duration_f64(target_time).powi(2));
+    let lead_time = latest.plan.target_lead_time.mul_f64(LEAD_DECAY_PER_BLOCK) + increase;
+    lead_time.saturating_sub(decrease).min(limits.max_lead_time)
 }
 
-/// Returns whether the shard has a backlog that the others lack, because it is hot or slow.
-fn needs_own_lead(observations: &[Observation], limits: &Limits) -> bool {
-    let Some(latest) = observations.last() else { return false };
-    let is_hot =
-        compute_work_share(observations, limits).0 * limits.shard_count as f64 > HOT_SHARE_FACTOR;
+/// Returns how much earlier than the others the shard should send, because it is hot or slow.
+fn choose_extra_lead_time(observations: &[Observation], limits: &Limits) -> Duration {
+    let Some(latest) = observations.last() else { return Duration::ZERO };
+    let work_ratio = compute_work_share(observations, limits).0 * limits.shard_count as f64;
+    let is_hot = work_ratio * if latest.is_full { 2.0 } else { 1.0 } > HOT_SHARE_FACTOR;
     let is_slow =
         iter_shard_samples(observations, limits).last().is_some_and(|(_, shows_limit)| shows_limit);
-    (latest.is_full && is_hot) || ((latest.is_full || latest.chunk.is_none()) && is_slow)
+    if (latest.is_full && is_hot) || ((latest.is_full || latest.chunk.is_none()) && is_slow) {
+        return limits.max_lead_time;
+    }
+    // Without a backlog, a hot shard gets about twice the time of the others.
+    latest.block.filter(|_| is_hot).map_or(Duration::ZERO, |block| block.time)
 }
 
 /// Returns the plan of the chunk that follows `observations`, which are oldest first.
 pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Plan {
-    let common_lead_time = choose_lead_time(observations, limits);
-    let lead_time =
-        if needs_own_lead(observations, limits) { limits.max_lead_time } else { common_lead_time };
+    let target_lead_time = choose_lead_time(observations, limits);
+    let common_lead_time = target_lead_time.min(limits.available_lead_time);
+    let lead_time = (common_lead_time + choose_extra_lead_time(observations, limits))
+        .min(limits.available_lead_time);
     // An early block has already raised the throughput. Its whole lead would make sizes alternate.
     let previous_lead_time =
         observations.last().map_or(Duration::ZERO, |latest| latest.plan.common_lead_time);
@@ -152,6 +165,7 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
         credited_window: credited_window + limits.get_fixed_time() / 3,
         lead_time,
         common_lead_time,
+        target_lead_time,
         copy_count: limits.copy_count,
         throughput_floor,
         network_work,

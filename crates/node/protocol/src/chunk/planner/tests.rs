@@ -19,7 +19,8 @@ impl Trace {
         let limits = Limits {
             endorsement_timeout: Duration::from_millis(TIMEOUT_MS),
             round_trip: Duration::from_millis(150),
-            max_lead_time: Duration::ZERO,
+            max_lead_time: Duration::from_millis(400),
+            available_lead_time: Duration::ZERO,
             max_chunk_bytes: 4 << 20,
             shard_count: SHARD_COUNT,
             copy_count: COPY_COUNT,
@@ -60,6 +61,7 @@ impl Trace {
             block: certify_chunks(included_count),
             chunk: certify_chunks(1),
             is_full: witness_bytes >= plan.byte_budget,
+            has_credits: witness_bytes < plan.byte_budget,
             last_time: time,
             report: Some(ChunkReport {
                 witness_bytes: witness_bytes as u32,
@@ -82,7 +84,7 @@ impl Trace {
             let time_ms = latency_ms.saturating_sub(lead_time.as_millis() as u64).min(TIMEOUT_MS);
             let included_share = usize::from(time_ms < TIMEOUT_MS);
             self.add_block(included_share * SHARD_COUNT, byte_budget, time_ms);
-            self.limits.max_lead_time = Duration::from_millis(400.min(700 - time_ms));
+            self.limits.available_lead_time = Duration::from_millis(400.min(700 - time_ms));
             included_share * byte_budget
         }))
     }
@@ -146,7 +148,7 @@ fn idle_network_reaches_any_capacity_within_a_few_blocks_and_stays_there() {
         [(10, 2500, 3), (180, 300, 5), (180, 1200, 3), (180, 4000, 3), (300, 1200, 3)]
     {
         let mut trace = Trace::from_steady_blocks(300, fixed_ms);
-        trace.limits.max_lead_time = Duration::from_millis(400);
+        trace.limits.available_lead_time = Duration::from_millis(400);
         trace.limits.round_trip = Duration::from_millis(150.min(fixed_ms - 10));
         let capacity = (700 - fixed_ms as usize) * bytes_per_ms;
         let sizes = trace.run_overload(fixed_ms, bytes_per_ms, 60);
@@ -211,7 +213,7 @@ fn shard_whose_producer_failed_gets_room_for_its_backlog_at_capacity() {
 #[test]
 fn hot_shard_passes_its_demand_in_its_second_full_chunk() {
     let mut trace = Trace::from_steady_blocks(PEAK_BYTES, 300);
-    trace.limits.max_lead_time = Duration::from_millis(350);
+    trace.limits.available_lead_time = Duration::from_millis(350);
     for _ in 0..2 {
         let Plan { byte_budget, lead_time, .. } = trace.compute_plan();
         let latency = Duration::from_millis(280 + byte_budget as u64 / 20_000);
@@ -226,9 +228,41 @@ fn hot_shard_passes_its_demand_in_its_second_full_chunk() {
 }
 
 #[test]
+fn hot_shard_that_waits_for_credits_keeps_its_lead_and_its_budget() {
+    const HOT_BYTES: usize = 2_000_000;
+    let mut trace = Trace::from_steady_blocks(PEAK_BYTES, 300);
+    for block_index in 0..OBSERVATION_COUNT / 2 {
+        let observation = trace.add_block(SHARD_COUNT, PEAK_BYTES, 300);
+        observation.chunk.as_mut().unwrap().work = Work::new(HOT_BYTES, COPY_COUNT);
+        trace.limits.available_lead_time = Duration::from_millis(300);
+        let plan = trace.compute_plan();
+        assert_eq!(plan.lead_time, Duration::from_millis(300), "block_index {block_index}");
+    }
+    trace.limits.available_lead_time = Duration::ZERO;
+    assert!(trace.compute_plan().byte_budget > HOT_BYTES, "{:?}", trace.compute_plan());
+}
+
+#[test]
+fn lead_falls_slowly_after_one_slow_block_and_is_restored_after_a_late_parent() {
+    let mut trace = Trace::from_steady_blocks(PEAK_BYTES, 380);
+    trace.limits.available_lead_time = Duration::from_millis(100);
+    trace.add_block(SHARD_COUNT, PEAK_BYTES, 380).last_time = Duration::from_millis(480);
+    assert_eq!(trace.compute_plan().lead_time, Duration::from_millis(100));
+    trace.add_block(SHARD_COUNT, PEAK_BYTES, 280);
+    trace.limits.available_lead_time = Duration::from_millis(400);
+    let leads_ms = Vec::from_iter((0..100).map(|_| {
+        let lead_ms = trace.compute_plan().lead_time.as_millis() as u64;
+        trace.add_block(SHARD_COUNT, PEAK_BYTES, 380 - lead_ms);
+        lead_ms
+    }));
+    assert!(leads_ms[0] > 130 && leads_ms[99] < 30, "{leads_ms:?}");
+    assert!(leads_ms.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= 12), "{leads_ms:?}");
+}
+
+#[test]
 fn slow_chunks_without_a_backlog_keep_the_common_send_time() {
     let mut trace = Trace::from_steady_blocks(PEAK_BYTES, 280);
-    trace.limits.max_lead_time = Duration::from_millis(350);
+    trace.limits.available_lead_time = Duration::from_millis(350);
     for _ in 0..3 {
         trace.add_block(SHARD_COUNT, PEAK_BYTES, 280).chunk.as_mut().unwrap().time =
             Duration::from_millis(400);

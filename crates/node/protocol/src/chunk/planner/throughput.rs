@@ -134,6 +134,7 @@ pub(super) fn iter_shard_samples<'a>(
     observations: &'a [Observation],
     limits: &'a Limits,
 ) -> impl Iterator<Item = (Sample, bool)> + 'a {
+    let outlier_time = limits.convert_time(OUTLIER_TIME);
     let mut previous_outlier_work = None;
     observations.iter().filter_map(move |observation| {
         let mut sample = observation.build_shard_sample(limits)?;
@@ -145,8 +146,12 @@ pub(super) fn iter_shard_samples<'a>(
             || observation.plan.lead_time > observation.plan.common_lead_time;
         // A fault that costs other shards their chunks says nothing about this one's size.
         let is_alone = observation.omitted_count <= usize::from(observation.chunk.is_none());
+        // A chunk with same-block credits waits for the other shards, however early it was sent.
+        let has_waited = observation.has_credits
+            && observation.chunk.is_some_and(|chunk| chunk.time <= usual_time + outlier_time);
         let is_outlier = ((sample.is_loaded() && is_alone) || had_limit)
-            && sample.latency > usual_latency + limits.convert_time(OUTLIER_TIME);
+            && !has_waited
+            && sample.latency > usual_latency + outlier_time;
         // A failure counts as that of the previous size if that failed too, because it holds the
         // backlog. Otherwise it counts as just large enough for the retries to have the previous size.
         let failure_work = sample.sent_work.max(sample.certified_work * RETRY_SHARE.recip());
