@@ -26,7 +26,15 @@ impl AcknowledgementHistory {
         Self { miss_histories: vec![0; spec.validator_count()] }
     }
 
-    pub fn record_acknowledgements(&mut self, acknowledgements: &Acknowledgements) {
+    /// Ignores a record without a timely quorum, which shows only that its proposer missed messages.
+    pub fn record_acknowledgements(
+        &mut self,
+        spec: &ChainSpec,
+        acknowledgements: &Acknowledgements,
+    ) {
+        if acknowledgements.sum_timely_stake(spec) < spec.quorum_stake() {
+            return;
+        }
         for (index, history) in self.miss_histories.iter_mut().enumerate() {
             *history = *history << 1 | u16::from(!acknowledgements.is_timely(index));
         }

@@ -17,6 +17,8 @@ use crate::{Message, driver::context::Context};
 pub(super) const MAX_LOAD_SPREAD: u32 = 2;
 /// Nor does it explain a silence of less than this, where latencies are very short.
 const MIN_SILENCE_MS: u32 = 150;
+/// Members that load delays endorse in close succession. After this gap, the others are silent.
+const MAX_LOAD_GAP_MS: u32 = 100;
 
 /// A producer's measurement of one chunk. It is advisory, and affects only the producer's shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,7 @@ pub struct ChunkReport {
 pub(super) struct EndorsementMonitor {
     height: Height,
     sent_at: Duration,
+    last_endorsed_at: Duration,
     /// The seats of each recipient that has not endorsed.
     pending_seats: BTreeMap<ValidatorId, u16>,
     seat_count: u16,
@@ -55,6 +58,7 @@ impl EndorsementMonitor {
         Self {
             height: context.chain.height(),
             sent_at: context.chain.height_start.saturating_sub(lead_time).min(context.timers.now()),
+            last_endorsed_at: context.timers.now(),
             seat_count: pending_seats.values().sum(),
             pending_seats,
             report: ChunkReport {
@@ -67,7 +71,9 @@ impl EndorsementMonitor {
     }
 
     pub fn record_endorsement(&mut self, now: Duration, from: ValidatorId) {
-        self.pending_seats.remove(&from);
+        if self.pending_seats.remove(&from).is_some() {
+            self.last_endorsed_at = now;
+        }
         if self.report.majority_latency_ms.is_none() && self.compute_pending_share().0 <= 0.5 {
             self.report.majority_latency_ms = Some((now - self.sent_at).as_millis() as u32);
         }
@@ -86,10 +92,12 @@ impl EndorsementMonitor {
         {
             return;
         }
+        let gap_end = self.last_endorsed_at + context.timers.scale_ms(MAX_LOAD_GAP_MS);
         let is_conclusive = latency.is_some_and(|latency| {
-            elapsed
-                >= (MAX_LOAD_SPREAD * latency)
-                    .max(latency + context.timers.scale_ms(MIN_SILENCE_MS))
+            context.timers.has_passed(gap_end.max(context.chain.get_endorsement_deadline()))
+                || elapsed
+                    >= (MAX_LOAD_SPREAD * latency)
+                        .max(latency + context.timers.scale_ms(MIN_SILENCE_MS))
         });
         // Members that may be late because of load can lower the estimate, but never add copies.
         let max_percent = if is_conclusive { u8::MAX } else { report.silent_percent };

@@ -1,11 +1,11 @@
 //! Making and receiving proposals.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    Block, BlockBody, ChainSpec, ProtocolVersion, Signature, SigningPayload, ValidatorId,
-    VoteCertificate, VoteKind,
+    Block, BlockBody, ChainSpec, IncludedChunk, ProtocolVersion, Signature, SigningPayload,
+    ValidatorId, VoteCertificate, VoteKind,
 };
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
@@ -15,6 +15,10 @@ const READ_GRACE_MS: u32 = 10;
 
 /// How far the chain may fall behind its schedule and still make up for it with early heights.
 const MAX_SCHEDULE_LAG_MS: u32 = 2000;
+/// A block whose median certificate arrived after this share of the endorsement timeout shows load.
+const LOADED_CERTIFICATE_TIME: f64 = 2.0 / 3.0;
+/// Keeps changes of the estimated network time from moving the schedule of a loaded network.
+const CLOCK_ERROR_MS: u32 = 20;
 
 impl Consensus {
     pub fn handle_proposal(
@@ -215,6 +219,21 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * chunk_bytes
 }
 
+/// Returns how far the timestamp of a block with `chunks` may precede the current time.
+///
+/// Heights behind the schedule start as soon as their parents are final, so no chunk is sent early
+/// and less than half as much fits. A loaded network therefore does not make up for lost time.
+fn compute_max_lag(context: &Context, chunks: &[IncludedChunk]) -> Duration {
+    let max_lag = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS);
+    let timeout_ms = f64::from(context.chain.spec.parameters().endorsement_timeout_ms);
+    let is_slow = |chunk: &&IncludedChunk| {
+        f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIME * timeout_ms
+    };
+    let is_loaded = 2 * chunks.iter().filter(is_slow).count() > chunks.len();
+    let own_lag = context.get_time_since_height_start() + context.timers.scale_ms(CLOCK_ERROR_MS);
+    if is_loaded { max_lag.min(own_lag) } else { max_lag }
+}
+
 fn build_block(
     context: &Context,
     assembler: &Assembler,
@@ -233,7 +252,7 @@ fn build_block(
             identity.sign_payload(SigningPayload::SeedReveal { height: context.chain.height() });
         body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);
     }
-    let max_lag_ms = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS).as_millis() as u64;
+    let max_lag_ms = compute_max_lag(context, &body.chunks).as_millis() as u64;
     let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);
     let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
     context

@@ -70,7 +70,7 @@ impl HeightContext {
 
     pub(super) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         if let Some(acknowledgements) = &finalized.block.body.acknowledgements {
-            self.acknowledgement_history.record_acknowledgements(acknowledgements);
+            self.acknowledgement_history.record_acknowledgements(&self.spec, acknowledgements);
         }
         if head.height() == self.height() {
             if self.recent_blocks.len() == RECENT_BLOCK_COUNT {

@@ -37,7 +37,9 @@ pub(in crate::chunk) fn estimate_losses(
     shares.sort_by(f64::total_cmp);
     let is_confirmed = |report: ChunkReport| {
         let missing_percent = report.silent_percent.saturating_add(report.unreachable_percent);
-        Share::from_percent(missing_percent).0 >= CONFIRMED_SHARE * recorded_share.0
+        // Unreachable validators are uncounted anyway, and confirm no record of the others.
+        Share::from_percent(missing_percent).saturating_sub(unreachable_share).0
+            >= CONFIRMED_SHARE * recorded_share.saturating_sub(unreachable_share).0
     };
     Losses {
         silent_share: Share(latest_share.max(shares[REPORT_COUNT / 2]).min(MAX_SILENT_SHARE.0)),

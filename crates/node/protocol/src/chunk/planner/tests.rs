@@ -281,6 +281,7 @@ fn silent_share_outlasts_one_lucky_report_and_not_one_false_report() {
         (&[0, 0, 0, 12], [20, 0], (12, false)),
         (&[0, 0, 0, 16], [20, 0], (16, true)),
         (&[0, 0, 0, 12], [10, 10], (2, true)),
+        (&[0, 0, 0, 25], [33, 25], (0, false)),
     ] {
         let mut trace = Trace::new();
         for &percent in silent_percents {
