@@ -30,7 +30,8 @@ pub(crate) struct Limits {
     pub chunk_encodings: Limit,
     /// Chunks that are fetched from peers to verify their claims.
     pub remote_chunks: Limit,
-    /// Requests that collect a page of up to 500 KB: statements and block ranges.
+    /// Requests that collect a page of up to 500 KB: statements and block ranges. A request first
+    /// waits for its body and its heights, because the client chooses how long those take.
     pub listings: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,

@@ -56,6 +56,7 @@ pub(super) async fn list_blocks(
     Query(query): Query<BlockRangeQuery>,
 ) -> ApiResult<Json<BlockRangeResponse>> {
     let height = gateway.select_head(query.min_height).await?.view.height();
+    let _permit = gateway.limits.listings.acquire().await?;
     let max_offset =
         u64::from(query.limit.unwrap_or(MAX_RANGE_BLOCKS).clamp(1, MAX_RANGE_BLOCKS)) - 1;
     let first_height =

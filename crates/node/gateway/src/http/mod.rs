@@ -137,13 +137,6 @@ async fn enforce_limits(
     let respond = async {
         let (parts, body) = request.into_parts();
         let (bytes, _lease) = body::receive_body(&gateway.limits.request_bytes, body).await?;
-        // The permit follows the body, whose arrival time the client chooses.
-        let _permit = match parts.extensions.get().map(MatchedPath::as_str) {
-            Some(routes::STATEMENT | routes::BLOCKS) => {
-                Some(gateway.limits.listings.acquire().await?)
-            }
-            _ => None,
-        };
         Ok(next.run(Request::from_parts(parts, bytes.into())).await)
     };
     tokio::select! {

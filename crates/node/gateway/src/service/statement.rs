@@ -33,6 +33,7 @@ impl Gateway {
             Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
             None => view,
         };
+        let _permit = self.limits.listings.acquire().await?;
         let (from_height, to_height) = Box::pin(self.resolve_period(&parameters, &view)).await?;
         let end = Cursor::from_height_end(to_height.unwrap_or(Height(u64::MAX)));
         let mut query = StatementQuery {

@@ -1,7 +1,7 @@
 //! A client that holds connections, streams or memory does not affect other clients.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use basalt_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_BODY_BYTES};
 use basalt_api::{BatchRequest, ErrorCode, TransactionJson, routes};
@@ -191,9 +191,9 @@ async fn limits_json_values_but_not_punctuation_in_strings() {
 }
 
 #[tokio::test]
-async fn listings_are_limited_and_hold_no_permit_while_their_bodies_arrive() {
+async fn listings_hold_no_permit_while_they_wait_for_a_body_or_a_height() {
     rlimit::increase_nofile_limit(4096).unwrap();
-    let (server, mut flood) = (Server::start(2000).await, Vec::new());
+    let (mut server, mut flood) = (Server::start(2000).await, Vec::new());
     for _ in 0..MAX_LISTINGS {
         flood.push(server.send_text("GET /v1/blocks HTTP/1.1\r\nContent-Length: 1\r\n\r\n").await);
     }
@@ -202,15 +202,22 @@ async fn listings_are_limited_and_hold_no_permit_while_their_bodies_arrive() {
         server.start_download(path).await;
     }
 
-    // Each of these waits 2 s for its height, and one of them first waits for a permit.
-    let (started_at, mut listings) = (Instant::now(), Vec::new());
-    for _ in 0..=MAX_LISTINGS {
-        listings.push(server.send_text("GET /v1/blocks?min_height=2 HTTP/1.1\r\n\r\n").await);
+    drop(flood);
+    for (path, min_height) in [("/v1/blocks", 2), ("/v1/accounts/BP95-1/statement", 3)] {
+        let mut listings = Vec::new();
+        for _ in 0..MAX_LISTINGS + 88 {
+            listings.push(
+                server.send_text(&format!("GET {path}?min_height={min_height} HTTP/1.1\r\n")).await,
+            );
+        }
+        for listing in &mut listings {
+            listing.write_all(b"\r\n").await.unwrap();
+        }
+        server.start_download("/v1/accounts/BP95-1/statement?min_height=1").await;
+        // Had the statement waited for a permit, the first listing would have timed out.
+        server.cluster.finalize_blocks(1);
+        assert_eq!(read_status(&mut listings[0]).await, "200", "path={path}");
     }
-    for listing in &mut listings {
-        assert_eq!(read_status(listing).await, "503");
-    }
-    assert!(started_at.elapsed() >= Duration::from_secs(4));
 }
 
 #[tokio::test]
