@@ -30,15 +30,21 @@ struct PageFile {
     /// A read-only store keeps the file open, because another process may delete it. Other stores
     /// open it for each read, which bounds their file descriptors.
     pinned: Option<RecordFile>,
+    /// The pages that a read has found corrupt. No new snapshot refers to them.
+    corrupt_offsets: Mutex<BTreeSet<u64>>,
 }
 
 impl PageFile {
     fn read_page(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
-        match &self.pinned {
+        let result = match &self.pinned {
             Some(file) => file.read_value(extent),
-            None => RecordFile::open(&self.volume, &self.path)?
-                .map_or(Ok(None), |file| file.read_value(extent)),
+            None => RecordFile::open(&self.volume, &self.path)
+                .and_then(|file| file.map_or(Ok(None), |file| file.read_value(extent))),
+        };
+        if !matches!(result, Ok(Some(_))) {
+            self.corrupt_offsets.lock().insert(extent.offset);
         }
+        result
     }
 }
 
@@ -86,13 +92,19 @@ impl PageFiles {
 
     fn register_file(&self, number: u32, pinned: Option<RecordFile>) -> Arc<PageFile> {
         let (volume, path) = (self.volume.clone(), self.build_path(number));
-        let file = Arc::new(PageFile { volume, path, number, pinned });
+        let file =
+            Arc::new(PageFile { volume, path, number, pinned, corrupt_offsets: Mutex::default() });
         self.files.lock().insert(number, file.clone());
         file
     }
 
     pub fn create_writer(&self) -> PageFileWriter<'_> {
-        PageFileWriter { pages: self, output: None, located_files: BTreeSet::new() }
+        let mut corrupt_pages = BTreeSet::new();
+        for file in self.files.lock().values() {
+            corrupt_pages
+                .extend(file.corrupt_offsets.lock().iter().map(|&offset| (file.number, offset)));
+        }
+        PageFileWriter { pages: self, output: None, located_files: BTreeSet::new(), corrupt_pages }
     }
 
     /// Rebuilds a set from its `descriptors`, unless a file is missing. With `checks_pages`, it also
@@ -133,6 +145,8 @@ pub(crate) struct PageFileWriter<'a> {
     pages: &'a PageFiles,
     output: Option<(Arc<PageFile>, RecordWriter<()>)>,
     located_files: BTreeSet<u32>,
+    /// File numbers and offsets, as of the creation, so that a located page stays located.
+    corrupt_pages: BTreeSet<(u32, u64)>,
 }
 
 impl PageFileWriter<'_> {
@@ -167,6 +181,9 @@ impl PageWriter for PageFileWriter<'_> {
     fn locate_page(&mut self, page: &dyn StoredPage) -> Option<PageLocation> {
         let FilePage { file, extent } = (page as &dyn Any).downcast_ref()?;
         self.pages.files.lock().get(&file.number).filter(|own| Arc::ptr_eq(own, file))?;
+        if self.corrupt_pages.contains(&(file.number, extent.offset)) {
+            return None;
+        }
         self.located_files.insert(file.number);
         Some((file.number, *extent))
     }

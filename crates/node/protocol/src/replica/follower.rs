@@ -176,17 +176,26 @@ impl Follower {
         }
     }
 
-    /// Replaces the state by `state` if that is newer.
-    pub(super) fn install_state(&mut self, outbox: &mut Outbox, state: ShardState) {
+    /// Replaces the state by `state`. An older one first replays the stored chunks, and is dropped
+    /// unless that makes it equal.
+    pub(super) fn install_state(&mut self, context: &mut Context, mut state: ShardState) {
         let (shard, view, position) = (self.shard, self.view.clone(), get_position(&state));
-        let work = move |_: &Store| {
-            let is_newer =
-                view.read().as_ref().is_none_or(|view| view.height < position.view_height);
+        let spec = context.chain.spec.clone();
+        let work = move |store: &Store| {
+            let current = view.read().as_ref().map(|view| (view.height, view.state.summary()));
             // The old state is freed after the lock is released.
-            let _old_view = is_newer.then(|| view.write().replace(build_view(state)));
-            Ok(ReplicaJobResult::SnapshotInstalled(is_newer.then_some(position)))
+            let Some((height, summary)) =
+                current.filter(|&(height, _)| height >= position.view_height)
+            else {
+                let _old_view = view.write().replace(build_view(state));
+                return Ok(ReplicaJobResult::SnapshotInstalled(Some(position)));
+            };
+            get_shard_store(store, shard).replay_chunks(&spec, &mut state, Height(u64::MAX))?;
+            let is_equal = state.summary() == summary;
+            let _old_view = is_equal.then(|| view.write().replace(ShardView { height, state }));
+            Ok(ReplicaJobResult::SnapshotInstalled(None))
         };
-        spawn_replica_job(outbox, shard, Lane::ShardDisk, "install_snapshot", work);
+        spawn_replica_job(&mut context.outbox, shard, Lane::ShardDisk, "install_snapshot", work);
     }
 
     pub(super) fn finish_install(&mut self, outbox: &mut Outbox, position: Position) {

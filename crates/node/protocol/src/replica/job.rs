@@ -26,6 +26,8 @@ pub(crate) enum ReplicaJobResult {
         details: Arc<CreditDetails>,
     },
     SnapshotWritten,
+    /// The state with this summary has a corrupt payment page, and was not written.
+    SnapshotCorrupt(basalt_types::ShardSummary),
     DownloadBegun {
         download_id: u64,
         missing_indexes: Vec<u32>,
@@ -70,6 +72,10 @@ impl Replica {
                 context.outbox.report_event(event);
             }
             ReplicaJobResult::SnapshotWritten => self.snapshots.is_busy = false,
+            ReplicaJobResult::SnapshotCorrupt(summary) => {
+                self.snapshots.is_busy = false;
+                self.snapshots.repair = Some((summary, Default::default()));
+            }
             ReplicaJobResult::DownloadBegun { download_id, missing_indexes } => {
                 self.snapshots.set_missing_indexes(download_id, missing_indexes)
             }
@@ -79,7 +85,7 @@ impl Replica {
             ReplicaJobResult::SnapshotLoaded(state) => {
                 self.snapshots.is_busy = state.is_some();
                 if let Some(state) = state {
-                    self.follower.install_state(&mut context.outbox, state);
+                    self.follower.install_state(context, state);
                 }
             }
             ReplicaJobResult::SnapshotInstalled(position) => {

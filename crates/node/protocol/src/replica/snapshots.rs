@@ -2,6 +2,9 @@
 //!
 //! An offered snapshot is authenticated by the chunk headers that link it to the head, and each
 //! part by its proof. Parts go to disk as they arrive, so a restart resumes the download.
+//!
+//! If a corrupt payment page prevents writing a snapshot, the replica downloads that snapshot from
+//! the others and rebuilds its state from it. It keeps applying chunks meanwhile.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -31,7 +34,7 @@ struct Download {
     /// Distinguishes the jobs of this download from those of abandoned ones.
     id: u64,
     summary: ShardSummary,
-    /// Whether the snapshot only serves reads at past heights, and so is not installed.
+    /// Whether the snapshot is not newer than the state: it serves past reads or a repair.
     is_backfill: bool,
     /// `None` until the store has listed them.
     missing_indexes: Option<Vec<u32>>,
@@ -52,6 +55,8 @@ pub(crate) struct Snapshots {
     download_count: u64,
     /// Height of the last snapshot that this process wrote.
     written_height: Height,
+    /// That snapshot, if a corrupt page prevented writing it, and the timing of its downloads.
+    pub(super) repair: Option<(ShardSummary, Retry)>,
     /// Whether a job is writing, loading or installing a whole snapshot.
     pub(super) is_busy: bool,
 }
@@ -66,6 +71,7 @@ impl Snapshots {
             download: None,
             download_count: 0,
             written_height: Height(0),
+            repair: None,
             is_busy: false,
         }
     }
@@ -76,15 +82,15 @@ impl Snapshots {
         {
             return;
         }
-        self.written_height = frozen.summary().last_chunk.height;
+        (self.written_height, self.repair) = (frozen.summary().last_chunk.height, None);
         let shard = self.shard;
         spawn_replica_job(outbox, shard, Lane::Maintenance, "write_snapshot", move |store| {
             match get_shard_store(store, shard).snapshots().write(&frozen) {
-                // The store has logged the corrupt page. The state is replaced once a chunk needs it.
-                Err(StoreError::PaymentSet(_)) => {}
-                result => result?,
+                Err(StoreError::PaymentSet(_)) => {
+                    Ok(ReplicaJobResult::SnapshotCorrupt(frozen.summary()))
+                }
+                result => result.map(|()| ReplicaJobResult::SnapshotWritten),
             }
-            Ok(ReplicaJobResult::SnapshotWritten)
         });
     }
 
@@ -188,7 +194,7 @@ impl Snapshots {
         self.snapshot_stopped_shard(context, follower);
         if self.is_busy || !follower.needs_snapshot(&context.chain) {
             self.offer_retry = Retry::default();
-            return;
+            return self.start_repair(context);
         }
         // The second request marks the end of the time allowed for answers to the first.
         if self.offer_retry.attempt_count > 1
@@ -201,6 +207,16 @@ impl Snapshots {
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
             let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
             context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
+        }
+    }
+
+    fn start_repair(&mut self, context: &mut Context) {
+        if !self.is_busy
+            && let Some((summary, ref mut retry)) = self.repair
+            && retry.poll(&mut context.timers, 0, DOWNLOAD_TIMEOUT_MS).is_some()
+        {
+            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
+            self.start_download(context, summary, replicas, true);
         }
     }
 
@@ -294,13 +310,15 @@ impl Snapshots {
         self.is_busy = true;
         let (shard, spec, height) =
             (self.shard, context.chain.spec.clone(), download.summary.last_chunk.height);
+        let is_repair = self.repair.take_if(|(summary, _)| *summary == download.summary).is_some();
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
             stored.snapshots().finish(height)?;
-            if download.is_backfill {
+            if download.is_backfill && !is_repair {
                 return Ok(ReplicaJobResult::SnapshotWritten);
             }
-            stored.load_state(&spec, height).map(ReplicaJobResult::SnapshotLoaded)
+            let through = if is_repair { Height(u64::MAX) } else { height };
+            stored.load_state(&spec, through).map(ReplicaJobResult::SnapshotLoaded)
         };
         spawn_replica_job(&mut context.outbox, shard, Lane::Maintenance, "load_snapshot", work);
     }

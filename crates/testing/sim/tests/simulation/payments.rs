@@ -1,5 +1,5 @@
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
-use basalt_types::{AccountId, Hash, PaymentId, ShardId, Transaction};
+use basalt_types::{AccountId, Hash, PaymentId, PeerId, ShardId, Transaction};
 
 use crate::support::*;
 
@@ -61,17 +61,47 @@ fn ids_stay_provable_and_single_use_across_a_halt_longer_than_the_window() -> Te
     simulation.run_until_recovered()
 }
 
+/// Corrupts every page file of one replica, which it returns.
+fn corrupt_pages(simulation: &Simulation) -> PeerId {
+    let replica = list_replicas(simulation, SHARD)[0];
+    let disk = simulation.get_disk(replica);
+    for (path, _) in disk.list_files().iter().filter(|(path, _)| path.ends_with(".pages")) {
+        disk.corrupt_file(path, |bytes| bytes[50] ^= 1).unwrap();
+    }
+    replica
+}
+
+#[test]
+fn replica_repairs_a_corrupt_page_that_no_chunk_needs() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let [first_id, second_id] = [1, 2].map(|number| create_id(&simulation, number));
+    submit_payment(&mut simulation, first_id);
+    finalize_blocks(&mut simulation, 32)?;
+    let replica = corrupt_pages(&simulation);
+    let count_quarantined_snapshots = |simulation: &Simulation| {
+        let files = simulation.get_disk(replica).list_files();
+        files.iter().filter(|(path, _)| path.ends_with(".snapshot.corrupt")).count()
+    };
+    finalize_blocks(&mut simulation, 40)?;
+    let quarantined_count = count_quarantined_snapshots(&simulation);
+    assert!(quarantined_count > 0);
+    finalize_blocks(&mut simulation, 32)?;
+    assert_eq!(count_quarantined_snapshots(&simulation), quarantined_count);
+    // A chunk that needs the page now executes without a sync.
+    let hashes = [first_id, second_id].map(|id| submit_payment(&mut simulation, id));
+    finalize_blocks(&mut simulation, 20)?;
+    assert_eq!(hashes.map(|hash| simulation.find_outcome(&hash).is_some()), [false, true]);
+    assert_eq!(simulation.counters().get("node.snapshot_installed"), 0);
+    simulation.run_until(10 * SECOND, |state| is_current(state, replica))
+}
+
 #[test]
 fn replica_with_a_corrupt_page_syncs_from_a_peer() -> TestResult {
     let mut simulation = start_simulation(build_scenario())?;
     let [first_id, second_id] = [1, 2].map(|number| create_id(&simulation, number));
     submit_payment(&mut simulation, first_id);
     finalize_blocks(&mut simulation, 32)?;
-    let replica = list_replicas(&simulation, SHARD)[0];
-    let disk = simulation.get_disk(replica);
-    for (path, _) in disk.list_files().iter().filter(|(path, _)| path.ends_with(".pages")) {
-        disk.corrupt_file(path, |bytes| bytes[50] ^= 1).unwrap();
-    }
+    let replica = corrupt_pages(&simulation);
     let hashes = [first_id, second_id].map(|id| submit_payment(&mut simulation, id));
     finalize_blocks(&mut simulation, 20)?;
     assert_eq!(hashes.map(|hash| simulation.find_outcome(&hash).is_some()), [false, true]);
