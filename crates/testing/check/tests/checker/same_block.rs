@@ -94,3 +94,33 @@ fn requires_the_credit_after_the_transfers_in_a_statement() {
         });
     }
 }
+
+#[test]
+fn follows_same_block_credits_through_a_stall_of_four_blocks() {
+    // The transfer of height 2 is kept or waits in the inbox, and that of height 8 is kept.
+    for (credit_heights, expected) in
+        [(&[2][..], NONE), (&[7], NONE), (&[2, 7], &[P3, P4]), (&[], &[P4])]
+    {
+        assert_violations(expected, |fixture| {
+            fixture.get_chunk(1, 3)["applied_batches"] = json!([]);
+            for height in 3..7 {
+                fixture.get_block(height)["chunks"].as_array_mut().unwrap().pop();
+            }
+            for &height in credit_heights {
+                fixture.get_chunk(1, height)["applied_batches"] = build_batches(5);
+            }
+            fixture.options.complete_for = None;
+            fixture.set_transaction(8, crate::fixture::build_transaction(2, 1, 6));
+            let batches = &mut fixture.get_chunk(1, 8)["applied_batches"];
+            *batches = build_batches(6);
+            batches[0]["debit_height"] = json!(8);
+            if let &[credit_height] = credit_heights {
+                fixture.add_status(8, build_credited(2, credit_height));
+                let request =
+                    json!({ "operation": "account", "account": "BP95-1", "min_height": 1 });
+                fixture
+                    .add_call(request, json!({ "height": 8, "balances": { "USD": "1000000011" } }));
+            }
+        });
+    }
+}

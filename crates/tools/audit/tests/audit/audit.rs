@@ -51,6 +51,26 @@ async fn counts_only_the_credits_that_a_block_did_not_keep_as_in_flight() {
 }
 
 #[tokio::test]
+async fn follows_same_block_credits_through_a_stall_of_four_blocks() {
+    let (mut chain, stalled) = (TestChain::with_blocks(0), ShardId(1));
+    chain.ledger.has_same_block_credits = true;
+    chain.add_blocks(1, &[]);
+    chain.add_blocks(4, &[stalled]);
+    assert!(chain.ledger.ledger().is_stalled(stalled));
+    let summarize_audit = async |chain: &TestChain| {
+        let AuditReport { supply, credits, .. } = audit_chain(chain.clone()).await.unwrap();
+        (supply[0].in_flight.0, credits.applied_count, credits.max_delay_blocks)
+    };
+    // The two transfers between running shards stay in their blocks, and four wait in the inbox.
+    assert_eq!(summarize_audit(&chain).await, (20, 4 + 4 * 2, 0));
+    // The first chunk after the stall empties the inbox, and cannot receive a new transfer yet.
+    chain.add_blocks(1, &[]);
+    assert_eq!(summarize_audit(&chain).await, (0, 12 + 4 + 3, 4));
+    chain.add_blocks(1, &[]);
+    assert_eq!(summarize_audit(&chain).await, (0, 19 + 4, 4));
+}
+
+#[tokio::test]
 async fn detects_a_certified_same_block_credit_that_exceeds_its_debit() {
     let mut chain = TestChain::with_blocks(0);
     chain.ledger.has_same_block_credits = true;
