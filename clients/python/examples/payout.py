@@ -6,17 +6,11 @@ program. The sender's statement shows what earlier runs without this journal pai
 """
 
 import argparse
-import csv
-import itertools
-import json
 import sqlite3
 import sys
-from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, time
 from pathlib import Path
-from typing import Any
 from uuid import UUID
 
 from basalt_ledger import (
@@ -31,12 +25,9 @@ from basalt_ledger import (
     Transfer,
 )
 from basalt_ledger.payment_ids import get_created_ms
-from basalt_ledger.payment_set import derive_record_key
-from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms
+from basalt_ledger.payouts import BATCH_SIZE, PayoutPlanner, read_transfers
 
-COLUMNS = ["to", "amount", "currency", "reference"]
 PAID_STATES = ("credited", "paid_by_another_run")
-BATCH_SIZE = 8192
 MAX_IDLE_ROUNDS = 3
 SCHEMA = """
     PRAGMA locking_mode = EXCLUSIVE;  -- The lock lasts until exit, which excludes a second run.
@@ -52,7 +43,6 @@ SCHEMA = """
 @dataclass(eq=False)
 class Row:
     transfer: Transfer
-    key: RowKey
     terms: str
     attempt: str | None = None
     state: str = "new"
@@ -63,47 +53,18 @@ class Row:
         return self.state in ("new", "not_sent")
 
 
-def read_transfers(client: Client, path: Path) -> list[Transfer]:
-    transfers: dict[str, Transfer] = {}
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        reader, line = csv.reader(file, strict=True), 1
-        try:
-            if (header := next(reader, None)) != COLUMNS:
-                raise ValueError(f"the header is {header}, expected {COLUMNS}")
-            while (line := reader.line_num + 1) and (fields := next(reader, None)) is not None:
-                if not fields:
-                    continue
-                if len(fields) != len(COLUMNS):
-                    raise ValueError(f"the row has {len(fields)} fields, expected {len(COLUMNS)}")
-                to, amount, currency, reference = fields
-                if len(reference.splitlines()) > 1 and reference.count(",") >= len(COLUMNS) - 1:
-                    raise ValueError("a stray quote joins this row with the next one")
-                if not reference or reference in transfers:
-                    raise ValueError(f"reference {reference!r} is empty or repeated")
-                minor_units = client.genesis.parse_amount(amount, currency)
-                transfers[reference] = Transfer(to.upper(), currency, minor_units, reference)
-        except (csv.Error, ValueError) as error:
-            raise ValueError(f"line {line}: {error}") from error
-    return [transfers[reference] for reference in sorted(transfers)]
-
-
 class Payout:
     def __init__(self, client: Client, arguments: argparse.Namespace) -> None:
         self.client, self.sender = client, arguments.sender
-        self.key, self.paid_now_count = SigningKey.from_file(arguments.key), 0
-        transfers = read_transfers(client, arguments.file)
-        self.from_height = arguments.unpaid_below_height
-        self.from_time_ms: int | None = None
-        self.sorted_rows: dict[int, list[Row]] = {}
+        self.key = SigningKey.from_file(arguments.key)
+        self.new_receipts: list[Receipt] = []
+        transfers = read_transfers(client.genesis, arguments.file)
+        self.planner = PayoutPlanner(client, arguments.network, self.sender, self.key)
+        self.planner.from_height = arguments.unpaid_below_height
+        self.declined_transfers: set[Transfer] = set()
         self.start_height = height = client.get_head_height() + 1
-        if self.from_height > height:
+        if arguments.unpaid_below_height > height:
             raise ValueError(f"--unpaid-below-height must be at most the next height, {height}")
-        nodes = json.loads(arguments.network.read_bytes())["nodes"]
-        shard = client.genesis.get_shard(self.sender)
-        self.replicas = [
-            Client(client.genesis, [node["api_url"]], transaction_timeout_seconds=5)
-            for node in [node for node in nodes if shard in node.get("shards", ())] or nodes
-        ]
         self.journal = sqlite3.connect(arguments.journal)
         self.journal.executescript(SCHEMA)
         self.rows = list(map(self.load_row, transfers))
@@ -116,7 +77,7 @@ class Payout:
         record = self.journal.execute(query, [transfer.reference]).fetchone() or [terms]
         if record[0] != terms:
             raise ValueError(f"payment {transfer.reference!r} differs from the journal")
-        return Row(transfer, RowKey.from_transfer(transfer), *record)
+        return Row(transfer, *record)
 
     def save_rows(self, rows: list[Row]) -> None:
         records = [{**vars(row), "reference": row.transfer.reference} for row in rows]
@@ -140,10 +101,10 @@ class Payout:
     def select_date(self, payout_date: date) -> None:
         """Count only the payments from `payout_date` on."""
         midnight = datetime.combine(payout_date, time(), UTC)
-        self.from_time_ms = 1000 * int(midnight.timestamp())
+        self.planner.from_time_ms = from_time_ms = 1000 * int(midnight.timestamp())
         for row in self.rows:
             created_ms = get_created_ms(UUID(row.payment_id)) if row.payment_id else 0
-            if row.state != "unknown" and created_ms < self.from_time_ms:
+            if row.state != "unknown" and created_ms < from_time_ms:
                 row.state, row.is_repeat = "not_sent", False
 
     def pay_rows(self) -> None:
@@ -152,142 +113,63 @@ class Payout:
         for row in open_rows:
             if row.attempt and not row.payment_id:
                 self.client.wait_for_height(Attempt.from_json(row.attempt).expiry_height)
+        for row in self.rows:
+            if row.payment_id and row.state in PAID_STATES:
+                self.planner.used_ids[UUID(row.payment_id)] = row.transfer
         self.submit_rows(open_rows)
         idle_round_count = 0
         while any(map(Row.is_unsent, self.rows)) and idle_round_count < MAX_IDLE_ROUNDS:
-            self.client.get_head_height()
-            # The statement is read at or after this time, when no earlier window's id can execute.
-            chain_time_ms = self.client.verified_timestamp_ms
-            self.adopt_debits()
-            batch = self.sign_rows(chain_time_ms)
-            self.submit_rows(batch)
-            if any(row.state == "unknown" for row in batch):
+            if any(row.state == "unknown" and row.payment_id for row in self.rows):
                 return
-            idle_round_count = idle_round_count + 1 if all(map(Row.is_unsent, batch)) else 0
+            used_count = len(self.planner.used_ids)
+            self.submit_rows(self.sign_rows())
+            is_idle = len(self.planner.used_ids) == used_count
+            idle_round_count = idle_round_count + 1 if is_idle else 0
 
-    def list_debits(self) -> list[dict[str, Any]]:
-        """Merge the statements of a majority of replicas, because one node could omit a debit."""
-        debits: dict[str, dict[str, Any]] = {}
-
-        def read_statement(replica: Client) -> None:
-            replica.wait_for_height(self.client.verified_height)
-            for entry in replica.iter_statement(
-                self.sender, self.from_height, from_time_ms=self.from_time_ms
-            ):
-                if entry["direction"] == "debit":
-                    debits[repr(entry)] = entry
-
-        with ThreadPoolExecutor() as executor:
-            futures = [executor.submit(read_statement, replica) for replica in self.replicas]
-        failures = [future for future in futures if future.exception()]
-        if 2 * len(failures) >= len(futures):
-            failures[0].result()
-        return list(debits.values())
-
-    def adopt_debits(self) -> None:
-        """Mark the unsent rows that the sender's statement has. Refuse a likely repeat."""
-        client, sender, transfers = self.client, self.sender, {row.transfer for row in self.rows}
-        unsent = {row.transfer: row for row in self.rows if row.is_unsent() and not row.is_repeat}
-        next_height, entries, other_ids = client.verified_height + 1, {}, {}
+    def sign_rows(self) -> list[Row]:
+        """Journal what other runs have paid, and the next attempts. A repeat gets a random id."""
+        rows = {row.transfer: row for row in self.rows}
+        unsent = [row.transfer for row in self.rows if row.is_unsent() and not row.is_repeat]
         try:
-            for entry in self.list_debits() if unsent else ():
-                to, amount = entry["counterparty"], int(entry["amount"])
-                transfer = Transfer(to, entry["currency"], amount, entry["reference"])
-                if transfer in unsent:
-                    entries[unsent.pop(transfer)] = entry
-                elif transfer not in transfers:
-                    other_ids[RowKey.from_transfer(transfer)] = entry["id"]
+            paid = self.planner.find_paid_transfers(unsent, rows)
         except BasaltError as error:
             advice = "pass the payout's --date or --unpaid-below-height, or use an archive node"
             raise ValueError(f"the rows may have been paid; {advice}: {error}") from error
-        for row in unsent.values():
-            if other_id := other_ids.get(row.key) or other_ids.get(row.key._replace(reference="")):
-                message = f"{row.transfer.reference!r} is a likely repeat of transfer {other_id}"
-                raise ValueError(f"{message}; use the original file, or pass --allow-repeat")
-        # A statement has no proof.
-        ids = [entry["payment_id"] for entry in entries.values() if "payment_id" in entry]
-        statuses = iter(client.get_payments(sender, ids))
-        for row, entry in entries.items():
-            has_id = "payment_id" in entry
-            receipt = next(statuses).receipt if has_id else client.get_receipt(entry["id"])
-            terms = receipt and (receipt.sender, receipt.operation, receipt.decline_reason)
-            if terms != (sender.upper(), row.transfer, None):
-                raise ValueError(f"a node listed transfer {entry['id']}, which has no proof")
-            row.state, row.payment_id = "paid_by_another_run", entry.get("payment_id")
-        self.save_rows(list(entries))
-        self.from_height = next_height
-
-    def sort_rows(self, window_start_ms: int) -> list[Row]:
-        """Return the rows in the order of the payment set, in which they execute fastest."""
-
-        def compute_position(row: Row) -> int:
-            series = IdSeries(self.client.genesis, row.key, window_start_ms)
-            return derive_record_key((self.sender, series.get_id(0, 0)))
-
-        if window_start_ms not in self.sorted_rows:
-            self.sorted_rows = {window_start_ms: sorted(self.rows, key=compute_position)}
-        return self.sorted_rows[window_start_ms]
-
-    def assign_ids(self, window_start_ms: int) -> dict[Row, UUID | None]:
-        """Return the payment id of each row of the next batch. A repeat gets a random one."""
-        groups, slots = defaultdict(list), {}
-        for row in self.rows:
-            groups[row.key].append(row)
-        unsent = filter(Row.is_unsent, self.sort_rows(window_start_ms))
-        batch = list(itertools.islice(unsent, BATCH_SIZE))
-        for key in {row.key for row in batch}:
-            series = IdSeries(self.client.genesis, key, window_start_ms)
-            sent = {row for row in groups[key] if row.state in ("unknown", *PAID_STATES)}
-            used = {series.find_slot(UUID(row.payment_id)) for row in sent if row.payment_id}
-            # The payments of earlier windows stand for the first slots.
-            candidates = itertools.count(len(sent) - len(used - {None}))
-            for row in groups[key]:
-                if row not in sent:
-                    slots[row] = (series, next(slot for slot in candidates if slot not in used))
-        ids: dict[Row, UUID | None] = dict.fromkeys(batch)
-        rows, decline_count = [row for row in batch if not row.is_repeat], 0
-        while rows:
-            next_ids = {row: slots[row][0].get_id(slots[row][1], decline_count) for row in rows}
-            statuses = zip(
-                rows, self.client.get_payments(self.sender, next_ids.values()), strict=True
-            )
-            rows = [row for row, status in statuses if status.state == "declined"]
-            ids, decline_count = ids | next_ids, decline_count + 1
-        return ids
-
-    def sign_rows(self, chain_time_ms: int) -> list[Row]:
-        start_ms = compute_window_start_ms(self.client.genesis, self.sender, chain_time_ms)
-        ids, window_ms = self.assign_ids(start_ms), self.client.genesis.payment_id_window_ms
-        for row, payment_id in ids.items():
-            try:
-                attempt = self.client.prepare_attempt(
-                    self.sender, self.key, row.transfer, payment_id=payment_id
-                )
-            except RejectedError:
-                if self.client.verified_timestamp_ms >= start_ms + window_ms:
-                    break  # The next round uses the ids of the new window.
-                raise
+        for transfer, receipt in paid.items():
+            rows[transfer].state = "paid_by_another_run"
+            rows[transfer].payment_id = str(receipt.payment_id) if receipt.payment_id else None
+        unsent = [transfer for transfer in unsent if transfer not in paid]
+        attempts = self.planner.sign_transfers(unsent, self.declined_transfers)
+        repeats = [row.transfer for row in self.rows if row.is_unsent() and row.is_repeat]
+        for transfer in repeats[:BATCH_SIZE]:
+            attempts[transfer] = self.client.prepare_attempt(self.sender, self.key, transfer)
+        for transfer, attempt in attempts.items():
+            row = rows[transfer]
             row.attempt, row.payment_id = attempt.to_json(), str(attempt.payment_id)
             row.state = "unknown"
-        rows = [row for row in ids if row.state == "unknown"]
-        self.save_rows(rows)
-        return rows
+        self.save_rows([rows[transfer] for transfer in (*paid, *attempts)])
+        return [rows[transfer] for transfer in attempts]
 
     def submit_rows(self, rows: list[Row]) -> None:
         results = self.client.submit_attempts(
             [Attempt.from_json(row.attempt or "") for row in rows]
         )
         for row, result in zip(rows, results, strict=True):
+            receipt = result.receipt if isinstance(result, RejectedError) else result
+            if isinstance(receipt, Receipt):
+                self.planner.record_receipt(receipt)
             match result:
-                case Receipt(is_repeat=True):
-                    row.state = "paid_by_another_run"
                 case Receipt():
-                    row.state = "credited"
-                    self.paid_now_count += result.debit_height >= self.start_height
-                case NotAcceptedError() | PaymentConflictError():
+                    row.state = "paid_by_another_run" if result.is_repeat else "credited"
+                    if result.debit_height >= self.start_height:
+                        self.new_receipts.append(result)
+                case PaymentConflictError() | RejectedError(receipt=Receipt(is_repeat=True)):
                     row.state = "not_sent"
-                case RejectedError():
-                    row.state = f"declined: {result}" if result.receipt else "not_sent"
+                case RejectedError(receipt=Receipt()):
+                    row.state = f"declined: {result}"
+                    self.declined_transfers.add(row.transfer)
+                case NotAcceptedError() | RejectedError():
+                    row.state = "not_sent"
         self.save_rows(rows)
 
 
@@ -322,8 +204,11 @@ def main() -> int:
         print(f"{row.transfer.reference!r} {'not_sent' if row.is_unsent() else row.state}")
     sys.stdout.flush()
     unpaid_count = sum(row.state not in PAID_STATES for row in payout.rows)
-    earlier_count = len(payout.rows) - unpaid_count - payout.paid_now_count
-    summary = f"{payout.paid_now_count} paid now, {earlier_count} already paid"
+    earlier_count = len(payout.rows) - unpaid_count - len(payout.new_receipts)
+    # Two runs can sign a row with equal bytes, and then neither can tell which one has paid it.
+    has_concurrent_run = any(receipt.is_repeat for receipt in payout.new_receipts)
+    payer = "by this or a concurrent run" if has_concurrent_run else "now"
+    summary = f"{len(payout.new_receipts)} paid {payer}, {earlier_count} already paid"
     print(f"{summary}, {unpaid_count} unpaid or unknown", file=sys.stderr)
     if unpaid_count == 0:
         payout.journal.executescript("DELETE FROM unfinished_repeat")

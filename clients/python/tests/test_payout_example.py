@@ -13,9 +13,17 @@ from pathlib import Path
 
 import pytest
 
-from basalt_ledger import RotateKey, SigningKey, Transaction, Transfer, format_account_id
+from basalt_ledger import (
+    PaymentConflictError,
+    RotateKey,
+    SigningKey,
+    Transaction,
+    Transfer,
+    format_account_id,
+)
 from basalt_ledger.payment_ids import get_created_ms, parse_payment_id
-from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms
+from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms, normalize_reference
+from basalt_ledger.payouts import PayoutPlanner
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 HEADER = "to,amount,currency,reference\n"
@@ -66,7 +74,7 @@ def write_rows(recipient_number, references, name="rows.csv"):
 
 def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
     references = ["000123", "123", "-0", "1e-7", ".50", "nan", "-inf", "123456789012345", "1_0"]
-    references += ["2027-01", "Jan-27", "15/02/27", "2100-1", "sept 3", "ju 3", "Jos\u00e9 7", "?"]
+    references += ["2027-01", "Jan-27", "15/02/27", "2100-1", "sept 3", "ju 3", "Jos\u00e9 7"]
     references += ["e\u0301a", "\u4e00\u6708", "\u0935\u0947\u0924\u0928\u094d", "\u0391\u03a3"]
     references += ["a\u20acb\U0001f600", "\u0663"]
     recipient = write_rows(701, references)
@@ -75,10 +83,12 @@ def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
         for reference, row in zip(references, csv.DictReader(file), strict=True):
             payment_id = parse_payment_id(row["payment_id"])
             key = RowKey.from_transfer(Transfer(recipient, "USD", 2, reference))
+            if reference == "-0":  # The first row in the order of keys starts the shared series.
+                key = key._replace(reference=normalize_reference("?"))
             time_ms = get_created_ms(payment_id) + 1
             window_start_ms = compute_window_start_ms(client.genesis, SENDER, time_ms)
             series = IdSeries(client.genesis, key, window_start_ms)
-            assert payment_id == series.get_id(reference in ("123", "Jan-27", "?"), 0), reference
+            assert payment_id == series.get_id(reference in ("123", "Jan-27"), 0), reference
     check_run(1, f"paid_by_another_run\n0 paid now, {len(references)} already paid")
 
 
@@ -93,6 +103,22 @@ def test_concurrent_programs_pay_common_rows_once(
     for process in runs:
         assert ", 0 unpaid or unknown" in process.communicate()[0]
     assert get_received_amount(recipient) == 2 * 542
+
+
+def test_refuses_rows_that_a_copy_without_references_paid_after_the_statement_was_read(
+    localnet, client, start_example, wallet_command, get_received_amount
+):
+    recipient = write_rows(733, ["", ""])
+    transfers = [Transfer(recipient, "USD", 2, reference) for reference in "ab"]
+    planner = PayoutPlanner(client, localnet.network_file, SENDER, KEY)
+    assert planner.find_paid_transfers(transfers, transfers) == {}
+    subprocess.check_call([*wallet_command, "rows.csv"])
+    [attempt] = planner.sign_transfers(transfers, ()).values()
+    with pytest.raises(PaymentConflictError):
+        client.submit_attempt(attempt)
+    with pytest.raises(ValueError, match="'a' is a likely repeat"):
+        planner.find_paid_transfers(transfers, transfers)
+    assert get_received_amount(recipient) == 4
 
 
 def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):

@@ -2,11 +2,18 @@
 
 A row's id has the start of the current id window as its creation time, so the ledger stops
 accepting it when the next window starts. What earlier windows paid is in the sender's statement.
+
+Rows with one recipient, currency and amount share the id series of the empty reference. If the
+payment in its first slot has a reference, each further reference has its own series. Otherwise
+all use the shared one, and a row with a reference is sent alone.
 """
 
+import itertools
 import math
 import re
 import unicodedata
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
 from typing import NamedTuple, Self
 from uuid import UUID
@@ -28,6 +35,9 @@ MIN_ROUNDED_NUMBER = 1e11
 NUMBER_PATTERN = re.compile(r"[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)")
 # A wrong encoding replaces accented Latin letters with other ones or with punctuation.
 WORD_PATTERN = re.compile("[0-9a-z\u0370-\u1fff\u2c00-\ufffc\ufffe-\U0010ffff]+")
+
+UsedIds = Mapping[UUID, Transfer | None]
+"""The transfer that has used each id, or None if it was declined."""
 
 
 class RowKey(NamedTuple):
@@ -62,13 +72,48 @@ class IdSeries:
 
     def get_id(self, slot: int, decline_count: int) -> UUID:
         """`slot` numbers the rows with the key. Each decline of a slot uses one id."""
-        if decline_count > MAX_DECLINE_COUNT:
-            raise ValueError(f"a row was declined {decline_count} times in this id window")
         return UUID(int=self._first_id ^ (slot << 8 | decline_count))
 
-    def find_slot(self, payment_id: UUID) -> int | None:
-        position = payment_id.int ^ self._first_id
-        return position >> 8 if position < 1 << 32 else None
+    def iter_slot_ids(self, used_ids: UsedIds) -> Iterator[UUID]:
+        """Yield the first id of each slot that is not declined, up to a slot without one."""
+        for slot in itertools.count():
+            for decline_count in range(MAX_DECLINE_COUNT + 1):
+                if used_ids.get(payment_id := self.get_id(slot, decline_count), True):
+                    yield payment_id
+                    break
+            else:
+                return
+
+
+def assign_ids(
+    genesis: Genesis, unpaid: Iterable[Transfer], used_ids: UsedIds, window_start_ms: int
+) -> dict[UUID, Transfer]:
+    """Return the `unpaid` transfers that may be sent at once, by payment id.
+
+    The caller must have matched every transfer in `used_ids` with its rows, and have no open
+    attempt in this window.
+    """
+    groups = defaultdict(list)
+    for transfer in unpaid:
+        key = RowKey.from_transfer(transfer)
+        groups[key._replace(reference="")].append((key, transfer))
+    assignments: dict[UUID, Transfer] = {}
+    for group_key, rows in groups.items():
+        rows.sort(key=lambda row: (row[0], row[1].reference))
+        shared_ids = IdSeries(genesis, group_key, window_start_ms).iter_slot_ids(used_ids)
+        first_payment = next(map(used_ids.get, shared_ids), None)
+        unreferenced_count = sum(key == group_key for key, _ in rows)
+        if not (first_payment and normalize_reference(first_payment.reference)):
+            row_count = max(unreferenced_count, 1) if first_payment else 1
+            rows = [(group_key, transfer) for _, transfer in rows[:row_count]]
+        elif unreferenced_count:
+            message = f"{rows[0][1]} may repeat a row with a reference that another run is paying"
+            raise ValueError(f"{message}; give it a reference, or run again in the next id window")
+        for key, series_rows in itertools.groupby(rows, lambda row: row[0]):
+            ids = IdSeries(genesis, key, window_start_ms).iter_slot_ids(used_ids)
+            free_ids = itertools.filterfalse(used_ids.__contains__, ids)
+            assignments.update(zip(free_ids, (row[1] for row in series_rows), strict=False))
+    return assignments
 
 
 def normalize_reference(reference: str) -> str:

@@ -44,12 +44,20 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,reference\n1,10,\"screen 27\"\"\n2,20,\"cable\"\n", "line 2: a quoted value"),
         ("to,Amount (€)\n1,5\n".as_bytes(), "does not hold amounts in USD"),
         (b"a,1,1\nname,to,amount\nz,2,2\n", "line 1: the row has values, but is above the header"),
+        (b"Payroll\nCurrency: MXN\nto,amount\n1,5\n", "line 2: the title \"Currency: MXN\" names"),
+        (b"to,amount,reference\n1,1,250.00\n", "line 2: column amount has the value \"1\": with"),
+        (b"to,amount,notes\n1,$5,000\n", "it reads as $5,000"),
         (b"to,amount,reference\n1,1,Jos\xe9\n", "--encoding"),
         (b"to,amount\n1,1\n2,2\nTotal,4\n", "the rows above this total sum to 3.00"),
     ] {
         workspace.write_file("rows.csv", content);
         assert_failure(workspace, payout, expected);
     }
+    workspace.write_file(
+        "rows.csv",
+        "USD payroll\nto,amount,reference\n1,1,250\n1,1.00,250.00\n1,1,2027.01\n1,1,000123\n",
+    );
+    assert_eq!(run_json(workspace, &format!("{payout} --dry-run"))["totals"]["USD"], "400");
     workspace.write_file(
         "export.csv",
         b"name,to,amount,reference\nA,5,$1200.00,Jos\xe9\nTotal,,$1200.00,\n",
@@ -160,9 +168,13 @@ async fn simultaneous_payouts_pay_their_common_rows_once() {
         workspace.write_file(&name, format!("to,amount,currency\n{recipient},1,USD\n{rows}"));
         workspace.spawn_command(&name, &format!("payout {name} --from 0 {NETWORK}"))
     });
+    let mut paid_now_count = 0;
     for mut process in processes {
         assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+        let parse_count = |line: &str| line.split_once(" paid now")?.0.parse::<i64>().ok();
+        paid_now_count += process.read_output().lines().find_map(parse_count).unwrap_or(0);
     }
+    assert!(paid_now_count <= ROW_COUNT + 2, "paid_now_count={paid_now_count}");
     assert_eq!(network.ledger.get_balance_changes([5, 6]).await, [100; 2]);
     assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4]).await, [ROW_COUNT / 4; 4]);
 }
@@ -207,6 +219,42 @@ async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
     url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_copy_without_references_pays_no_row_twice() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, ledger) = (&network.workspace, &network.ledger);
+    let url =
+        start_faulty_node(ledger.nodes[0].api_url(), Fault::DelaysBatches(&SUBMISSION_GATE)).await;
+    let mut processes = Vec::new();
+    for (name, content) in [
+        ("original", "to,amount,reference\n1,1,a\n1,1,b\n1,1,c\n2,1,d\n"),
+        ("copy", "to,amount\n1,1\n1,1\n1,1\n2,1\n"),
+        ("first", "to,amount,reference\n3,1,a\n3,1,c\n"),
+        ("second", "to,amount,reference\n3,1,b\n3,1,c\n"),
+    ] {
+        workspace.write_file(&format!("{name}.csv"), content);
+        let arguments = format!("payout {name}.csv --from 0 --currency USD {NETWORK} --node {url}");
+        processes.push(workspace.spawn_command(name, &arguments));
+    }
+    for name in ["original", "copy", "first", "second"] {
+        let journal = workspace.resolve_path(&format!("{name}.payout-journal"));
+        wait_until("the payout has read the statement", async || journal.exists()).await;
+    }
+    SUBMISSION_GATE.close();
+    let mut refusal_count = 0;
+    for process in &mut processes {
+        let is_success = process.wait_for_exit().await.success();
+        let output = process.read_output();
+        assert_ne!(is_success, output.contains("is a likely repeat"), "{output}");
+        refusal_count += usize::from(!is_success);
+    }
+    // If each copy pays one recipient first, both are refused.
+    let expected = [if refusal_count == 2 { 100 } else { 300 }, 100, 300];
+    assert_eq!(ledger.get_balance_changes([1, 2, 3]).await, expected);
+    assert!(refusal_count > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,7 +65,7 @@ pub enum CsvError {
 /// ```
 pub struct CsvReader {
     records: csv::Reader<CsvInput>,
-    separator: u8,
+    title_rows: Vec<(u64, ByteRecord)>,
     header: ByteRecord,
     row: CsvRow,
 }
@@ -74,6 +74,7 @@ pub struct CsvReader {
 #[derive(Debug)]
 pub struct CsvRow {
     path: PathBuf,
+    separator: u8,
     line: u64,
     record: ByteRecord,
     cells: Vec<Cell>,
@@ -113,21 +114,20 @@ impl CsvReader {
         let (record, cells) = Default::default();
         let mut reader = Self {
             records: create_parser(separator, input),
-            separator,
+            title_rows: Vec::new(),
             header: ByteRecord::new(),
-            row: CsvRow { path: path.to_owned(), line: 0, record, cells },
+            row: CsvRow { path: path.to_owned(), separator, line: 0, record, cells },
         };
-        let mut title_rows = Vec::new();
         for _ in 0..title_row_count {
             reader.read_record()?;
             reader.take_malformed_line();
-            title_rows.push((reader.row.line, reader.row.record.clone()));
+            reader.title_rows.push((reader.row.line, reader.row.record.clone()));
         }
         reader.read_record()?;
         reader.header = reader.row.record.clone();
         reader.check_quotes().with_path(path)?;
-        for (line, record) in title_rows {
-            if is_data_row(&record, &reader.header, required) {
+        for &(line, ref record) in &reader.title_rows {
+            if is_data_row(record, &reader.header, required) {
                 return Err(CsvError::RowAboveHeader { line }).with_path(path);
             }
         }
@@ -144,6 +144,13 @@ impl CsvReader {
             }
         }
         Ok(reader)
+    }
+
+    /// Returns the line and the text of each row above the header.
+    pub fn iter_titles(&self) -> impl Iterator<Item = (u64, String)> {
+        self.title_rows.iter().map(|(line, record)| {
+            (*line, Vec::from_iter(record.iter().map(String::from_utf8_lossy)).join(" "))
+        })
     }
 
     /// Returns whether the header has the optional `column`.
@@ -202,7 +209,7 @@ impl CsvReader {
         // feed and the separators of one row.
         let joins_rows = |field: &[u8]| {
             field.contains(&b'\n')
-                && memchr::memchr_iter(self.separator, field).count() + 1 >= self.header.len()
+                && memchr::memchr_iter(self.row.separator, field).count() + 1 >= self.header.len()
         };
         let joined_line = self.row.record.iter().any(joins_rows).then_some(self.row.line);
         let line = self.take_malformed_line().or(joined_line);
@@ -251,6 +258,34 @@ impl CsvRow {
     /// Returns whether any field equals `label`, ignoring case, spaces and punctuation.
     pub fn has_label(&self, label: &str) -> bool {
         find_column(&self.record, label).next().is_some()
+    }
+
+    /// Fails if `column` and the next field read as one number with an unquoted thousands
+    /// separator, such as `1,250.00` or `5,000`. Other integers are ordinary values of that field.
+    pub fn check_split_number(&self, column: &str) -> Result<(), FileError> {
+        let Cell { field_index, value, .. } = self.get_cell(column);
+        let next_field = field_index.and_then(|index| self.record.get(index + 1));
+        let next_value = String::from_utf8_lossy(next_field.unwrap_or_default());
+        let is_digit = |character: char| character.is_ascii_digit();
+        let leading_group = value.trim_start_matches(|character| !is_digit(character));
+        let suffix = next_value.trim_start_matches(is_digit);
+        let has_decimals = suffix.strip_prefix('.').is_some_and(|decimals| {
+            decimals.starts_with(is_digit)
+                && !decimals.trim_start_matches(is_digit).contains(is_digit)
+        });
+        if self.separator == b','
+            && (1..=3).contains(&leading_group.len())
+            && leading_group.chars().all(is_digit)
+            && next_value.len() - suffix.len() == 3
+            && (has_decimals || next_value.trim_end() == "000")
+        {
+            let cause = format!(
+                "with the next field it reads as {value},{next_value}; write it with decimals and \
+                 without a thousands separator"
+            );
+            return Err(self.build_error(column, cause));
+        }
+        Ok(())
     }
 
     /// Parses the value of `column` with [`FromStr`].

@@ -140,7 +140,7 @@ impl Client {
     }
 
     /// Returns the status of each of `payment_ids`, at or above the client's verified height.
-    pub(crate) async fn fetch_payments(
+    pub async fn fetch_payments(
         &self,
         from: AccountId,
         payment_ids: &[PaymentId],

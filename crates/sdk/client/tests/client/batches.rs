@@ -120,7 +120,7 @@ async fn submits_nothing_if_the_journal_cannot_be_written() {
     assert!(network.submissions.lock().is_empty());
 }
 
-/// Returns a run that pays `amounts` once it is awaited. The payment ids follow from the amounts.
+/// Returns a run that pays the rows at `row_indexes` once it is awaited. Each index has its own id.
 async fn prepare_run(
     network: &Arc<MockNetwork>,
     row_indexes: [usize; 3],

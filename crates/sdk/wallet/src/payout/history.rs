@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::ensure;
 use basalt_api::{Direction, StatementEntry, StatementQuery};
 use basalt_client::{Attempt, Receipt};
-use basalt_types::{AccountId, Height, ReplayKey, Transaction};
+use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
@@ -46,8 +46,9 @@ pub async fn list_foreign_debits(
     let period = StatementQuery { from_height, to_height, ..Default::default() };
     let transfers: HashSet<_> =
         payments.iter().map(|payment| (payment.to, payment.amount)).collect();
-    let own_ids: HashSet<_> = entries.iter().filter_map(|entry| entry.get_id(header)).collect();
     let sent_entries = entries.iter().filter(|entry| !entry.is_unpaid());
+    let own_ids: HashSet<_> =
+        sent_entries.clone().filter_map(|entry| entry.get_id(header)).collect();
     let own_payment_ids: HashSet<_> =
         sent_entries.filter_map(JournalEntry::get_payment_id).collect();
     let debits = wallet.client.confirm_statement(header.sender, async |source| {
@@ -66,12 +67,13 @@ pub async fn list_foreign_debits(
                 }
                 let currency = wallet.parse_currency(&entry.currency)?;
                 let payment = Payment { to, currency, amount, reference: entry.reference.parse()? };
-                let has_salt = || {
-                    let id = entry.payment_id?;
-                    IdSeries::new(&(&payment).into(), header.repeat_salt, id.get_created_ms())
-                        .find_slot(id)
+                let has_salt = |id: PaymentId| {
+                    let key = RowKey::from(&payment);
+                    [key.to_group_key(), key].iter().any(|key| {
+                        IdSeries::new(key, header.repeat_salt, id.get_created_ms()).contains(id)
+                    })
                 };
-                if header.repeat_salt.is_none() || has_salt().is_some() {
+                if header.repeat_salt.is_none() || entry.payment_id.is_some_and(has_salt) {
                     debits.push(Debit { payment, entry });
                 }
             }

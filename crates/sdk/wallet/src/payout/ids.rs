@@ -4,14 +4,21 @@
 //! time, so the ledger stops accepting it when the next window starts. Its other bits are a hash
 //! of the row's terms, combined with a [`Position`].
 //!
+//! Rows with one recipient, currency and amount form a group, and share the id series of the empty
+//! reference. The payment in its first slot decides how all runs send the group's other rows:
+//!
+//! - If it has no reference, they all use the shared series. A row with a reference is sent alone,
+//!   once the run knows every lower slot.
+//! - Otherwise each reference has its own series, and a row without one is refused.
+//!
 //! Each sender's windows have their own phase. The payment set is ordered by creation time, so equal
 //! times would scatter a payout over the stored pages of all others, of which a chunk reads only a few.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use basalt_types::{AccountId, Amount, CurrencyId, PaymentId, encoding};
+use basalt_types::{AccountId, Amount, CurrencyId, PaymentId, Reference, encoding};
 
-use super::{input::Payment, journal::JournalEntry, reference::normalize_reference};
+use super::{input::Payment, reference::normalize_reference};
 
 /// Maximum number of rows in a file. A slot has 24 bits.
 pub const MAX_ROW_COUNT: usize = 1 << 24;
@@ -30,10 +37,34 @@ impl From<&Payment> for RowKey {
     }
 }
 
+impl RowKey {
+    /// Returns the key of the series that the row's whole group shares.
+    pub fn to_group_key(&self) -> Self {
+        Self { transfer: self.transfer, reference: String::new() }
+    }
+}
+
+/// The transaction that has used a payment id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdUse {
+    Declined,
+    PaidWithReference,
+    PaidWithoutReference,
+}
+
+impl IdUse {
+    pub fn from_reference(reference: &Reference) -> Self {
+        match normalize_reference(reference.as_str()).is_empty() {
+            true => Self::PaidWithoutReference,
+            false => Self::PaidWithReference,
+        }
+    }
+}
+
 /// Distinguishes the ids of one [`RowKey`] in one window.
 #[derive(Clone, Copy)]
 struct Position {
-    /// The number of rows with that key before this one.
+    /// The number of payments of the series before this one.
     slot: u32,
     /// The number of declines of this slot, each of which used an id.
     decline_count: u8,
@@ -64,58 +95,150 @@ impl IdSeries {
         PaymentId((self.first_id ^ u128::from(position)).to_be_bytes())
     }
 
-    /// Returns the slot of `id`, if it belongs to this series.
-    pub fn find_slot(&self, id: PaymentId) -> Option<u32> {
-        u32::try_from(u128::from_be_bytes(id.0) ^ self.first_id).ok().map(|position| position >> 8)
+    pub fn contains(&self, id: PaymentId) -> bool {
+        u32::try_from(u128::from_be_bytes(id.0) ^ self.first_id).is_ok()
+    }
+
+    /// Returns the first id of each slot that is not declined, up to a slot with 256 declines.
+    fn iter_slot_ids(&self, uses: &HashMap<PaymentId, IdUse>) -> impl Iterator<Item = PaymentId> {
+        (0..MAX_ROW_COUNT as u32).map_while(move |slot| {
+            (0..=u8::MAX)
+                .map(|decline_count| self.get_id(Position { slot, decline_count }))
+                .find(|id| uses.get(id) != Some(&IdUse::Declined))
+        })
     }
 }
 
-/// Returns the id of each unpaid entry, with its index in `entries`. An entry whose slot was
-/// declined 256 times has no id until the next window.
-pub fn assign_ids(
-    entries: &[&JournalEntry],
-    declined_ids: &HashSet<PaymentId>,
+/// Returns the index and id of each of the `unpaid` rows that may be sent at once. The caller must
+/// have matched every payment in `uses` with its rows, and have no open attempt in this window.
+///
+/// Fails with the index of a row without a reference whose group is being paid with references.
+pub fn assign_ids<'a>(
+    unpaid: impl Iterator<Item = (usize, &'a Payment)>,
+    uses: &HashMap<PaymentId, IdUse>,
     repeat_salt: Option<u64>,
     window_start_ms: u64,
-) -> Vec<(usize, PaymentId)> {
-    let mut groups = HashMap::<RowKey, Vec<usize>>::new();
-    for (index, entry) in entries.iter().enumerate() {
-        groups.entry((&entry.payment).into()).or_default().push(index);
+) -> Result<Vec<(usize, PaymentId)>, usize> {
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for (index, payment) in unpaid {
+        let RowKey { transfer, reference } = payment.into();
+        groups.entry(transfer).or_default().push((reference, payment.reference.as_str(), index));
     }
     let mut assignments = Vec::new();
-    for (key, indexes) in groups {
-        let series = IdSeries::new(&key, repeat_salt, window_start_ms);
-        let (mut unpaid, sent): (Vec<usize>, Vec<_>) =
-            indexes.into_iter().partition(|&index| entries[index].is_unpaid());
-        let find_slot = |&index: &usize| series.find_slot(entries[index].get_payment_id()?);
-        let used_slots: HashSet<u32> = sent.iter().filter_map(find_slot).collect();
-        // The payments of earlier windows stand for the first slots.
-        let first_slot = (sent.len() - used_slots.len()) as u32;
-        let free_slots = (first_slot..).filter(|slot| !used_slots.contains(slot));
-        unpaid.sort_by_key(|&index| entries[index].payment.reference.as_str());
-        for (index, slot) in unpaid.into_iter().zip(free_slots) {
-            let mut ids =
-                (0..=u8::MAX).map(|decline_count| series.get_id(Position { slot, decline_count }));
-            assignments.extend(ids.find(|id| !declined_ids.contains(id)).map(|id| (index, id)));
+    for (transfer, mut rows) in groups {
+        rows.sort_unstable();
+        let build_series = |reference: &str| {
+            let key = RowKey { transfer, reference: reference.to_owned() };
+            IdSeries::new(&key, repeat_salt, window_start_ms)
+        };
+        let mut assign_slots = |series: &IdSeries, rows: &[(String, &str, usize)]| {
+            let free_ids = series.iter_slot_ids(uses).filter(|id| !uses.contains_key(id));
+            assignments.extend(rows.iter().map(|&(.., index)| index).zip(free_ids));
+        };
+        let shared = build_series("");
+        let unreferenced_count = rows.partition_point(|(reference, ..)| reference.is_empty());
+        match shared.iter_slot_ids(uses).next().and_then(|id| uses.get(&id)) {
+            Some(IdUse::PaidWithReference) if unreferenced_count > 0 => return Err(rows[0].2),
+            Some(IdUse::PaidWithReference) => {
+                for rows in rows.chunk_by(|left, right| left.0 == right.0) {
+                    assign_slots(&build_series(&rows[0].0), rows);
+                }
+            }
+            Some(_) => assign_slots(&shared, &rows[..unreferenced_count.max(1)]),
+            None => assign_slots(&shared, &rows[..1]),
         }
     }
     assignments.sort_unstable_by_key(|&(index, _)| index);
-    assignments
+    Ok(assignments)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::payout::journal::tests::{build_credited_entry, build_payment};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    fn list_ids(entries: &[JournalEntry], declined: &[PaymentId], start_ms: u64) -> Vec<PaymentId> {
-        let declined_ids = declined.iter().copied().collect();
-        let assignments = assign_ids(&Vec::from_iter(entries), &declined_ids, None, start_ms);
+    use super::*;
+    use crate::payout::{history::match_debits, journal::tests::build_payment};
+
+    fn build_rows(references: &[&str]) -> Vec<Payment> {
+        let build = |text: &&str| Payment { reference: text.parse().unwrap(), ..build_payment(5) };
+        references.iter().map(build).collect()
+    }
+
+    fn list_ids(rows: &[Payment], uses: &HashMap<PaymentId, IdUse>) -> Vec<PaymentId> {
+        let assignments = assign_ids(rows.iter().enumerate(), uses, None, 1000).unwrap();
         assignments.into_iter().map(|(_, id)| id).collect()
     }
 
-    fn build_entries(amounts: &[u64]) -> Vec<JournalEntry> {
-        amounts.iter().map(|&amount| build_payment(amount).into()).collect()
+    /// A run whose transactions execute one at a time, in any order.
+    #[derive(Default)]
+    struct ModelRun {
+        unpaid: HashMap<usize, Payment>,
+        own_ids: Vec<PaymentId>,
+        uses: HashMap<PaymentId, IdUse>,
+        in_flight: Vec<(usize, PaymentId)>,
+        is_reconciled: bool,
+    }
+
+    impl ModelRun {
+        fn record_payment(&mut self, index: usize, id: PaymentId) {
+            let payment = self.unpaid.remove(&index).unwrap();
+            self.uses.insert(id, IdUse::from_reference(&payment.reference));
+            self.own_ids.push(id);
+        }
+
+        /// Returns `None` if the run is refused.
+        fn run_step(
+            &mut self,
+            ledger: &mut Vec<(PaymentId, Payment)>,
+            choice: usize,
+        ) -> Option<()> {
+            if !self.in_flight.is_empty() {
+                let (index, id) = self.in_flight.swap_remove(choice % self.in_flight.len());
+                if ledger.iter().all(|debit| debit.0 != id) {
+                    ledger.push((id, self.unpaid[&index].clone()));
+                }
+                let (_, payment) = ledger.iter().find(|debit| debit.0 == id).unwrap();
+                self.uses.insert(id, IdUse::from_reference(&payment.reference));
+                match *payment == self.unpaid[&index] {
+                    true => self.record_payment(index, id),
+                    false => self.is_reconciled = false,
+                }
+            } else if std::mem::replace(&mut self.is_reconciled, true) {
+                let unpaid = self.unpaid.iter().map(|(&index, payment)| (index, payment));
+                self.in_flight = assign_ids(unpaid, &self.uses, None, 1000).ok()?;
+            } else {
+                let foreign = ledger.iter().filter(|(id, _)| !self.own_ids.contains(id));
+                let (ids, debits): (Vec<_>, Vec<_>) =
+                    foreign.map(|(id, debit)| (*id, debit)).unzip();
+                let (indexes, rows): (Vec<usize>, Vec<_>) = self.unpaid.iter().unzip();
+                for (row_index, debit_index) in match_debits(&rows, &debits).ok()? {
+                    self.record_payment(indexes[row_index], ids[debit_index]);
+                }
+            }
+            Some(())
+        }
+    }
+
+    /// Returns the sorted references that randomly interleaved runs of `files` pay.
+    fn interleave_runs(files: &[&[&str]], seed: u64) -> Vec<String> {
+        let (mut ledger, mut random) = (Vec::new(), StdRng::seed_from_u64(seed));
+        let mut runs = Vec::from_iter(files.iter().map(|references| ModelRun {
+            unpaid: build_rows(references).into_iter().enumerate().collect(),
+            ..Default::default()
+        }));
+        while !runs.is_empty() {
+            let index = random.next_u32() as usize % runs.len();
+            let run = &mut runs[index];
+            if run.run_step(&mut ledger, random.next_u32() as usize).is_none()
+                || run.unpaid.is_empty()
+            {
+                runs.remove(index);
+            }
+        }
+        let mut references =
+            Vec::from_iter(ledger.iter().map(|(_, debit)| debit.reference.as_str().to_owned()));
+        references.sort_unstable();
+        references
     }
 
     #[test]
@@ -127,28 +250,53 @@ mod tests {
     }
 
     #[test]
-    fn common_rows_of_different_files_have_equal_ids() {
-        let ids = list_ids(&build_entries(&[5, 5, 6]), &[], 1000);
-        assert_eq!(HashSet::<_>::from_iter(&ids).len(), 3);
-        assert_eq!(list_ids(&build_entries(&[7, 6, 5]), &[], 1000)[1..], [ids[2], ids[0]]);
+    fn interleaved_runs_pay_their_common_rows_once() {
+        for seed in 0..500 {
+            let files: [&[_]; 3] = [&["a", "c", "c"], &["b", "c"], &["d", "c", "c"]];
+            assert_eq!(interleave_runs(&files, seed), ["a", "b", "c", "c", "d"], "seed={seed}");
+            let files: [&[_]; 3] = [&["", "a", "c"], &["c", ""], &["b", "", "c"]];
+            assert_eq!(interleave_runs(&files, seed), ["", "a", "b", "c"], "seed={seed}");
+            assert_eq!(interleave_runs(&[&[""; 4], &[""; 3]], seed), [""; 4], "seed={seed}");
+        }
     }
 
     #[test]
-    fn runs_agree_on_the_remaining_ids_whatever_they_have_seen_of_the_current_window() {
-        let mut entries = build_entries(&[5; 4]);
-        entries[3] = build_credited_entry(5, list_ids(&entries, &[], 1000)[3]);
-        let ids = list_ids(&entries, &[], 2000);
-        entries[0] = build_credited_entry(5, ids[1]);
-        assert_eq!(list_ids(&entries, &[], 2000), [ids[0], ids[2]]);
+    fn interleaved_copies_that_lost_references_pay_no_row_twice() {
+        let copies = Vec::from_iter((0..8).map(|mask| {
+            [(1, "a"), (2, "b"), (4, "c")]
+                .map(|(bit, text)| if mask & bit == 0 { text } else { "" })
+        }));
+        for (first, second) in
+            copies.iter().flat_map(|first| copies.iter().map(move |second| (first, second)))
+        {
+            for seed in 0..100 {
+                let paid = interleave_runs(&[first, second], seed);
+                assert!(paid.len() <= 3, "{first:?} and {second:?} paid {paid:?}, seed={seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn sends_a_group_in_two_rounds_unless_only_some_rows_have_references() {
+        for (references, expected_count) in
+            [(["a", "b", "c"], 2), ([""; 3], 2), (["", "a", "b"], 1)]
+        {
+            let rows = build_rows(&references);
+            let [first_id] = list_ids(&rows, &HashMap::new()).try_into().unwrap();
+            let uses = [(first_id, IdUse::from_reference(&rows[0].reference))].into();
+            assert_eq!(list_ids(&rows[1..], &uses).len(), expected_count, "{references:?}");
+        }
     }
 
     #[test]
     fn retry_of_a_declined_row_keeps_its_slot() {
-        let mut entries = build_entries(&[5; 2]);
-        let ids = list_ids(&entries, &[], 1000);
-        let retry_ids = list_ids(&entries, &ids[..1], 1000);
+        let (rows, mut uses) = (build_rows(&[""; 2]), HashMap::new());
+        uses.insert(list_ids(&rows, &uses)[0], IdUse::PaidWithoutReference);
+        let ids = list_ids(&rows, &uses);
+        uses.insert(ids[0], IdUse::Declined);
+        let retry_ids = list_ids(&rows, &uses);
         assert!(!ids.contains(&retry_ids[0]));
-        entries[1] = build_credited_entry(5, retry_ids[0]);
-        assert_eq!(list_ids(&entries, &[], 1000), [ids[1]]);
+        uses.insert(retry_ids[0], IdUse::PaidWithoutReference);
+        assert_eq!(list_ids(&rows[1..], &uses), [ids[1]]);
     }
 }

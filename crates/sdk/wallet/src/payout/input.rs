@@ -13,7 +13,7 @@ use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::ids::MAX_ROW_COUNT;
+use super::{ids::MAX_ROW_COUNT, title::names_other_currency};
 use crate::wallet::Wallet;
 
 const MAX_REPORTED_ERRORS: usize = 20;
@@ -94,17 +94,30 @@ pub fn read_rows(
         path.display()
     );
     let amount_column = reader.get_column_name("amount");
-    let (mut rows, mut errors) = (Vec::new(), Vec::new());
+    let (mut rows, mut errors, mut uses_default) = (Vec::new(), Vec::new(), false);
     while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
         let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
             && TOTAL_LABELS.iter().any(|label| row.has_label(label));
         let result = if is_total {
             check_total(wallet, row, &rows)
         } else {
+            uses_default |= row.get("currency").is_empty();
             parse_payment(wallet, row, sender, default_currency)
                 .map(|payment| rows.push(PayoutRow { line: row.line(), payment }))
         };
         errors.extend(result.err().map(|error| error.kind.to_string()));
+    }
+    if let Some(currency) = default_currency.filter(|_| uses_default) {
+        let code = &wallet.get_currency(currency).code;
+        let is_ledger_code = |word: &str| wallet.parse_currency(word).is_ok();
+        for (line, title) in reader.iter_titles() {
+            if names_other_currency(&title, code, is_ledger_code) {
+                let title = title.trim();
+                errors.push(format!(
+                    "line {line}: the title {title:?} names another currency than --currency {code}"
+                ));
+            }
+        }
     }
     report_errors(path, &errors)?;
     check_column_symbol(wallet, &amount_column, &rows)?;
@@ -175,6 +188,7 @@ fn parse_payment(
         Some(currency) if row.get("currency").is_empty() => currency,
         _ => row.parse_with("currency", |code| wallet.parse_currency(code))?,
     };
+    row.check_split_number("amount")?;
     let amount = row.parse_with("amount", |text| wallet.parse_amount(text, currency))?;
     Ok(Payment { to, currency, amount, reference: row.parse("reference")? })
 }

@@ -13,6 +13,7 @@ mod matching;
 mod reference;
 mod report;
 mod run;
+mod title;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -104,8 +105,16 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         account.height.next()
     );
     let (wallet, rows, paid_now) = (&wallet, &rows[..], HashSet::new());
-    let mut run =
-        PayoutRun { wallet, header, journal, rows, indexes, unpaid_below_height, paid_now };
+    let mut run = PayoutRun {
+        wallet,
+        header,
+        journal,
+        rows,
+        indexes,
+        unpaid_below_height,
+        paid_now,
+        has_concurrent_run: false,
+    };
     let window_start_ms = run.reconcile_rows().await?;
     let unpaid_entries =
         Vec::from_iter(run.list_entries().into_iter().filter(|entry| entry.is_unpaid()));

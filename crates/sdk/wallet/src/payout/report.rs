@@ -42,7 +42,7 @@ impl<'a> RowResult<'a> {
             credit_height: entry.status.and_then(|status| status.credit_height),
             id: entry.get_id(&run.header),
             payment_id: entry.get_payment_id(),
-            paid_now: run.paid_now.contains(&index),
+            paid_now: run.paid_now.contains(&index) && !run.has_concurrent_run,
         }
     }
 }
@@ -51,6 +51,7 @@ impl<'a> RowResult<'a> {
 struct Report<'a> {
     credited: usize,
     paid_now: usize,
+    paid_concurrently: usize,
     already_paid: usize,
     declined: usize,
     not_sent: usize,
@@ -69,9 +70,15 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
         PaymentState::Unknown,
     ]
     .map(|state| rows.iter().filter(|row| row.state == state).count());
-    let (paid_now, already_paid) = (run.paid_now.len(), credited - run.paid_now.len());
+    let paid_now = rows.iter().filter(|row| row.paid_now).count();
+    let (paid_concurrently, already_paid) =
+        (run.paid_now.len() - paid_now, credited - run.paid_now.len());
+    let paid_text = match paid_concurrently {
+        0 => format!("{paid_now} paid now"),
+        _ => format!("{paid_concurrently} paid by this or a concurrent run"),
+    };
     let mut text = format!(
-        "{paid_now} paid now, {already_paid} already paid, {declined} declined, \
+        "{paid_text}, {already_paid} already paid, {declined} declined, \
          {not_sent} not sent, {unknown} unknown\n"
     );
     let mut errors = Vec::from_iter(error);
@@ -82,7 +89,7 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     text.extend(errors.iter().map(|error| format!("error: {error}\n")));
     if credited < rows.len() {
         text += "Run the same command again to continue. No row is paid twice.";
-    } else if paid_now == 0 {
+    } else if run.paid_now.is_empty() {
         text += "Already paid, 0 sent. To pay these rows again, pass a later --date, or --allow-repeat.";
     }
     let exit_status = match (unknown, declined + not_sent + errors.len()) {
@@ -92,7 +99,17 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     };
     Output::new(
         text,
-        &Report { credited, paid_now, already_paid, declined, not_sent, unknown, errors, rows },
+        &Report {
+            credited,
+            paid_now,
+            paid_concurrently,
+            already_paid,
+            declined,
+            not_sent,
+            unknown,
+            errors,
+            rows,
+        },
     )
     .with_exit_status(exit_status)
 }

@@ -1,16 +1,19 @@
 //! One run of a payout. For each id window, it establishes what is paid and sends the rest.
 
-use std::{collections::HashSet, io};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+};
 
 use anyhow::{anyhow, bail};
 use basalt_api::TransactionState;
-use basalt_client::{Attempt, BatchEntry, BatchJournal, Receipt, Sender};
-use basalt_types::{Height, PaymentId};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, PaymentStatus, Receipt, Sender};
+use basalt_types::{Height, Operation, PaymentId};
 
 use super::{
     history::{self, Debit},
     identity::get_block_date,
-    ids::assign_ids,
+    ids::{IdUse, assign_ids},
     input::PayoutRow,
     journal::{Header, JournalEntry, PaymentState, Record},
     journal_file::Journal,
@@ -26,8 +29,11 @@ pub struct PayoutRun<'a> {
     pub indexes: Vec<usize>,
     /// The user's statement that no row was paid below this height.
     pub unpaid_below_height: Height,
-    /// The journal indexes of the entries that this run's own transactions paid.
+    /// The journal indexes of the entries that this run sent, and that were debited since its start.
     pub paid_now: HashSet<usize>,
+    /// Whether another run paid one of those. Two runs can sign a row with equal bytes, so none of
+    /// the others is then certain to be this run's.
+    pub has_concurrent_run: bool,
 }
 
 impl PayoutRun<'_> {
@@ -63,7 +69,6 @@ impl PayoutRun<'_> {
         mut window_start_ms: u64,
     ) -> anyhow::Result<()> {
         let start_height = self.wallet.client.get_verified_height();
-        let is_declined = |entry: &JournalEntry| entry.get_state() == PaymentState::Declined;
         let is_due = |entry: &JournalEntry| match entry.get_state() {
             PaymentState::Credited => false,
             PaymentState::Declined => {
@@ -71,41 +76,93 @@ impl PayoutRun<'_> {
             }
             PaymentState::NotSent | PaymentState::Unknown => true,
         };
-        let mut declined_ids = HashSet::<PaymentId>::new();
+        let mut uses = HashMap::new();
         loop {
-            let entries = self.list_entries();
-            let declined_entries = entries.iter().filter(|entry| is_declined(entry));
-            declined_ids.extend(declined_entries.filter_map(|entry| entry.get_payment_id()));
-            let mut batch = Vec::new();
-            for (entry, &index) in entries.iter().zip(&self.indexes) {
-                let attempt = entry
-                    .get_open_attempt(sender.account())
-                    .filter(|_| is_in_window(entry, window_start_ms));
-                batch.extend(attempt.map(|attempt| (index, BatchEntry::Attempted(attempt))));
-            }
-            for (row_index, id) in
-                assign_ids(&entries, &declined_ids, self.header.repeat_salt, window_start_ms)
-            {
-                if is_due(entries[row_index]) {
-                    let operation = entries[row_index].payment.to_operation();
-                    batch.push((self.indexes[row_index], BatchEntry::Payment(id, operation)));
-                }
-            }
+            let mut batch = self.build_batch(&mut uses, window_start_ms)?;
+            batch.retain(|(index, _)| is_due(&self.journal.state().entries[*index]));
             if batch.is_empty() {
                 return Ok(());
             }
-            self.send_batch(sender, batch).await?;
-            // A decline from before this run only shows that its id is used.
+            let receipts = self.send_batch(sender, batch, start_height).await?;
             let has_new_window = self.get_window_start() != window_start_ms;
-            if !self
-                .list_entries()
-                .iter()
-                .any(|entry| is_due(entry) && (has_new_window || is_declined(entry)))
+            let is_expired = |receipt: &Receipt| receipt.status.state == TransactionState::Expired;
+            if !self.list_entries().into_iter().any(is_due)
+                || (!has_new_window && receipts.iter().all(is_expired))
             {
                 return Ok(());
             }
-            window_start_ms = self.reconcile_rows().await?;
+            let conflicts = self.look_up_conflicts(&receipts).await?;
+            if has_new_window || !conflicts.is_empty() {
+                window_start_ms = self.reconcile_rows().await?;
+            }
+            uses.extend(conflicts);
         }
+    }
+
+    /// Returns the window's open attempts, or else the rows that may be sent next, each with its
+    /// journal index. Adds the ids of the rows' outcomes to `uses`.
+    fn build_batch(
+        &self,
+        uses: &mut HashMap<PaymentId, IdUse>,
+        window_start_ms: u64,
+    ) -> anyhow::Result<Vec<(usize, BatchEntry)>> {
+        let (entries, mut batch) = (self.list_entries(), Vec::new());
+        for (entry, &index) in entries.iter().zip(&self.indexes) {
+            let id = entry.get_payment_id().filter(|_| is_in_window(entry, window_start_ms));
+            let Some(id) = id else { continue };
+            let id_use = match entry.get_state() {
+                PaymentState::Credited => Some(IdUse::from_reference(&entry.payment.reference)),
+                PaymentState::Declined => Some(IdUse::Declined),
+                PaymentState::NotSent | PaymentState::Unknown => None,
+            };
+            uses.extend(id_use.map(|id_use| (id, id_use)));
+            let attempt = entry.get_open_attempt(self.header.sender);
+            batch.extend(attempt.map(|attempt| (index, BatchEntry::Attempted(attempt))));
+        }
+        if !batch.is_empty() {
+            return Ok(batch);
+        }
+        let unpaid = entries.iter().enumerate().filter(|(_, entry)| entry.is_unpaid());
+        let unpaid = unpaid.map(|(row_index, entry)| (row_index, &entry.payment));
+        let ids = assign_ids(unpaid, uses, self.header.repeat_salt, window_start_ms).map_err(|row_index| {
+            let end_ms = window_start_ms + self.wallet.spec().parameters().get_payment_id_window_ms();
+            anyhow!(
+                "line {} has no reference, and may repeat a row with a reference that another run \
+                 is paying. Give it a reference, or run again in {} s",
+                self.rows[row_index].line,
+                end_ms.saturating_sub(self.wallet.client.get_verified_timestamp_ms()) / 1000 + 1
+            )
+        })?;
+        let build_entry = |(row_index, id): (usize, _)| {
+            let operation = entries[row_index].payment.to_operation();
+            (self.indexes[row_index], BatchEntry::Payment(id, operation))
+        };
+        Ok(ids.into_iter().map(build_entry).collect())
+    }
+
+    /// Returns the proved use of each id in `receipts` that a transfer with other terms has taken.
+    async fn look_up_conflicts(
+        &self,
+        receipts: &[Receipt],
+    ) -> anyhow::Result<Vec<(PaymentId, IdUse)>> {
+        let conflicts =
+            receipts.iter().filter(|receipt| receipt.status.state == TransactionState::Refused);
+        let ids = Vec::from_iter(conflicts.filter_map(|receipt| receipt.payment_id));
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let statuses = self.wallet.client.fetch_payments(self.header.sender, &ids).await?;
+        let uses = ids.into_iter().zip(statuses).map(|(id, status)| match status {
+            PaymentStatus::Executed(receipt) if receipt.status.decline_reason.is_some() => {
+                Ok((id, IdUse::Declined))
+            }
+            PaymentStatus::Executed(Receipt {
+                operation: Operation::Transfer { reference, .. },
+                ..
+            }) => Ok((id, IdUse::from_reference(&reference))),
+            _ => bail!("no node proves which transfer has used payment id {id}"),
+        });
+        uses.collect()
     }
 
     fn get_window_start(&self) -> u64 {
@@ -210,20 +267,15 @@ impl PayoutRun<'_> {
         &mut self,
         sender: &Sender,
         batch: Vec<(usize, BatchEntry)>,
-    ) -> anyhow::Result<()> {
+        start_height: Height,
+    ) -> anyhow::Result<Vec<Receipt>> {
         let (journal_indexes, entries): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let client = &self.wallet.client;
+        let (client, journal_indexes) = (&self.wallet.client, &journal_indexes[..]);
+        let is_credited = |entry: &&JournalEntry| entry.get_state() == PaymentState::Credited;
+        let executed_count = self.list_entries().into_iter().filter(is_credited).count();
         let mut recorder =
-            BatchRecorder { run: self, journal_indexes: &journal_indexes, executed_count: 0 };
-        let receipts = client.execute_batch(sender, &entries, &mut recorder).await?;
-        let is_conflict = |receipt: &Receipt| receipt.status.state == TransactionState::Refused;
-        let Some(index) = receipts.iter().position(is_conflict) else { return Ok(()) };
-        let payment = &self.journal.state().entries[journal_indexes[index]].payment;
-        bail!(
-            "the row of {} is a likely repeat of transfer {}, which a concurrent run sent with another reference",
-            payment.format_summary(self.wallet),
-            receipts[index].id
-        )
+            BatchRecorder { run: self, journal_indexes, start_height, executed_count };
+        Ok(client.execute_batch(sender, &entries, &mut recorder).await?)
     }
 }
 
@@ -235,6 +287,8 @@ struct BatchRecorder<'a, 'b> {
     run: &'a mut PayoutRun<'b>,
     /// The journal index of each batch entry.
     journal_indexes: &'a [usize],
+    /// The verified height before the run sent anything.
+    start_height: Height,
     executed_count: usize,
 }
 
@@ -251,13 +305,16 @@ impl BatchJournal for BatchRecorder<'_, '_> {
             receipts.iter().map(|(index, receipt)| (self.journal_indexes[*index], receipt));
         for (index, receipt) in receipts.clone() {
             self.executed_count += usize::from(receipt.status.state.is_executed());
-            if receipt.status.state == TransactionState::Credited && !receipt.is_repeat {
+            if receipt.status.state == TransactionState::Credited
+                && receipt.status.debit_height > Some(self.start_height)
+            {
                 self.run.paid_now.insert(index);
+                self.run.has_concurrent_run |= receipt.is_repeat;
             }
         }
         self.run.journal.stage_record(Record::from_receipts(receipts));
         self.run.journal.write_staged_records()?;
-        let row_count = self.journal_indexes.len();
+        let row_count = self.run.rows.len();
         print_progress(format_args!("{} of {row_count} rows are final", self.executed_count));
         Ok(())
     }

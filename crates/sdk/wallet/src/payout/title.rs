@@ -1,0 +1,53 @@
+//! Currencies in the title rows of a payout file.
+
+use iso_currency::Currency;
+
+const CURRENCY_LABELS: [&str; 5] = ["currency", "ccy", "moneda", "divisa", "währung"];
+
+/// Returns whether `title` states a currency other than `code`: by an ISO 4217 code in capitals, a
+/// code of the ledger, a symbol, or a label such as `Currency:` without `code`.
+pub fn names_other_currency(
+    title: &str,
+    code: &str,
+    is_ledger_code: impl Fn(&str) -> bool,
+) -> bool {
+    let mut words = title.split(|character: char| !character.is_alphabetic());
+    let is_own_code = |word: &str| word.eq_ignore_ascii_case(code);
+    let is_code =
+        |word: &str| Currency::from_code(word).is_some() || is_ledger_code(&word.to_uppercase());
+    let own_symbol = Currency::from_code(code).map(|currency| currency.symbol().symbol);
+    let is_other_symbol = |character| {
+        matches!(character, '$' | '£' | '¥' | '\u{20a0}'..='\u{20cf}')
+            && !own_symbol.as_ref().is_some_and(|symbol| symbol.contains(character))
+    };
+    let has_label = words.clone().any(|word| CURRENCY_LABELS.contains(&&*word.to_lowercase()));
+    title.contains(is_other_symbol)
+        || words.clone().any(|word| is_code(word) && !is_own_code(word))
+        || (has_label && !words.any(is_own_code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn separates_other_currencies_from_ordinary_titles() {
+        let is_refused =
+            |title| names_other_currency(title, "USD", |code| ["USD", "EUR"].contains(&code));
+        for title in [
+            "Currency: MXN",
+            "Payroll (BRL)",
+            "in eur",
+            "Amounts in €",
+            "currency pesos",
+            "USD/MXN",
+        ] {
+            assert!(is_refused(title), "{title}");
+        }
+        for title in
+            ["ACME INC, MAY 2027", "Currency: usd", "all staff", "Amounts in $", "Nómina", ""]
+        {
+            assert!(!is_refused(title), "{title}");
+        }
+    }
+}
