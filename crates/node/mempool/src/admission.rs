@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::{
-    MAX_NONCE_RANGES, NonceError, NonceSet, ShardState, TransactionError, VerifiedTransaction,
-    validate_expiry, validate_payment_time, validate_transaction,
+    MAX_NONCE_RANGES, NonceError, NonceSet, ProofEstimate, ShardState, TransactionError,
+    VerifiedTransaction, validate_expiry, validate_payment_time, validate_transaction,
 };
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
@@ -62,6 +62,8 @@ pub struct CheckedTransaction {
     pub transaction: Arc<VerifiedTransaction>,
     /// The witness bytes of the transaction and its payment id's proof, without the leaves of its accounts.
     pub witness_bytes: usize,
+    /// The size of that proof, which shrinks if other ids have the same creation time.
+    pub proof: ProofEstimate,
     /// The witness bytes of the sender's leaf, which grows with its nonce ranges.
     pub leaf_bytes: usize,
     /// For a transfer, the sender's balance in its currency.
@@ -98,7 +100,8 @@ pub fn check_transactions(
             }
         }
         let payment_id = replay_key.get_payment_id();
-        let proof_bytes = payment_id.map_or(Ok(0), |id| check_payment_id(spec, state, from, id))?;
+        let proof = payment_id.map(|id| check_payment_id(spec, state, from, id));
+        let proof = proof.transpose()?.unwrap_or_default();
         let balance = signed
             .transaction
             .operation
@@ -106,7 +109,8 @@ pub fn check_transactions(
             .map_or(Amount(0), |credit| account.get_balance(credit.currency));
         let hash = signed.transaction.compute_hash(spec.chain_id());
         Ok(CheckedTransaction {
-            witness_bytes: count_encoded_bytes(&signed) + proof_bytes,
+            witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0),
+            proof,
             leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
             balance,
             transaction: Arc::new(VerifiedTransaction {
@@ -126,7 +130,7 @@ fn check_payment_id(
     state: &ShardState,
     from: AccountId,
     payment_id: PaymentId,
-) -> Result<usize, AdmissionError> {
+) -> Result<ProofEstimate, AdmissionError> {
     let payments = state.payments();
     if payments.find_record(from, payment_id).map_err(|_| AdmissionError::Unavailable)?.is_some() {
         return Err(TransactionError::PaymentUsed { payment_id }.into());
@@ -135,5 +139,5 @@ fn check_payment_id(
     if let timestamp_ms @ 1.. = payments.summary().timestamp_ms {
         validate_payment_time(spec, payment_id, timestamp_ms)?;
     }
-    Ok(payments.estimate_proof_bytes(payment_id))
+    Ok(payments.estimate_proof(from, payment_id))
 }

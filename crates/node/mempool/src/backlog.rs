@@ -64,6 +64,16 @@ pub(crate) struct SenderBacklog {
     pub charged_bytes: usize,
     /// The sender's leaf, as of its latest entry.
     leaf_charge: Option<Charge>,
+    /// The creation time of the latest entry's id, and a lower bound of the entries that have it.
+    latest_created_ms: Option<u64>,
+    sibling_count: u64,
+}
+
+impl SenderBacklog {
+    /// Returns a lower bound of the pending ids that share their proof with one of `created_ms`.
+    pub fn count_siblings(&self, created_ms: Option<u64>) -> u64 {
+        if created_ms == self.latest_created_ms { self.sibling_count } else { 0 }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -115,6 +125,8 @@ impl Backlog {
         self.transaction_count += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
         sender.transaction_count += 1;
+        sender.sibling_count = sender.count_siblings(entry.created_ms) + 1;
+        sender.latest_created_ms = entry.created_ms;
         sender.byte_count += entry.byte_count;
         sender.charged_bytes += entry.charged_bytes;
         let leaf_charge = (entry.origin, entry.class, entry.sender_bytes);
@@ -143,6 +155,7 @@ impl Backlog {
         let from = entry.get_sender();
         let sender = self.senders.get_mut(&from).expect("the entry was added");
         sender.transaction_count -= 1;
+        sender.sibling_count -= sender.count_siblings(entry.created_ms).min(1);
         sender.byte_count -= entry.byte_count;
         sender.charged_bytes -= entry.charged_bytes;
         if let Some(leaf_charge) = sender.leaf_charge.filter(|_| sender.transaction_count == 0) {

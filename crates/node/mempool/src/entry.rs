@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use basalt_runtime::VerifiedTransaction;
-use basalt_types::{AccountId, CurrencyId, Height, Nonce, Operation, ShardId, ValidatorId};
+use basalt_types::{
+    AccountId, CurrencyId, Height, Nonce, Operation, ShardId, Transaction, ValidatorId,
+};
 
 /// Class 0 has a sender's transactions up to this many witness bytes, and each further class
 /// doubles that. It fits one ordinary transaction of any kind.
@@ -38,6 +40,7 @@ pub(crate) struct Entry {
     pub origin: Origin,
     pub arrival_height: Height,
     pub expiry_height: Height,
+    pub created_ms: Option<u64>,
     /// The witness bytes that no other transaction shares.
     pub byte_count: usize,
     /// The sender's leaf and path, which all its transactions in a chunk share.
@@ -56,6 +59,11 @@ pub(crate) struct Entry {
 /// Returns the class of a transaction that brings its sender's total to `charged_bytes`.
 pub(crate) fn get_cost_class(charged_bytes: usize) -> usize {
     ((charged_bytes / BASE_CLASS_BYTES + 1).ilog2() as usize).min(DECLINE_CLASS - 1)
+}
+
+/// Returns the creation time of the transaction's payment id.
+pub(crate) fn get_created_ms(transaction: &Transaction) -> Option<u64> {
+    transaction.replay_key.get_payment_id().map(|id| id.get_created_ms())
 }
 
 impl Entry {

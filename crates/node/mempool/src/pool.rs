@@ -6,7 +6,7 @@ use basalt_runtime::{LedgerState, VerifiedTransaction};
 use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, Transaction};
 use foldhash::HashMap;
 
-use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class};
+use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
 use crate::limits::{Limits, clamp_byte_budget};
 use crate::policy::{Policy, Stage};
 use crate::selection::select_candidates;
@@ -113,8 +113,10 @@ impl Mempool {
         let transaction = &checked.transaction.signed.transaction;
         let sender = backlog.get_sender(transaction.from);
         let sender_bytes = checked.leaf_bytes + limits.path_bytes;
-        let (mut charged_bytes, mut credit, mut expects_decline) =
-            (checked.witness_bytes, None, false);
+        let sibling_count = sender.count_siblings(get_created_ms(transaction));
+        let byte_count = checked.witness_bytes - checked.proof.count_bytes(0)
+            + checked.proof.count_bytes(sibling_count);
+        let (mut charged_bytes, mut credit, mut expects_decline) = (byte_count, None, false);
         if let Some(Credit { account: to, currency, amount }) = transaction.operation.get_credit() {
             let pending_debit = backlog.get_pending_debit(transaction.from, currency);
             expects_decline = amount.0 > checked.balance.0.saturating_sub(pending_debit)
@@ -132,7 +134,8 @@ impl Mempool {
             origin,
             arrival_height: limits.height,
             expiry_height: transaction.expiry_height,
-            byte_count: checked.witness_bytes,
+            created_ms: get_created_ms(transaction),
+            byte_count,
             sender_bytes,
             charged_bytes,
             class: if expects_decline { DECLINE_CLASS } else { class },

@@ -114,10 +114,20 @@ impl PaymentSet {
         self.create_view().prove_keys(&proof::derive_sorted_keys(payments))
     }
 
-    /// Estimates the bytes that `payment_id` adds to a proof that has the path of the newest record:
-    /// one step for each doubling of the number of records that are at least as new as the id.
-    pub fn estimate_proof_bytes(&self, payment_id: PaymentId) -> usize {
-        let key = RecordKey::from_time(payment_id.get_created_ms());
+    /// Counts the records that determine the size of the proof of an id of `from`.
+    pub fn estimate_proof(&self, from: AccountId, payment_id: PaymentId) -> ProofEstimate {
+        let created_ms = payment_id.get_created_ms();
+        let [newer_count, following_count, later_count] = [
+            RecordKey::from_time(created_ms),
+            RecordKey::new(from, payment_id),
+            RecordKey::from_time(created_ms + 1),
+        ]
+        .map(|key| self.count_records_from(key));
+        ProofEstimate { newer_count, same_time_count: following_count.saturating_sub(later_count) }
+    }
+
+    /// Counts the records from `key` on, including the whole page of `key`.
+    fn count_records_from(&self, key: RecordKey) -> u64 {
         let (mut next, mut newer_count) = (self.root.as_ref(), 0);
         while let Some(node) = next.take() {
             match &node.content {
@@ -132,6 +142,25 @@ impl PaymentSet {
                 _ => {}
             }
         }
-        (2 * newer_count + 1).ilog2() as usize * PATH_STEP_BYTES
+        newer_count
+    }
+}
+
+/// The position of an id in a payment set. The default is that of an id without a proof.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProofEstimate {
+    /// The records that are at least as new as the id.
+    newer_count: u64,
+    /// The records that have the id's creation time and follow its key.
+    same_time_count: u64,
+}
+
+impl ProofEstimate {
+    /// Returns the bytes that the id adds to a proof that has the paths of the newest record and of
+    /// `sibling_count` ids with its creation time: one step for each doubling of the records between.
+    pub fn count_bytes(&self, sibling_count: u64) -> usize {
+        let record_count =
+            self.same_time_count.checked_div(sibling_count).unwrap_or(self.newer_count);
+        (2 * record_count + 1).ilog2() as usize * PATH_STEP_BYTES
     }
 }

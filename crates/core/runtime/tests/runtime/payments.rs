@@ -202,8 +202,8 @@ fn rejects_every_altered_proof_of_ids_with_one_creation_time() {
         (0..1000).map(|number| sign_payment(&ledger, build_id(START_MS, number), 1)),
     ));
     let set = ledger.states[0].payments();
-    assert!(set.estimate_proof_bytes(build_id(START_MS, 1000)) >= 320);
-    assert_eq!(set.estimate_proof_bytes(build_id(START_MS + 1, 0)), 0);
+    assert!(set.estimate_proof(SENDER, build_id(START_MS, 1000)).count_bytes(0) >= 320);
+    assert_eq!(set.estimate_proof(SENDER, build_id(START_MS + 1, 0)).count_bytes(0), 0);
     let payments = [7, 1000].map(|number| (SENDER, build_id(START_MS, number)));
     let proof = set.prove_records(&payments).unwrap();
     assert!(proof.len() < MAX_PAYMENT_PATH_BYTES / 8);

@@ -304,8 +304,13 @@ fn fill_pool(heavy_sender_count: u64) -> usize {
         let transaction =
             Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) });
         let balance = Amount(u64::MAX);
-        let checked =
-            CheckedTransaction { transaction, witness_bytes: 80, leaf_bytes: 40, balance };
+        let checked = CheckedTransaction {
+            transaction,
+            witness_bytes: 80,
+            proof: Default::default(),
+            leaf_bytes: 40,
+            balance,
+        };
         pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))
     };
     for from in (0..heavy_sender_count).map(|index| get_account(0, index)) {

@@ -44,3 +44,26 @@ fn refuses_unusable_ids_and_charges_old_ones_for_their_proof() {
         assert_eq!((error.is_retryable(), error), (is_retryable, expected.into()));
     }
 }
+
+#[test]
+fn ids_with_one_old_creation_time_fill_the_byte_budget() {
+    const BYTE_BUDGET: usize = 60_000;
+    let mut producer = Producer::new(4, 8, BYTE_BUDGET);
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    let (signer, from) = (producer.fixture.clone(), get_account(0, 1));
+    let mut ids = Vec::from_iter((0..3000u128).map(|number| {
+        PaymentId::new(NOW_MS - 600_000, *number.to_le_bytes().first_chunk().unwrap())
+    }));
+    ids.sort_by_key(|&id| basalt_runtime::compute_payment_sort_key(from, id));
+    let mut payments = ids
+        .into_iter()
+        .map(|id| signer.sign_payment(from, id, build_transfer(get_account(0, 2), 1)));
+    producer.fixture.advance(&Vec::from_iter(payments.by_ref().take(2000)));
+    for payment in payments {
+        producer.admit_transaction(payment, Origin::Client).unwrap();
+    }
+    let candidates = producer.pool.select_candidates(BYTE_BUDGET);
+    let built = producer.fixture.build_chunk(SHARD, &candidates, BYTE_BUDGET);
+    let executed_count = built.chunk.body.transactions.len();
+    assert!((500..candidates.len()).contains(&executed_count), "executed_count={executed_count}");
+}
