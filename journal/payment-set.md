@@ -64,3 +64,8 @@ scattered id cost 16 kB of disk, so a page keeps up to an eighth of its records 
 Ids in the default simulated workload failed two tests that were calibrated on nonces. The saturated ring counted refusals of used
 nonces toward its expected share, and the disk test saw the one-hour set grow. Both keep their nonce workload, and the disk test also
 runs with ids and a short window.
+
+## Repair of a page that no chunk needs
+
+Syncing as for a needed page would stop the replica until its peers' next snapshot, up to 4,096 blocks. Instead a page that failed a
+read fails the next snapshot. All replicas write that height, so the replica downloads it, replays the later chunks and swaps its state.

@@ -93,3 +93,23 @@ debits out of the statement.
 `--allow-repeat` first counted a repeat as finished once every row of the file was credited. A rerun then paid everything
 again after a failure to write the results, or after a declined row was corrected or removed. The journal now records that a run
 succeeded, and only that ends a repeat.
+
+## Concurrent copies with and without references
+
+Ids hashed the reference, so a copy without that column had other ids, and two simultaneous runs both paid.
+
+| Option | Result |
+|---|---|
+| No reference in the id, all slots at once | Unsafe: `[x, r]` and `[r]` can pay `r` in slots 1 and 0 |
+| The same, one slot at a time | Safe, but 10,000 invoices of one amount to one recipient take 10,000 blocks |
+| One shared first slot that selects the method | Built. A group takes two rounds, and only groups with and without references are serial |
+
+A model test interleaves every pair of the 8 ways to lose references in 3 rows, 100 times each.
+
+The "paid now" counts of concurrent runs overlapped because the expiry is the only free field of a row's transaction. Runs whose
+common rows are all equal in every byte still cannot see each other.
+
+## The limit of 7,860 rows a block
+
+The mempool charged each row a whole path of the payment set, and lists 1.25 times 4 MiB of candidates: 667 bytes for each of
+7,860. Ids with one creation time share that path, so it is now charged once.

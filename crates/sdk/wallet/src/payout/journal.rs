@@ -240,12 +240,4 @@ pub mod tests {
         let reference = "line\nfeed".parse().unwrap();
         Payment { to: AccountId(2), currency: CurrencyId(0), amount: Amount(amount), reference }
     }
-
-    pub fn build_credited_entry(amount: u64, payment_id: PaymentId) -> JournalEntry {
-        JournalEntry {
-            attempt: Some(AttemptFields { key: AttemptKey::PaymentId(payment_id), ..ATTEMPT }),
-            status: Some(TransactionState::Credited.into()),
-            ..build_payment(amount).into()
-        }
-    }
 }
