@@ -104,7 +104,8 @@ Ids hashed the reference, so a copy without that column had other ids, and two s
 | The same, one slot at a time | Safe, but 10,000 invoices of one amount to one recipient take 10,000 blocks |
 | One shared first slot that selects the method | Built. A group takes two rounds, and only groups with and without references are serial |
 
-A model test interleaves every pair of the 8 ways to lose references in 3 rows, 100 times each.
+A model test interleaves each file of 3 rows with each copy that has lost references, 100 times. Its first version also paired
+`["", b, c]` with `[a, "", c]`. Those pay 4 rows, as consecutive runs do: they equal two different files with two common rows.
 
 The "paid now" counts of concurrent runs overlapped because the expiry is the only free field of a row's transaction. Runs whose
 common rows are all equal in every byte still cannot see each other.

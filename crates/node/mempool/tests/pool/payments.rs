@@ -52,7 +52,7 @@ fn ids_with_one_old_creation_time_fill_the_byte_budget() {
     producer.fixture.context.parent_timestamp_ms = NOW_MS;
     let (signer, from) = (producer.fixture.clone(), get_account(0, 1));
     let mut ids = Vec::from_iter((0..3000u128).map(|number| {
-        PaymentId::new(NOW_MS - 600_000, *number.to_le_bytes().first_chunk().unwrap())
+        PaymentId::new(NOW_MS - 600_000, *number.to_be_bytes().last_chunk().unwrap())
     }));
     ids.sort_by_key(|&id| basalt_runtime::compute_payment_sort_key(from, id));
     let mut payments = ids

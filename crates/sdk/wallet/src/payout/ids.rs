@@ -266,8 +266,9 @@ mod tests {
             [(1, "a"), (2, "b"), (4, "c")]
                 .map(|(bit, text)| if mask & bit == 0 { text } else { "" })
         }));
+        // The second file is a copy of the first, so it lacks at least the same references.
         for (first, second) in
-            copies.iter().flat_map(|first| copies.iter().map(move |second| (first, second)))
+            (0..64).map(|masks| (&copies[masks / 8], &copies[(masks / 8) | (masks % 8)]))
         {
             for seed in 0..100 {
                 let paid = interleave_runs(&[first, second], seed);
