@@ -73,7 +73,7 @@ def write_rows(recipient_number, references, name="rows.csv"):
 
 
 def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
-    references = ["000123", "123", "-0", "1e-7", ".50", "nan", "-inf", "123456789012345", "1_0"]
+    references = ["000123", "123", "-0", "1e-7", ".50", "nan", "-inf", "123456789012345", "2_3"]
     references += ["2027-01", "Jan-27", "15/02/27", "2100-1", "sept 3", "ju 3", "Jos\u00e9 7"]
     references += ["e\u0301a", "\u4e00\u6708", "\u0935\u0947\u0924\u0928\u094d", "\u0391\u03a3"]
     references += ["a\u20acb\U0001f600", "\u0663"]
@@ -84,7 +84,7 @@ def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
             payment_id = parse_payment_id(row["payment_id"])
             key = RowKey.from_transfer(Transfer(recipient, "USD", 2, reference))
             if reference == "-0":  # The first row in the order of keys starts the shared series.
-                key = key._replace(reference=normalize_reference("?"))
+                key = key._replace(reference=normalize_reference("? 1_0"))
             time_ms = get_created_ms(payment_id) + 1
             window_start_ms = compute_window_start_ms(client.genesis, SENDER, time_ms)
             series = IdSeries(client.genesis, key, window_start_ms)
