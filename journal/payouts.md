@@ -114,3 +114,11 @@ common rows are all equal in every byte still cannot see each other.
 
 The mempool charged each row a whole path of the payment set, and lists 1.25 times 4 MiB of candidates: 667 bytes for each of
 7,860. Ids with one creation time share that path, so it is now charged once.
+
+The client's window was the next limit. These are single runs of 120,000 distinct recipients in one other shard, with a debug
+build, 4 validators, 2 shards and a load average near 70. The first three blocks of both have 12,288 rows together.
+
+| Pending transactions | Blocks | Rows in each later block |
+|---|---|---|
+| 16,384 | 15 | 4,096 to 12,288 |
+| 28,672 | 12 | 12,288 |

@@ -23,7 +23,8 @@ use crate::{
 };
 
 /// Maximum number of signed transactions that have not executed. Further entries wait unsigned.
-const MAX_PENDING_TRANSACTIONS: usize = 16_384;
+/// It covers two full chunks, because new transactions can miss the block after an outcome.
+const MAX_PENDING_TRANSACTIONS: usize = 28_672;
 const TRANSACTIONS_PER_REQUEST: usize = 2048;
 
 type Interruption = Box<dyn Error + Send + Sync>;
