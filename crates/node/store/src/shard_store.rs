@@ -136,6 +136,11 @@ impl ShardStore {
     }
 
     fn quarantine_snapshot(&self, height: Height) -> Result<()> {
+        // A load also fails if another thread has pruned its snapshot.
+        if self.snapshots.list_complete().iter().all(|summary| summary.last_chunk.height != height)
+        {
+            return Ok(());
+        }
         tracing::warn!(shard = %self.shard, %height, "quarantining a corrupt snapshot");
         self.volume.count_corrupt_record();
         self.snapshots.quarantine_snapshot(height)

@@ -170,3 +170,20 @@ fn reads_more_snapshots_than_it_keeps_open() {
     let is_open = |&height: &u64| snapshots.read_part(Height(height), 0).unwrap().is_some();
     assert!((0..=6).filter(is_open).eq(3..=6));
 }
+
+#[test]
+fn reports_no_corruption_when_a_snapshot_is_removed_during_a_load() {
+    let history = History::new();
+    let (_, store) = history.create_store();
+    let snapshots = store.get_shard(SHARD).unwrap().snapshots();
+    std::thread::scope(|scope| {
+        let loader = scope.spawn(|| {
+            (0..5000).for_each(|_| assert_eq!(history.load_height(&store, 3), Some(3)));
+        });
+        while !loader.is_finished() {
+            snapshots.write(&history.states[3].freeze()).unwrap();
+            snapshots.remove(Height(3)).unwrap();
+        }
+    });
+    assert_eq!(store.get_corrupt_record_count(), 0);
+}
