@@ -144,7 +144,7 @@ impl PendingTransfers {
             let retry_after = problem.retry_after_ms.map(u64::from).map(Duration::from_millis);
             let delay = retry_after.unwrap_or(DEFAULT_RETRY_DELAY);
             self.schedule_retry(now, sequence, delay, is_node_failure(problem));
-        } else if problem.code == ErrorCode::Expired {
+        } else if matches!(problem.code, ErrorCode::Expired | ErrorCode::PaymentExpired) {
             self.handle_status(now, sequence, TransactionState::Expired.into());
         } else if problem.disposition != Disposition::Unknown {
             self.finish_with_mismatch(sequence, &format!("was refused with {problem}"));

@@ -74,6 +74,22 @@ fn resends_the_same_bytes_with_backoff_until_the_transfer_expires() {
 }
 
 #[test]
+fn reports_a_rejection_other_than_an_expiry() {
+    use ErrorCode::{Expired, PaymentConflict, PaymentExpired};
+
+    for (code, mismatch_count) in [(Expired, 0), (PaymentExpired, 0), (PaymentConflict, 1)] {
+        let (mut pending, _) = submit_transfer();
+        pending.handle_refusal(SECOND, 0, &Problem::new(code, ""));
+        let output = pending.take_output();
+        assert_eq!(
+            (output.results.len(), output.mismatches.len()),
+            (1, mismatch_count),
+            "{code:?}"
+        );
+    }
+}
+
+#[test]
 fn keeps_polling_a_refused_transfer_whose_earlier_attempt_timed_out() {
     let (mut pending, transfer) = submit_transfer();
     pending.handle_failure(2 * SECOND, 0, Disposition::Unknown);
