@@ -124,13 +124,17 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
     let deadline = simulation.now() + 2 * SECOND;
     let mut result = simulation.run_for(2 * SECOND);
     // The model stops at the forged chunk, so it lacks the later chunks of that block.
-    while matches!(result, Err(Violation::WrongAccount { height, .. }) if height == forged_height) {
+    let mut differing_shards = Vec::new();
+    while let Err(Violation::WrongAccount { account, height, .. }) = result {
+        assert_eq!(height, forged_height);
+        differing_shards.push(account.get_shard(simulation.head().spec().shard_count()));
         result = simulation.run_for(deadline - simulation.now());
     }
-    assert!(
-        matches!(result, Err(Violation::InvalidChunkReported { height, .. }) if height == forged_height),
-        "{result:?}"
-    );
+    let Err(Violation::InvalidChunkReported { height, shard: forged_shard, .. }) = result else {
+        panic!("{result:?}")
+    };
+    assert_eq!(height, forged_height);
+    assert!(differing_shards.iter().all(|&shard| shard > forged_shard), "{differing_shards:?}");
 }
 
 #[test]

@@ -81,10 +81,12 @@ fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_n
     drop_messages(&mut simulation, is_dropped);
     finalize_blocks(&mut simulation, 5)?;
     assert!(!simulation.head().duties().is_present(basalt_types::ValidatorId(0)));
-    assert_eq!(
-        compute_mean_count(&list_recipients(&mut simulation, 10, is_dropped)?),
-        healthy_count
-    );
+    let recipients = list_recipients(&mut simulation, 10, is_dropped)?;
+    assert_eq!(compute_mean_count(&recipients), healthy_count);
+    // They hold a quarter of the stake, so they get about a quarter of the copies.
+    let missing_count = recipients.iter().flat_map(|members| members.range(..PeerId(12))).count();
+    assert!(5 * missing_count > healthy_count * recipients.len(), "missing_count {missing_count}");
+    assert!((0..12).all(|index| recipients.iter().any(|members| members.contains(&PeerId(index)))));
     Ok(())
 }
 
