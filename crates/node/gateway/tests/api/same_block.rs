@@ -15,7 +15,7 @@ use crate::history::{ACCOUNT, list_entries, read_events, request_events};
 const NODE_COUNT: usize = 7;
 const DESTINATION: ShardId = ShardId(2);
 
-fn start_cluster() -> Cluster {
+fn start_gateways() -> Cluster {
     let config = TestConfig { shard_count: 3, replicas_per_shard: 2, ..TestConfig::default() };
     let mut cluster = Cluster::start(&config);
     cluster.ledger.has_same_block_credits = true;
@@ -50,7 +50,7 @@ async fn assert_credit_height(
 
 #[tokio::test]
 async fn statuses_balances_and_listings_agree_on_kept_and_delayed_credits() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let mut transfers = Vec::new();
     // The destination falls back at height 2, and is omitted at height 4.
     for (omitted, expected) in [
@@ -111,7 +111,7 @@ async fn statuses_balances_and_listings_agree_on_kept_and_delayed_credits() {
 
 #[tokio::test]
 async fn lists_the_same_entries_after_a_snapshot_sync_and_after_pruning() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     finalize_transfers(&mut cluster, &[]);
     finalize_transfers(&mut cluster, &[ShardId(1)]);
     let synced_node = cluster.add_node(None, &[DESTINATION]);
