@@ -403,7 +403,9 @@ async fn date_separates_next_month_from_a_copy_of_last_month() {
         ));
         command.env("LD_PRELOAD", library.trim()).env("DONT_FAKE_MONOTONIC", "1");
         command.env("FAKETIME", format!("{offset_seconds:+}"));
-        let process = workspace.spawn_with_log("localnet", command);
+        let mut process = workspace.spawn_with_log(&format!("localnet-{unix_seconds}"), command);
+        // Until this line, network.json is missing or belongs to the previous run.
+        process.wait_for_output("Finalizing blocks").await;
         let mut status = workspace.create_command(&format!("status {NETWORK}"));
         wait_until("blocks finalize", async || status.output().unwrap().status.success()).await;
         process
