@@ -48,7 +48,7 @@ impl GatewayFixture {
     fn new() -> Self {
         let runtime =
             Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
-        let (cluster, ids) = runtime.block_on(async { start_cluster() });
+        let (cluster, ids) = runtime.block_on(async { start_gateways() });
         let mut fixture = Self {
             requests: [build_get_requests(&ids), build_post_requests(&cluster, &ids)].concat(),
             responses: Vec::new(),
@@ -112,7 +112,7 @@ impl GatewayFixture {
     }
 }
 
-fn start_cluster() -> (Cluster, Vec<TransactionId>) {
+fn start_gateways() -> (Cluster, Vec<TransactionId>) {
     let mut cluster = Cluster::start(&TestConfig { shard_count: 2, ..TestConfig::default() });
     let (chain_id, mut ids) = (*cluster.spec().chain_id(), Vec::new());
     for _ in 0..3 {

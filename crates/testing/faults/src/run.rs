@@ -127,7 +127,7 @@ impl RunOptions {
         Ok(last_line.to_owned())
     }
 
-    async fn start_cluster(&self, network: &NetworkFile) -> Result<Cluster> {
+    async fn start_gateways(&self, network: &NetworkFile) -> Result<Cluster> {
         let mut cluster =
             Cluster::start(&self.binary, network, self.base_port, &self.overrides).await?;
         cluster.wait_for_recovery().await?;
@@ -136,7 +136,7 @@ impl RunOptions {
 
     async fn start_network(&self) -> Result<(NetworkFile, Cluster)> {
         let network = self.create_network().await?;
-        let cluster = self.start_cluster(&network).await?;
+        let cluster = self.start_gateways(&network).await?;
         Ok((network, cluster))
     }
 
@@ -147,7 +147,7 @@ impl RunOptions {
         let mut load = old.start_load().await?;
         sleep(Duration::from_secs(UPGRADE_LOAD_SECONDS / 2)).await;
         old_cluster.kill_all_nodes().await?;
-        let cluster = self.start_cluster(&network).await?;
+        let cluster = self.start_gateways(&network).await?;
         // The old generator's own check may not decode the new blocks. The checker judges its history.
         println!("upgrade: the old load generator ended with {}", load.wait().await?);
         fs::rename(self.directory.join("load.jsonl"), self.directory.join("old-load.jsonl"))?;

@@ -35,6 +35,8 @@ pub struct Network {
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
+    /// Peers answer no query while this is locked for writing.
+    pub reply_lock: Arc<tokio::sync::RwLock<()>>,
     pub queried_nodes: Vec<usize>,
     /// Records the encoded queries, unless it is `None`.
     pub query_log: Option<Vec<Bytes>>,
@@ -82,7 +84,9 @@ impl Backend for TestBackend {
             network.gateways[&peer.as_index()].upgrade(),
             network.reply_faults.get(&peer.as_index()).cloned(),
         );
+        let reply_lock = network.reply_lock.clone();
         Box::pin(async move {
+            drop(reply_lock.read().await);
             let reply = gateway?.answer_peer_query(PeerId(0), request).await;
             fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
         })

@@ -8,7 +8,7 @@ use basalt_api::{
 use basalt_runtime::testing::TestConfig;
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
 
-use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 pub const ACCOUNT: AccountId = AccountId(2);
 
@@ -99,7 +99,7 @@ pub fn request_events(cluster: &Cluster, node: usize, query: &str) -> reqwest::R
 
 #[tokio::test]
 async fn lists_each_debit_and_credit_with_its_resulting_balance() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     finalize_activity(&mut cluster);
     let statement = get_statement(&cluster, 0, "").await.unwrap();
     assert_eq!(
@@ -149,7 +149,7 @@ async fn lists_each_debit_and_credit_with_its_resulting_balance() {
 
 #[tokio::test]
 async fn stops_before_credits_whose_details_have_not_arrived() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.nodes.iter_mut().for_each(|node| node.stores_credit_details = false);
     finalize_activity(&mut cluster);
     let stream = tokio::spawn(read_events(
@@ -179,7 +179,7 @@ async fn stops_before_credits_whose_details_have_not_arrived() {
 
 #[tokio::test]
 async fn reports_pruned_history_instead_of_skipping_it() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     finalize_activity(&mut cluster);
     cluster.finalize_blocks(10);
     for node in [0, 2, 4] {
@@ -232,7 +232,7 @@ async fn reports_not_retained_only_if_every_replica_does() {
 
 #[tokio::test]
 async fn resumes_a_stream_after_any_event_on_any_node() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     finalize_activity(&mut cluster);
     let events =
         read_events(request_events(&cluster, 0, "shard=0&from_height=0"), 5).await.unwrap();
@@ -259,7 +259,7 @@ async fn resumes_a_stream_after_any_event_on_any_node() {
 
 #[tokio::test]
 async fn streams_a_chunk_that_exceeds_one_page_without_gaps() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let stream =
         tokio::spawn(read_events(request_events(&cluster, OBSERVER, "shard=0&from_height=2"), 3));
     let transfers = Vec::from_iter(

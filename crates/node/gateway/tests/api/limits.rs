@@ -1,5 +1,6 @@
 //! A client that holds connections, streams or memory does not affect other clients.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -11,8 +12,9 @@ use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
-use crate::{Cluster, send_request, start_cluster};
+use crate::{Cluster, send_request, start_gateways};
 
 const LONG_POLL: &str = "GET /v1/head?min_height=2&timeout_ms=30000 HTTP/1.1\r\n";
 const MAX_LISTINGS: usize = 512;
@@ -26,7 +28,7 @@ struct Server {
 
 impl Server {
     async fn start(max_connections: usize) -> Self {
-        let mut cluster = start_cluster();
+        let mut cluster = start_gateways();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
         let options = ServerOptions { max_connections, trusted_proxies: [address.ip()].into() };
@@ -134,7 +136,7 @@ async fn unread_response_is_closed_after_the_write_timeout() {
     let server = Server::start(100).await;
     let mut download = server.start_download(&server.store_checkpoint()).await;
     tokio::time::pause();
-    tokio::time::sleep(Duration::from_secs(300)).await;
+    sleep(Duration::from_secs(300)).await;
     tokio::time::resume();
     assert!(read_until_closed(&mut download).await.len() < CHECKPOINT_BYTES);
 }
@@ -171,7 +173,7 @@ async fn new_event_stream_evicts_the_least_recently_read_one() {
 
 #[tokio::test]
 async fn limits_json_values_but_not_punctuation_in_strings() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 0, 0);
     let transaction = TransactionJson::from_signed(cluster.spec(), &transfer.signed);
     let transactions = vec![transaction; MAX_BATCH_TRANSACTIONS];
@@ -187,6 +189,40 @@ async fn limits_json_values_but_not_punctuation_in_strings() {
         let request = request.header("content-type", "application/json").body(body);
         let result = send_request::<Value>(request).await;
         assert_eq!(result.err().map(|problem| problem.code), expected_code);
+    }
+}
+
+#[tokio::test]
+async fn listings_over_the_limit_wait_for_a_permit() {
+    rlimit::increase_nofile_limit(4096).unwrap();
+    let (server, mut listings) = (Server::start(2000).await, Vec::new());
+    let network = &server.cluster.network;
+    network.lock().query_log = Some(Vec::new());
+    let reply_guard = network.lock().reply_lock.clone().try_write_owned().unwrap();
+    // Each statement holds its permit until a peer answers, and `limit` makes its query unique.
+    for limit in 1..=MAX_LISTINGS + 8 {
+        let path = format!("/v1/accounts/BP95-1/statement?min_height=1&limit={limit}");
+        listings.push(server.send_text(&format!("GET {path} HTTP/1.1\r\n")).await);
+    }
+    for listing in &mut listings {
+        listing.write_all(b"\r\n").await.unwrap();
+    }
+    let count_queries = || BTreeSet::from_iter(network.lock().query_log.iter().flatten()).len();
+    let wait_for_queries = async {
+        while count_queries() < MAX_LISTINGS {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait_for_queries).await.unwrap();
+
+    let mut blocks = server.send_text("GET /v1/blocks?min_height=1 HTTP/1.1\r\n\r\n").await;
+    server.assert_available().await;
+    timeout(Duration::from_millis(200), read_status(&mut blocks)).await.unwrap_err();
+    assert_eq!(count_queries(), MAX_LISTINGS);
+
+    drop(reply_guard);
+    for listing in listings.iter_mut().chain([&mut blocks]) {
+        assert_eq!(read_status(listing).await, "200");
     }
 }
 

@@ -26,7 +26,7 @@ const MAX_EXPIRY_BLOCKS: u32 = 8;
 const OBSERVER: usize = 6;
 
 /// Starts 6 validators and an observer at height 1.
-fn start_cluster() -> Cluster {
+fn start_gateways() -> Cluster {
     let parameters = Parameters { max_expiry_blocks: MAX_EXPIRY_BLOCKS, ..Parameters::default() };
     let mut cluster = Cluster::start(&TestConfig {
         shard_count: 2,

@@ -20,7 +20,7 @@ use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, send_request};
 /// The block at height `h` has the timestamp `1000 * h`.
 const WINDOW_BLOCKS: usize = 20;
 
-fn start_cluster() -> Cluster {
+fn start_gateways() -> Cluster {
     let parameters = Parameters {
         max_expiry_blocks: MAX_EXPIRY_BLOCKS,
         payment_id_window_ms: Some(WINDOW_BLOCKS as u64 * 1000),
@@ -60,7 +60,7 @@ async fn get_proved_state(
 
 #[tokio::test]
 async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let (key, verifier) = (create_key(2, 0), ProofVerifier::new(cluster.spec().clone()));
     let first = sign_payment(&cluster, key, 50);
     let first_id = cluster.compute_id(&first);
@@ -107,7 +107,7 @@ async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
 
 #[tokio::test]
 async fn ends_a_wait_when_another_transaction_uses_the_id() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let first = sign_payment(&cluster, create_key(2, 0), 50);
     cluster.finalize_blocks(1);
     let [repeat, conflict] = [50, 51].map(|amount| {
@@ -130,7 +130,7 @@ async fn ends_a_wait_when_another_transaction_uses_the_id() {
 
 #[tokio::test]
 async fn refuses_an_id_outside_its_window() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let key = create_key(2, 0);
     for (block_count, state) in [(WINDOW_BLOCKS - 1, Pending), (4, Expired)] {
         cluster.finalize_blocks(block_count);
@@ -153,7 +153,7 @@ async fn refuses_an_id_outside_its_window() {
 
 #[tokio::test]
 async fn proves_a_payment_pending_below_the_height_of_the_replicas() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.nodes[OBSERVER].is_paused = true;
     cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
     let path = format!("{}?min_height=1&proof=true", routes::format_payment_path(create_key(2, 0)));
@@ -175,7 +175,7 @@ async fn proves_a_payment_pending_below_the_height_of_the_replicas() {
 
 #[tokio::test]
 async fn no_coalition_makes_a_used_id_look_unused() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
     cluster.finalize_blocks(WINDOW_BLOCKS + 2);
     for index in 0..300 {
@@ -196,7 +196,7 @@ async fn no_coalition_makes_a_used_id_look_unused() {
 
 #[tokio::test]
 async fn proves_thousands_of_payments_in_one_response() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let keys =
         Vec::from_iter((0..2100).map(|number| create_key(2 + u64::from(number % 2), number)));
     for (keys, amount) in [(&keys[..1000], 1), (&keys[1000..2000], u64::MAX)] {

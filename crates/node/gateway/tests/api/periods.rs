@@ -5,11 +5,11 @@ use basalt_runtime::testing::OPENING_BALANCE;
 
 use crate::history::{get_statement, list_entries};
 use crate::retention::{finalize_debits, prune_replicas};
-use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 /// Heights 2 to 8 each debit their number. Their times are 2, 3, 4, 65, 66, 67 and 68 seconds.
-fn start_cluster_with_halt() -> Cluster {
-    let mut cluster = start_cluster();
+fn start_gateways_with_halt() -> Cluster {
+    let mut cluster = start_gateways();
     finalize_debits(&mut cluster, 2..=4);
     cluster.ledger.context.parent_timestamp_ms += 60_000;
     finalize_debits(&mut cluster, 5..=8);
@@ -37,7 +37,7 @@ async fn assert_period(cluster: &Cluster, period: &str, [first, last]: [u64; 2])
 
 #[tokio::test]
 async fn lists_a_period_between_its_opening_and_closing_balances() {
-    let cluster = start_cluster_with_halt();
+    let cluster = start_gateways_with_halt();
     for (period, expected) in [
         ("from_time_ms=0", [1, 8]),
         ("from_height=3&to_height=6", [3, 6]),
@@ -58,7 +58,7 @@ async fn lists_a_period_between_its_opening_and_closing_balances() {
 
 #[tokio::test]
 async fn refuses_a_period_that_starts_in_pruned_history() {
-    let mut cluster = start_cluster_with_halt();
+    let mut cluster = start_gateways_with_halt();
     finalize_debits(&mut cluster, 9..=44);
     prune_replicas(&cluster, 6);
     for node in &cluster.nodes {

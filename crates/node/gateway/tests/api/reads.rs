@@ -7,11 +7,11 @@ use basalt_api::{
 use basalt_runtime::verify_snapshot_part;
 use basalt_types::{AccountId, Amount, Height, ShardId, encoding::encode};
 
-use crate::{OBSERVER, get_error_code, send_request, start_cluster};
+use crate::{OBSERVER, get_error_code, send_request, start_gateways};
 
 #[tokio::test]
 async fn proves_an_account_at_every_retained_height() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let mut expected_balances = vec![cluster.ledger.get_balance(AccountId(2))];
     for nonce in 0..45 {
         let omitted_shards =
@@ -48,7 +48,7 @@ async fn proves_an_account_at_every_retained_height() {
 
 #[tokio::test]
 async fn proves_that_an_account_is_unopened() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let path = format!("{}?proof=true", routes::format_account_path(AccountId(32)));
     let problem = cluster.get_json::<AccountResponse>(OBSERVER, &path).await.unwrap_err();
     assert_eq!(problem.code, ErrorCode::AccountNotFound);
@@ -62,7 +62,7 @@ async fn proves_that_an_account_is_unopened() {
 
 #[tokio::test]
 async fn lagging_node_answers_only_for_a_min_height_that_it_has_reached() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.nodes[0].is_paused = true;
     cluster.finalize_blocks(1);
     let id = cluster.compute_id(&cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 7, 0));
@@ -93,7 +93,7 @@ async fn lagging_node_answers_only_for_a_min_height_that_it_has_reached() {
 
 #[tokio::test]
 async fn refuses_a_read_without_min_height_if_the_barrier_fails() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     cluster.network.lock().barrier_height = None;
     assert_eq!(
         get_error_code(cluster.get_json::<HeadResponse>(0, routes::HEAD).await),
@@ -103,7 +103,7 @@ async fn refuses_a_read_without_min_height_if_the_barrier_fails() {
 
 #[tokio::test]
 async fn long_poll_returns_the_next_head() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let request =
         cluster.client.get(cluster.format_url(0, "/v1/head?min_height=2&timeout_ms=30000"));
     let poll = tokio::spawn(send_request::<HeadResponse>(request));
@@ -119,7 +119,7 @@ async fn long_poll_returns_the_next_head() {
 
 #[tokio::test]
 async fn describes_included_and_omitted_chunks() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_block(
         &[cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 7, 0)],
         &[ShardId(1)],
@@ -157,7 +157,7 @@ async fn describes_included_and_omitted_chunks() {
 
 #[tokio::test]
 async fn serves_binary_blocks_chunks_snapshots_and_checkpoints() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let get_bytes = async |path| {
         let request = cluster
             .client
@@ -177,7 +177,7 @@ async fn serves_binary_blocks_chunks_snapshots_and_checkpoints() {
 
 #[tokio::test]
 async fn reads_past_balances_in_any_order_of_heights() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     for nonce in 0..49 {
         let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 1, nonce);
         cluster.finalize_block(&[transfer], &[]);

@@ -10,11 +10,11 @@ use basalt_api::{BinaryBatch, ErrorCode, StatusRequest};
 use basalt_types::{AccountId, Hash, encoding::encode};
 use serde_json::Value;
 
-use crate::{get_error_code, send_request, start_cluster};
+use crate::{get_error_code, send_request, start_gateways};
 
 #[tokio::test]
 async fn answers_each_malformed_url_with_problem_details() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let cases = [
         ("/v2/head", RouteNotFound),
         ("/v1/transactions", MethodNotAllowed),
@@ -42,7 +42,7 @@ async fn answers_each_malformed_url_with_problem_details() {
 
 #[tokio::test]
 async fn enforces_the_format_and_the_limits_of_bodies() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let (chain_id, transfer) = (
         *cluster.spec().chain_id(),
         cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 0, 0),
@@ -89,7 +89,7 @@ async fn documents_every_route_and_error_code() {
     let manual =
         std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/api.md"))
             .unwrap();
-    let description: Value = start_cluster().get_json(0, routes::OPENAPI).await.unwrap();
+    let description: Value = start_gateways().get_json(0, routes::OPENAPI).await.unwrap();
     for path in description["paths"].as_object().unwrap().keys() {
         assert!(manual.contains(&format!("{path}`")), "docs/api.md lacks {path}");
     }

@@ -9,7 +9,7 @@ use basalt_api::{
 use basalt_types::{AccountId, Operation, SecretKey, ShardId};
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
-use crate::{Cluster, OBSERVER, get_error_code, send_request, start_cluster};
+use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
 
 /// Finalizes each of `heights` with one debit of [`ACCOUNT`].
 pub fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
@@ -37,7 +37,7 @@ fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
 
 #[tokio::test]
 async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let archive = cluster.add_node(None, &[ShardId(0)]);
     cluster.network.lock().connected_observers = vec![OBSERVER, archive];
     finalize_debits(&mut cluster, 2..=6);
@@ -96,7 +96,7 @@ async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
 
 #[tokio::test]
 async fn needs_no_history_from_before_an_account_was_opened() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_blocks(3);
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let opening =
@@ -115,7 +115,7 @@ async fn needs_no_history_from_before_an_account_was_opened() {
 
 #[tokio::test]
 async fn answers_410_for_a_transfer_whose_history_is_pruned() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
     cluster.finalize_blocks(12);
@@ -137,7 +137,7 @@ async fn answers_410_for_a_transfer_whose_history_is_pruned() {
 
 #[tokio::test]
 async fn never_calls_a_mistyped_id_expired() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfers =
         [0, 1].map(|nonce| cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, nonce));
     cluster.finalize_block(&transfers[..1], &[]);

@@ -9,7 +9,7 @@ use basalt_mempool::AdmissionError;
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{AccountId, Amount, Height};
 
-use crate::{Cluster, OBSERVER, get_error_code, start_cluster};
+use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 fn replace_replies(cluster: &Cluster, node: usize, reply: Option<Vec<u8>>) {
     cluster.network.lock().reply_faults.insert(node, Arc::new(move |_| reply.clone()));
@@ -23,7 +23,7 @@ fn replace_replies_with_error(cluster: &Cluster, nodes: &[usize], code: ErrorCod
 
 #[tokio::test]
 async fn prefers_its_region_until_that_replica_fails() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let list_queried_nodes = async || {
         cluster
             .get_json::<AccountResponse>(OBSERVER, &routes::format_account_path(AccountId(2)))
@@ -39,7 +39,7 @@ async fn prefers_its_region_until_that_replica_fails() {
 
 #[tokio::test]
 async fn returns_the_true_answer_whichever_byte_of_a_reply_is_altered() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfers =
         [0, 1].map(|nonce| cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, nonce));
     cluster.finalize_block(&transfers, &[]);
@@ -81,7 +81,7 @@ async fn returns_the_true_answer_whichever_byte_of_a_reply_is_altered() {
 
 #[tokio::test]
 async fn does_not_pass_on_a_rejection_from_a_replica() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     replace_replies_with_error(&cluster, &[0, 2, 4], ErrorCode::NonceUsed);
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
     let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
@@ -93,7 +93,7 @@ async fn does_not_pass_on_a_rejection_from_a_replica() {
 
 #[tokio::test]
 async fn reports_an_unknown_outcome_if_a_refusal_follows_a_lost_reply() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let acceptance = encode(&Ok::<_, Problem>(vec![0_u8]));
     let drop_acceptance = move |reply| (reply != acceptance).then_some(reply);
     cluster.network.lock().reply_faults.insert(0, Arc::new(drop_acceptance));
@@ -107,7 +107,7 @@ async fn reports_an_unknown_outcome_if_a_refusal_follows_a_lost_reply() {
 #[tokio::test(start_paused = true)]
 async fn answers_arbitrary_peer_queries_without_panicking() {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(2), AccountId(0), 50, 0)], &[]);
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..50_000 {
@@ -130,7 +130,7 @@ async fn answers_arbitrary_peer_queries_without_panicking() {
 
 #[tokio::test]
 async fn asks_every_replica_of_a_congested_shard_only_once() {
-    let cluster = start_cluster();
+    let cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
     // Each count includes one read of the sender's account.
     let cases = [
@@ -152,7 +152,7 @@ async fn asks_every_replica_of_a_congested_shard_only_once() {
 #[tokio::test]
 async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
     const ARCHIVE: usize = 5;
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_blocks(70);
     // The archive lacks two ranges, as after two syncs from checkpoints.
     for (index, node) in cluster.nodes.iter().enumerate() {

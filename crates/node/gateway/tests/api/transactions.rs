@@ -11,7 +11,7 @@ use basalt_runtime::testing::{build_transfer, derive_account_key};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{AccountId, DeclineReason, Height, Operation, Outcome, SecretKey, ShardId};
 
-use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, start_cluster};
+use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, start_gateways};
 
 pub async fn post_binary<T: borsh::BorshDeserialize>(
     cluster: &Cluster,
@@ -29,7 +29,7 @@ pub async fn post_binary<T: borsh::BorshDeserialize>(
 
 #[tokio::test]
 async fn reports_and_proves_each_stage_on_every_node() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let verifier = ProofVerifier::new(cluster.spec().clone());
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     let response = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap();
@@ -66,7 +66,7 @@ async fn reports_and_proves_each_stage_on_every_node() {
 
 #[tokio::test]
 async fn verifier_rejects_each_altered_field() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
     cluster.finalize_blocks(1);
@@ -112,7 +112,7 @@ async fn verifier_rejects_each_altered_field() {
 
 #[tokio::test]
 async fn waits_for_the_requested_stage_or_the_timeout() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     let response =
         cluster.submit_transaction(0, &transfer, "wait=debit&timeout_ms=1").await.unwrap();
@@ -139,7 +139,7 @@ async fn waits_for_the_requested_stage_or_the_timeout() {
 
 #[tokio::test]
 async fn answers_each_item_of_a_binary_batch() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let transactions = [
         cluster.ledger.sign_transfer(AccountId(3), AccountId(5), 1, 0),
@@ -177,7 +177,7 @@ async fn answers_each_item_of_a_binary_batch() {
 
 #[tokio::test]
 async fn returns_the_recorded_outcome_after_key_rotation_and_expiry() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
@@ -204,7 +204,7 @@ async fn returns_the_recorded_outcome_after_key_rotation_and_expiry() {
 
 #[tokio::test]
 async fn expires_exactly_when_the_expiry_height_is_finalized() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     for (block_count, state) in [(MAX_EXPIRY_BLOCKS as usize - 1, Pending), (1, Expired)] {
         cluster.finalize_blocks(block_count);
@@ -224,7 +224,7 @@ async fn expires_exactly_when_the_expiry_height_is_finalized() {
 
 #[tokio::test]
 async fn gives_each_invalid_transaction_its_code() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0)], &[]);
     let ledger = &cluster.ledger;
     let unsigned = ledger.build_transaction(AccountId(2), 1, build_transfer(AccountId(3), 1));
@@ -257,7 +257,7 @@ async fn gives_each_invalid_transaction_its_code() {
 
 #[tokio::test]
 async fn lagging_replica_does_not_call_a_new_key_or_a_new_sender_wrong() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     cluster.nodes[0].is_paused = true;
     let secret_key = SecretKey::from_seed(&[1; 32]);
     let public_key = secret_key.get_public_key();
@@ -282,7 +282,7 @@ async fn lagging_replica_does_not_call_a_new_key_or_a_new_sender_wrong() {
 
 #[tokio::test]
 async fn replica_without_the_history_never_rejects_an_executed_transaction() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
     cluster.finalize_blocks(2);
