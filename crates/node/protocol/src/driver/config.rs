@@ -68,7 +68,7 @@ impl Default for ProtocolConfig {
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
             max_chunk_bytes: 4 << 20,
-            max_lead_ms: 400,
+            max_lead_ms: 500,
             same_block_credits: true,
             min_pipelined_bytes: 64 << 10,
             #[cfg(feature = "byzantine")]

@@ -23,6 +23,8 @@ const LEAD_DECAY_PER_BLOCK: f64 = 0.98;
 /// Credits may delay a certificate until this share of the endorsement timeout. It is above
 /// `TARGET_TIME` because their number varies, and the next chunk would have to carry them anyway.
 const CREDIT_TARGET_TIME: f64 = 0.85;
+/// Full chunks aim at most this share of the endorsement timeout before `TARGET_TIME`.
+const MAX_MARGIN_TIME: f64 = 0.17;
 /// A shard that demands this multiple of the mean work is hot. A full chunk counts twice.
 const HOT_SHARE_FACTOR: f64 = 3.0;
 
@@ -118,6 +120,20 @@ fn choose_extra_lead_time(observations: &[Observation], limits: &Limits) -> Dura
     latest.block.filter(|_| is_hot).map_or(Duration::ZERO, |block| block.time)
 }
 
+/// Returns the part of `lead_time` that a backlog leaves unused, as a margin against omissions. While
+/// blocks are complete it costs no throughput, because earlier finality adds it to the next lead.
+fn choose_margin_time(
+    observations: &[Observation],
+    limits: &Limits,
+    lead_time: Duration,
+) -> Duration {
+    if observations.last().is_some_and(|latest| latest.is_full && latest.omitted_count == 0) {
+        (lead_time / 2).min(limits.convert_time(MAX_MARGIN_TIME))
+    } else {
+        Duration::ZERO
+    }
+}
+
 /// Returns the plan of the chunk that follows `observations`, which are oldest first.
 pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Plan {
     let target_lead_time = choose_lead_time(observations, limits);
@@ -150,7 +166,9 @@ pub(super) fn compute_plan(observations: &[Observation], limits: &Limits) -> Pla
         .last()
         .map(|latest| compute_throughput_floor(latest, limits))
         .unwrap_or_default();
-    let network_work = network_work.max(throughput_floor * window);
+    let margin = choose_margin_time(observations, limits, common_lead_time);
+    let network_work =
+        (network_work * (1.0 - margin.div_duration_f64(window))).max(throughput_floor * window);
     let shard_work = estimate_work(1.0, &mut iter_shard_samples(observations, limits));
     let work = shard_work.min(network_work * compute_work_share(observations, limits).0);
     let byte_budget = work

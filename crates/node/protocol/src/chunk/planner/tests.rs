@@ -170,6 +170,15 @@ fn budget_follows_a_capacity_that_halves_and_returns() {
 }
 
 #[test]
+fn overload_turns_lead_into_a_margin_without_smaller_chunks() {
+    let mut trace = Trace::new();
+    let sizes = trace.run_overload(180, 1000, 30);
+    assert!(sizes[29].abs_diff(520_000) < 5000, "{sizes:?}");
+    let last_time = trace.observations[29].last_time;
+    assert!(last_time < Duration::from_millis(375), "last_time {last_time:?}");
+}
+
+#[test]
 fn twice_the_copies_get_half_the_bytes() {
     let mut trace = Trace::from_steady_blocks(600_000, 468);
     trace.limits.copy_count *= 2;
