@@ -77,6 +77,53 @@ tenth of the copies without a region (calculated), and are untried.
 ## A hot shard on real machines
 
 With same-block credits, a shard that sent 7,500/s fell behind: 4 of 25 chunks were omitted, and each omission left the next chunk without
-a lead and at 1 MB. Its lead also lapsed whenever a chunk was not full, as in a 1.9 MB chunk at 475 ms after a 1.1 MB one at 43 ms. Keeping the lead
-of every shard with three times the mean work gave a simulated debit p99 of 2.1 s, but was dropped because the test of a hot shard's growth failed with it.
-The cause of the omissions is not known.
+a lead and at 1 MB. Its lead also lapsed whenever a chunk was not full, as in a 1.9 MB chunk at 475 ms after a 1.1 MB one at 43 ms.
+
+The suspects were distant producers, relays and validation. The job times point to building: the run had four omissions, and four builds
+of 256 to 512 ms, on slow machines, against an assumed 100 to 170 ms. The metrics do not say that those were the same heights. The omitted heights'
+other certificates also arrived close together, as if all producers had waited for the hot shard's offer. Two changes followed:
+
+- A hot shard keeps a lead without a backlog. The whole lead failed the test of a hot shard's growth, and would add its length to that shard's
+  latency on a local network. It now leads the others by the time that their certificates take.
+- A chunk with same-block credits waits for the other shards, so its own lead counted as slowness and gave it a limit. It no longer does unless
+  its certificate trails theirs.
+
+A flood of credits into one shard was held at about 8,200 a block, which is the credit window of a 1.8 MB budget. The second fault may explain
+that budget; the simulator has no such case.
+
+## A steady lead
+
+A constant lead costs no latency while blocks are complete, but each decrease adds to the wait of one block's transfers. The lead fell by a quarter
+of the last certificate's slack, and lost for good whatever a late parent had prevented. The decrease is now cubic in the slack, plus 2% of the
+lead, and a late parent limits only one height. Each figure is one seed of 15 s.
+
+| Simulated case | Before | Steady lead |
+|---|---|---|
+| Peak, credit p99 in s | 1.93, 1.87, 1.97 | 1.84, 1.91, 1.86 |
+| Power loss, credit p99 in s | 5.8, 3.9, 4.8 | 4.0, 5.0, 4.9 |
+| Stragglers, transfers/s | 20,900, 19,100, 20,100 | 17,900, 19,800, 21,900 |
+| Offered 90,000/s, chunks | 100%, 100%, 100% | 97.4%, 99.5%, 99.5% |
+| Hot shard at `--rate 20000`, credit p99 in s | 2.88, 3.11 | 2.30, 2.94 with the second change above; 2.82, 2.53 with both and larger parts |
+
+A gain of 1 instead of 2 for increases made no clear difference in one seed (1.89 against 1.92 s).
+
+## A margin under overload
+
+Offered 75,000/s, the reference network carried two blocks of about 70,000 and then 50,000/s, with half of its blocks incomplete. That looked
+like two regimes, but the large blocks used up their lead and deferred their credits: the two had 38 and 33 MB of witnesses after one of 26 MB, and later blocks about 28 MB.
+Sending, certifying, voting and building form a cycle of one block interval, which limits the throughput. The target time sets only the phase
+of that cycle, so an earlier one is free as long as blocks are complete and the lead can grow.
+
+| Margin of half the lead, up to 100 ms | Result |
+|---|---|
+| Always | Peak p99 1.92 instead of 1.84 s; 16,500 instead of 17,900/s with stragglers |
+| None; offered 70,000/s, log-normal stakes | 46,000 and 49,300/s; 99.0 and 99.5% of chunks; median last certificate 535 and 502 ms |
+| After a full chunk in a complete block (kept); the same load | 47,200 and 48,700/s; all chunks; 415 and 422 ms |
+
+The longest lead rose from 400 to 500 ms, so that local networks, which reach it, keep their window (calculated).
+
+## Blocks of 500 ms
+
+Across the reference regions, the simulator carries 3,400 to 3,700/s. The suspect was the target time of 234 ms, but 285 ms gave only 3,600 to
+3,900/s and fewer chunks. Without any load, the last certificate takes 274 ms of the 300 ms timeout, and a loaded height takes 566 ms, which
+leaves no lead. The round trips are the limit, so the planner was not changed.
