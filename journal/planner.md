@@ -120,7 +120,8 @@ of that cycle, so an earlier one is free as long as blocks are complete and the 
 | None; offered 70,000/s, log-normal stakes | 46,000 and 49,300/s; 99.0 and 99.5% of chunks; median last certificate 535 and 502 ms |
 | After a full chunk in a complete block (kept); the same load | 47,200 and 48,700/s; all chunks; 415 and 422 ms |
 
-The longest lead rose from 400 to 500 ms, so that local networks, which reach it, keep their window (calculated).
+The limit is 120 ms, because with 100 ms a budget overshot a halved capacity by over a tenth (unit test).
+The longest lead rose from 400 to 500 ms, so that local networks, which reach it, keep nearly their whole window (calculated).
 
 ## Blocks of 500 ms
 

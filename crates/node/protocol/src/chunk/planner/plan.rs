@@ -24,7 +24,7 @@ const LEAD_DECAY_PER_BLOCK: f64 = 0.98;
 /// `TARGET_TIME` because their number varies, and the next chunk would have to carry them anyway.
 const CREDIT_TARGET_TIME: f64 = 0.85;
 /// Full chunks aim at most this share of the endorsement timeout before `TARGET_TIME`.
-const MAX_MARGIN_TIME: f64 = 0.17;
+const MAX_MARGIN_TIME: f64 = 0.2;
 /// A shard that demands this multiple of the mean work is hot. A full chunk counts twice.
 const HOT_SHARE_FACTOR: f64 = 3.0;
 
