@@ -93,9 +93,9 @@ that budget; the simulator has no such case.
 
 ## A steady lead
 
-A constant lead costs no latency while blocks are complete, but each decrease adds to the wait of one block's transfers. The lead fell by a quarter
-of the last certificate's slack, and lost for good whatever a late parent had prevented. The decrease is now cubic in the slack, plus 2% of the
-lead, and a late parent limits only one height. Each figure is one seed of 15 s.
+In the model, a constant lead costs no latency while blocks are complete, but each decrease adds to the wait of one block's transfers. The lead fell by a quarter
+of the last certificate's slack, and lost for good whatever a late parent had prevented. The decrease is now cubic in the slack, plus a share of the
+lead (2% in this table), and a late parent limits only one height. Each figure is one seed of 15 s.
 
 | Simulated case | Before | Steady lead |
 |---|---|---|
@@ -106,6 +106,18 @@ lead, and a late parent limits only one height. Each figure is one seed of 15 s.
 | Hot shard at `--rate 20000`, credit p99 in s | 2.88, 3.11 | 2.30, 2.94 with the second change above; 2.82, 2.53 with both and larger parts |
 
 A gain of 1 instead of 2 for increases made no clear difference in one seed (1.89 against 1.92 s).
+
+On the reference network, with the decay of 2%, larger parts and other changes, one run each:
+
+| Case | Result |
+|---|---|
+| Peak | Credit p50 1.31 and p99 1.88 s, from 1.25 and 1.79 s. The first loaded block left a lead of 80 to 140 ms (calculated) for most of the run |
+| Hot shard | One omission instead of four, and nothing unfinished, but p99 5.9 s, and 2.4 s for unrelated transfers |
+| 55,000/s | All of it, with 99.9% of chunks and a credit p99 of 2.8 s |
+
+The peak got worse. That cluster was also busier, 46% against 41%, so the cause is not certain, but a constant lead may cost up to half of its
+length there. The decay is therefore 15%, which was chosen without a further run. It is at most a quarter of the slack: an unconditional decay
+slowed the growth to capacity, and cost chunks when relays withheld parts (tests).
 
 ## A margin under overload
 

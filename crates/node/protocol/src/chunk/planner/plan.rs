@@ -18,8 +18,8 @@ use super::units::{Share, Throughput, Work};
 /// Factors of the distance to `LEAD_TARGET_TIME`. A lead that is too long costs much less.
 const LEAD_INCREASE_GAIN: f64 = 2.0;
 const LEAD_DECREASE_GAIN: f64 = 0.25;
-/// Makes the lead of a node that has restarted converge to that of the others.
-const LEAD_DECAY_PER_BLOCK: f64 = 0.98;
+/// Removes a lead that is no longer needed, and the differences between the leads of nodes.
+const LEAD_DECAY_PER_BLOCK: f64 = 0.15;
 /// Credits may delay a certificate until this share of the endorsement timeout. It is above
 /// `TARGET_TIME` because their number varies, and the next chunk would have to carry them anyway.
 const CREDIT_TARGET_TIME: f64 = 0.85;
@@ -98,12 +98,14 @@ fn choose_lead_time(observations: &[Observation], limits: &Limits) -> Duration {
     let last_time = last_time.clamp(predicted_time, limits.endorsement_timeout);
     let target_time = limits.convert_time(LEAD_TARGET_TIME);
     let increase = last_time.saturating_sub(target_time).mul_f64(LEAD_INCREASE_GAIN);
-    // A decrease adds to the wait of a block's transfers, while a constant lead costs nothing until
-    // certificates precede their height. So the decrease is fast only near that point.
+    // A decrease adds to the wait of a block's transfers, so it is fast only when certificates
+    // approach the start of their height, before which no block is proposed.
     let slack = target_time.saturating_sub(last_time);
-    let decrease = slack.mul_f64(LEAD_DECREASE_GAIN * slack.div_duration_f64(target_time).powi(2));
-    let lead_time = latest.plan.target_lead_time.mul_f64(LEAD_DECAY_PER_BLOCK) + increase;
-    lead_time.saturating_sub(decrease).min(limits.max_lead_time)
+    let (lead_time, max_decrease) =
+        (latest.plan.target_lead_time, slack.mul_f64(LEAD_DECREASE_GAIN));
+    let min_decrease = max_decrease.mul_f64(slack.div_duration_f64(target_time).powi(2));
+    let decrease = lead_time.mul_f64(LEAD_DECAY_PER_BLOCK).max(min_decrease).min(max_decrease);
+    (lead_time + increase).saturating_sub(decrease).min(limits.max_lead_time)
 }
 
 /// Returns how much earlier than the others the shard should send, because it is hot or slow.

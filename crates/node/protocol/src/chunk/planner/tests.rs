@@ -259,13 +259,13 @@ fn lead_falls_slowly_after_one_slow_block_and_is_restored_after_a_late_parent() 
     assert_eq!(trace.compute_plan().lead_time, Duration::from_millis(100));
     trace.add_block(SHARD_COUNT, PEAK_BYTES, 280);
     trace.limits.available_lead_time = Duration::from_millis(400);
-    let leads_ms = Vec::from_iter((0..100).map(|_| {
+    let leads_ms = Vec::from_iter((0..12).map(|_| {
         let lead_ms = trace.compute_plan().lead_time.as_millis() as u64;
         trace.add_block(SHARD_COUNT, PEAK_BYTES, 380 - lead_ms);
         lead_ms
     }));
-    assert!(leads_ms[0] > 130 && leads_ms[99] < 30, "{leads_ms:?}");
-    assert!(leads_ms.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= 12), "{leads_ms:?}");
+    assert!(leads_ms[0] > 110 && leads_ms[11] < 30, "{leads_ms:?}");
+    assert!(leads_ms.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= 25), "{leads_ms:?}");
 }
 
 #[test]
