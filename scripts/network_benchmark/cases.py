@@ -27,17 +27,17 @@ class Case:
 CASES = {
     case.name: case
     for case in [
-        Case("healthy", seconds=120),
+        Case("healthy", seconds=600),
         Case("lossy", fault="lossy-regions"),
         Case("power-loss", seconds=120, fault="power-loss", fault_seconds=35),
-        Case("stragglers", fault="stragglers", fault_seconds=45),
-        Case("region-cut", fault="region-cut", fault_seconds=30),
-        Case("region-one-way", fault="region-one-way", fault_seconds=30),
+        Case("stragglers", fault="stragglers", fault_seconds=45, drain_seconds=10),
+        Case("region-cut", fault="region-cut", fault_seconds=30, drain_seconds=25),
+        Case("region-one-way", fault="region-one-way", fault_seconds=30, drain_seconds=25),
         Case("region-bandwidth", fault="region-bandwidth"),
         Case("hot-receiver", workload="hot-receiver"),
         Case("hot-sender", workload="hot-sender"),
-        Case("hot-shard", workload="hot-shard"),
-        Case("receipt-flood", workload="receipt-flood"),
+        Case("hot-shard", workload="hot-shard", drain_seconds=12),
+        Case("receipt-flood", rate=42_000, workload="receipt-flood", drain_seconds=15),
         Case("stalled-shard", fault="stalled-shard", fault_seconds=25, drain_seconds=15),
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
         Case("capacity", seconds=120, rate=75_000, reads_per_second=0),
