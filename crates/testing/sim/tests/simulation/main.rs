@@ -10,6 +10,7 @@ mod flooding;
 mod history;
 mod load;
 mod mutation;
+mod outages;
 mod payments;
 mod planning;
 mod proposers;

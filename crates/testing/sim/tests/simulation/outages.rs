@@ -1,0 +1,48 @@
+//! Faults in a network whose endorsements already take most of the timeout.
+
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::{FaultKind, Interceptor, Scenario};
+use basalt_types::PeerId;
+
+use crate::support::*;
+
+/// Drops the endorsements of the first `silent_count` validators, and delays the others.
+fn delay_endorsements(silent_count: u16, delay_ms: u64) -> Option<Interceptor> {
+    build_filter(move |from, _, message| match message {
+        Message::AtHeight(_, HeightMessage::Endorsement { .. }) => {
+            (from.0 >= silent_count).then_some(Duration::from_millis(delay_ms))
+        }
+        _ => Some(Duration::ZERO),
+    })
+}
+
+#[test]
+fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 48, 4) };
+    // A chain behind its schedule has no lead either.
+    scenario.config.max_lead_ms = 0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.set_interceptor(delay_endorsements(12, 350));
+    let blocks = finalize_blocks(&mut simulation, 20)?;
+    let chunk_count: usize = blocks.iter().map(|record| record.chunks.len()).sum();
+    println!("{chunk_count} of 80 chunks");
+    assert!(chunk_count >= 72);
+    Ok(())
+}
+
+#[test]
+fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult {
+    for (delay_ms, expected) in [(0, true), (450, false)] {
+        let mut simulation =
+            start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 7, 2) })?;
+        simulation.set_interceptor(delay_endorsements(0, delay_ms));
+        let start_ms = simulation.head().get_next_timestamp_ms();
+        simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 2 * SECOND);
+        finalize_blocks(&mut simulation, 8)?;
+        let elapsed_ms = simulation.head().get_next_timestamp_ms() - start_ms;
+        assert_eq!(elapsed_ms == 8000, expected, "delay_ms={delay_ms}, elapsed_ms={elapsed_ms}");
+    }
+    Ok(())
+}
