@@ -99,14 +99,19 @@ impl ProofVerifier {
         let mut unused = HashMap::new();
         for absence in &proof.absences {
             self.verify_shard(absence.shard_id, &absence.shard)?;
-            unused.extend(absence.list_unused_payments(&self.spec, keys, height)?);
+            let is_later = absence.shard.header.0.height > height;
+            for (key, state) in absence.list_unused_payments(&self.spec, keys, height)? {
+                // An id that has expired in a later block may have been pending at `height`.
+                unused
+                    .insert(key, [state, if is_later { TransactionState::Pending } else { state }]);
+            }
         }
 
         for (key, payment) in keys.iter().zip(payments) {
             let state = payment.status.state;
             if !state.is_executed() {
-                let is_proved =
-                    state == TransactionState::Unknown || unused.get(key) == Some(&state);
+                let is_proved = state == TransactionState::Unknown
+                    || unused.get(key).is_some_and(|states| states.contains(&state));
                 check_field("status", is_proved && *payment == state.into())?;
                 continue;
             }

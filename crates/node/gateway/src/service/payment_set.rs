@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState};
+use basalt_runtime::{TransactionError, validate_payment_time};
 use basalt_types::ShardId;
 
 use crate::{Gateway, chain_view::BlockView, replica::PaymentSetQuery, routing::Route};
@@ -29,7 +30,18 @@ impl Gateway {
             };
             match proof.list_unused_payments(&self.spec, keys, view.height()) {
                 Ok(unused) if unused.is_empty() => return Ok((unused, None)),
-                Ok(unused) => return Ok((unused, Some(proof))),
+                Ok(mut unused) => {
+                    // The proof's block may be later than `view`, and past further windows.
+                    let timestamp_ms = view.finalized.block.header.timestamp_ms;
+                    for (key, state) in &mut unused {
+                        let result =
+                            validate_payment_time(&self.spec, key.payment_id, timestamp_ms);
+                        if !matches!(result, Err(TransactionError::PaymentExpired { .. })) {
+                            *state = TransactionState::Pending;
+                        }
+                    }
+                    return Ok((unused, Some(proof)));
+                }
                 Err(_) => route.reject_reply(),
             }
         }

@@ -156,6 +156,19 @@ async fn proves_a_payment_pending_below_the_height_of_the_replicas() {
     let mut cluster = start_gateways();
     cluster.nodes[OBSERVER].is_paused = true;
     cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
+    assert_pending_at_height_1(cluster, Height(2)).await;
+}
+
+#[tokio::test]
+async fn proves_a_payment_pending_that_has_expired_only_on_the_replicas() {
+    let mut cluster = start_gateways();
+    cluster.nodes[OBSERVER].is_paused = true;
+    cluster.finalize_blocks(WINDOW_BLOCKS + 1);
+    assert_pending_at_height_1(cluster, Height(WINDOW_BLOCKS as u64 + 2)).await;
+}
+
+/// Asks the paused observer, which catches up to `replica_height` during the request.
+async fn assert_pending_at_height_1(mut cluster: Cluster, replica_height: Height) {
     let path = format!("{}?min_height=1&proof=true", routes::format_payment_path(create_key(2, 0)));
     let request = tokio::spawn(send_request::<PaymentResponse>(
         cluster.client.get(cluster.format_url(OBSERVER, &path)),
@@ -169,7 +182,7 @@ async fn proves_a_payment_pending_below_the_height_of_the_replicas() {
     assert_eq!((response.height, response.payment.status.state), (Height(1), Pending));
     let verifier = ProofVerifier::new(cluster.spec().clone());
     assert_eq!(verifier.verify_payment(create_key(2, 0), &response), Ok(()));
-    response.height = Height(2);
+    response.height = replica_height;
     assert!(verifier.verify_payment(create_key(2, 0), &response).is_err());
 }
 
