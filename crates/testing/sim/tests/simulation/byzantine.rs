@@ -8,7 +8,7 @@ use strum::VariantArray;
 use crate::support::*;
 
 /// At 12 seats the adversary holds a committee, its producer's turn and a receipt to inflate about
-/// once in 400 blocks. A run ends at the first capture; the probability of none is about e^-20.
+/// once in 700 blocks. A run ends at the first capture; the probability of none is about e^-11.
 const CAPTURE_BLOCKS: u32 = 8000;
 
 /// Validators 0 and 1 hold 33.3% of the stake.
