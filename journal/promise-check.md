@@ -256,3 +256,97 @@ Byzantine proposer.
 | 29 | 16, 4 | TCP | every named step | 120 | 500 | | 64,546, 17,893 |
 | 30 | 64, 8 | QUIC | random | 180 | 1,000 | hints; 188 of 930 chunks without replacement | 184,250, 20,624 |
 | 31 | 13, 3 | QUIC | kill-shard, slow, pause, rollback, one-way, wipe, kill-all | 180 | 500 | `contention`; 72,631 transfers of the load declined | 95,586, 18,018 |
+
+# Fifth check: protocol version 2
+
+A model that wrote none of the changes after fbd5508 repeated the check, from 9a3ab12 on.
+
+## New promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| One sender's payment id executes at most once | api.md | Checker, `repeated-payment` |
+| A repeat has the first outcome, and other terms get `payment_conflict` | api.md | Checker, `conflict` clients |
+| A `pending` id is unused through that height, and an `expired` one for ever | api.md | Checker; the clients also verify each proof |
+| An id executes only within its window, and is `expired` only after it | payment-set.md | **The checker lacked both.** It now has them, and `ignored-payment-window` |
+| Pruning never makes a used id look unused | payment-set.md | Run 38, the only one with over 1,026 chunks per shard. Its clients look up only recent ids, so look-ups of pruned ones rest on the gateway's tests |
+| A credit is usually in the block of its debit | promises.md | 72% to 90% of the batches in each run, despite the faults |
+| Such a credit applies once, after the shard's transfers, and only with its source chunk | api.md | Checker, audit, `kept-credit-root` |
+| Balances, statements and events have the credit at `credit_height` | api.md | Checker |
+| A killed version-1 network continues with the new binary | CHANGELOG.md | Runs 34 and 41, with the new `--upgrade-from` |
+
+No run has a Byzantine node, a wrong clock, a payout or lost unsynced writes.
+
+## Fault runs
+
+Release builds on one busy machine with 32 cores, two runs at a time. *Short* means blocks of 200 ms, an id window of
+60 s and a snapshot interval of 16.
+
+| Seed | Validators, shards | Transport | Schedule | Seconds | Rate | Other settings | Transfers, reads checked | Result |
+|---|---|---|---|---|---|---|---|---|
+| 32 | 16, 4 | TCP | every named step | 100 | 500 | | 52,766, 16,264 | Passed, before the window checks |
+| 33 | 16, 4 | QUIC | every named step | 100 | 500 | | 52,911, 15,210 | Passed at its second start |
+| 34 | 12, 3 | default | wipe, rollback, kill-all, kill-shard, partition, wipe | 80 | 500 | upgrade from fbd5508 | 53,177, 19,286 | Passed |
+| 35 | 7, 2 | default | random | 480 | 500 | short | 259,903, 53,337 | **Failed:** load generator |
+| 36 | 56, 8 | QUIC | random | 120 | 1,000 | | 121,773, 14,680 | Passed |
+| 37 | 10, 4 | TCP | random | 150 | 500 | `contention`, snapshot interval 3 | 78,785, 17,549 | Passed |
+| 35, on fca2022 | 7, 2 | default | random | 480 | 500 | short | 260,122, 53,876 | **Failed:** early expiry |
+| 38, on fca2022 | 7, 2 | default | kill, wipe, rollback, kill-tenth, kill-shard | 450 | 300 | short | 164,004, 72,371 | **Failed:** early expiry |
+
+## Defects
+
+- **An id was `expired` one height early,** in 5 of 30,581 such answers. A replica that is ahead proves the absence at its
+  own block, and the gateway took that block's timestamp while naming its own height. None of these ids executed, but the
+  answer did not describe its height. 470b77e uses the named block's timestamp, and its test fails without it. Weakening the
+  check to "never executes" was rejected, because P5 covers statuses.
+- **The load generator reported 1,816 mismatches** for `payment_expired`. The traced transfer had been refused or lost
+  through 78 s of faults, so the answer was right. The generator now counts it as never executed.
+- **A node reported a corrupt snapshot on an intact disk,** once, in run 35. A read at a past height can load a snapshot
+  while the maintenance thread prunes it. That cause is inferred from the log, since a later fault wiped the disk. A test of this
+  race counted 17 false reports in 5,000 loads, and none after the fix.
+- **Run 33 did not start,** because a port was still bound under a second after run 32. The runner had not waited for its nodes to exit.
+
+The generator of fbd5508 completes no transfer after the upgrade; the changelog requires upgrading it first. Honest
+nodes logged `a replica's reply failed verification` up to 4 times in a run. The one examined coincided with a cut link, and
+a lost download of the chunk behind a listing entry takes that path. The message was left as it is.
+
+## Planted bugs
+
+One build now holds all mutations, and an environment variable selects one. The full run took 6.5 minutes, of which the
+build and the control took 3.5. The control had omitted two of the scripted simulations. It passed, and all 13 mutations were
+detected at the first attempt.
+
+## Cost of the checker and the audit
+
+The benchmark checked each case separately, and each check replayed up to the head, so its downloads grew with the square
+of the number of cases. It now checks all of a machine's histories at once. The checker also waited for windows of 64 chunks;
+now 256 connections each stay with one replica and run ahead.
+
+These runs used 8 validators, 16 shards and 4 million accounts, at a load average of 40 to 80.
+
+| Tool | Transfers with payment ids | Wall | CPU | Peak memory |
+|---|---|---|---|---|
+| Checker with windows, 160 ms of delay, short history | 2.7 million | 26.2 s, 25.0 s | 16 s, 12 s | 1.0 GB |
+| Checker with streams, the same | 2.7 million | 13.9 s, 13.4 s | 17 s, 17 s | 1.5 GB |
+| Audit on 8 cores with IFMA | 0.7 million | 6.3 s | 15.5 s | 0.98 GB |
+| The same | 2.7 million | 10.8 s | 35.6 s | 1.65 GB |
+
+A third pair of checker runs was lost, because the delaying proxy exited. A transfer takes 505 bytes as JSON and 103 in binary.
+The audit was left unchanged. For 40 million accounts and 45 million transfers, the estimate is 13 GB of memory, 70 s on
+8 cores and 6.3 GB of downloads. It executes a chunk with same-block credits twice, once for each state root.
+
+# Sixth check: 470b77e
+
+The same model repeated the check after the last fix, with three new seeds and the two that had failed. Each ran once on this
+commit, and passed the checker and the audit. No node reported corruption.
+
+| Seed | Validators, shards | Transport | Schedule | Seconds | Rate | Other settings | Transfers, reads checked |
+|---|---|---|---|---|---|---|---|
+| 39 | 16, 4 | TCP | every named step | 100 | 500 | | 53,058, 17,180 |
+| 40 | 56, 8 | QUIC | every named step | 100 | 1,000 | | 102,424, 16,193 |
+| 41 | 12, 3 | default | as run 34 | 80 | 500 | upgrade from fbd5508 | 52,890, 20,085 |
+| 35 | 7, 2 | default | random | 480 | 500 | short | 261,430, 56,233 |
+| 38 | 7, 2 | default | as before | 450 | 300 | short | 166,592, 77,813 |
+
+Every transfer of the new load generator was credited, except for 1,147 in run 35, whose ids expired during the faults. The
+runs checked 37,390 `expired` answers. The early expiry was rare, so its deterministic test is the stronger evidence of the fix.
