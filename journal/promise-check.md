@@ -350,3 +350,5 @@ commit, and passed the checker and the audit. No node reported corruption.
 
 Every transfer of the new load generator was credited, except for 1,147 in run 35, whose ids expired during the faults. The
 runs checked 37,390 `expired` answers. The early expiry was rare, so its deterministic test is the stronger evidence of the fix.
+
+`scripts/planted-bugs` took 6 minutes. The control passed, and all 13 mutations were detected.
