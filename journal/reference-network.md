@@ -44,3 +44,15 @@ last blocks and are only comparable with each other.
 The defaults are now one thread, 120 kB and 1 MiB, which gives one layer at peak and two near capacity. Near capacity the
 network has two regimes: one omission makes a block wait for the timeout, which leaves the next chunks no lead and
 causes more omissions. A single short run can therefore overstate a setting's effect.
+
+## What run g showed
+
+- Over ten minutes the credit p99 was 1.89 s, although the median second had a p99 of 1.80 to 1.85 s and the short cases without
+  an omission had 1.77 s. Three omitted chunks and rare slow blocks make the difference. Runs of 30 s flatter the p99.
+- Stragglers gave 11.2 s over a 40 s fault, against 5.3 s over run f's 20 s. Either a backlog grows slowly, or the faster decay
+  of the lead hurts; we did not separate the two.
+- While ten machines were down, the p99 was about 2.0 s between three spikes of 3.6 to 4.7 s. Only the first is the loss itself.
+- The `lossy` case and the first `capacity` case did not start, because the command reached the machines after their setup time.
+  `capacity` was repeated after the audit.
+- Next to try: why certificates take 460 ms without a region whatever the chunk size, the empty blocks when a region returns,
+  and fewer messages. A validator sends 126 a second, of which 26 are pings and their replies.

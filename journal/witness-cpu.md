@@ -99,3 +99,13 @@ benchmark now restarts itself with a node's thresholds.
 What remains, in microseconds, from temporary timers in a run with 2,079 for signatures: old root 128,
 new root 123, execution 54, body hash and header 37, leaves 35, incoming batches 34, outgoing batches 34,
 transactions 21, outcomes 12. Pure hashing is 211 of these 478.
+
+## Published microbenchmarks
+
+These microbenchmarks were last run on release 0.1.0, on a machine with IFMA:
+
+| `cargo bench -p` | Measure, for 400 uniform transfers in 625,000 accounts | Target | Three runs of release 0.1.0 |
+|---|---|---|---|
+| `basalt-protocol` | Parts to endorsement, over the sum of its primitives | 1.25 | 1.19, 1.20, 1.19 |
+| `basalt-runtime` | Witness bytes per transfer | 850 | 775; 839 with signature hints |
+| `basalt-runtime` | State proof against `eth_trie` | 3 times smaller, 20 times faster | 3.25 times; 79, 75 and 90 times |
