@@ -56,3 +56,9 @@ causes more omissions. A single short run can therefore overstate a setting's ef
   `capacity` was repeated after the audit.
 - Next to try: why certificates take 460 ms without a region whatever the chunk size, the empty blocks when a region returns,
   and fewer messages. A validator sends 126 a second, of which 26 are pings and their replies.
+
+## Abusive clients on the same build
+
+`basalt-faults abuse` had passed all ten cases before payment ids and same-block credits. On af5337c, on an idle machine, the
+`Declines` case failed 16 of 4,100 honest requests. The three printed errors were timeouts while reading a response body.
+The cause is not diagnosed, and the case was not rerun.
