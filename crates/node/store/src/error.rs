@@ -24,7 +24,7 @@ pub enum StoreError {
     ReadOnly { path: String },
     #[error("{path} belongs to chain {actual}, expected chain {expected}")]
     WrongChain { path: String, actual: Hash, expected: Hash },
-    #[error("{path} has format version {version}, this program supports {supported_version}")]
+    #[error("{path} has format version {version}, this release supports up to {supported_version}")]
     UnsupportedVersion { path: String, version: u32, supported_version: u32 },
     #[error("a record of {byte_count} bytes for {path} exceeds the limit of {max_bytes} bytes")]
     RecordTooLarge { path: String, byte_count: usize, max_bytes: usize },

@@ -1,7 +1,10 @@
 //! The header of every file, and checksums.
 
-/// Version of all file formats.
-pub const FORMAT_VERSION: u32 = 1;
+/// Version of the data directory, which every new file states. All earlier versions are readable.
+///
+/// It covers the stored values too: a release that stores anything that its predecessor cannot
+/// decode must raise it, because an undecodable value counts as corrupt.
+pub const FORMAT_VERSION: u32 = 2;
 /// Size of a file header: the magic, the format version and a checksum of both.
 pub(crate) const FILE_HEADER_BYTES: usize = 16;
 pub(crate) const CHECKSUM_BYTES: usize = 4;

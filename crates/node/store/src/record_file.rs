@@ -104,7 +104,7 @@ impl RecordFile {
         Ok(byte_count < record_bytes)
     }
 
-    /// Refuses another format version. A corrupt header is no error, because records have their own
+    /// Refuses a newer format version. A corrupt header is no error, because records have their own
     /// checksums.
     pub fn check_version(&self, magic: Magic) -> Result<()> {
         let header = self.file.read_bytes(0, FILE_HEADER_BYTES)?.unwrap_or_default();

@@ -61,7 +61,8 @@ impl Store {
     /// Opens or creates the store, and truncates torn tails. Everything that it then returns is
     /// durable. Data of shards outside `shards` is left unchanged.
     ///
-    /// Refuses a store of another chain or format version, and one that is already open.
+    /// Refuses a store of another chain or a newer format version, and one that is already open. An
+    /// older store gets the current version before any other write, so older releases refuse it.
     ///
     /// On a read-only file system it neither locks nor repairs, so a writer may be active. The store
     /// then shows the records that existed when it was opened, until the writer prunes them.
@@ -152,8 +153,8 @@ impl Store {
     }
 }
 
-/// Compares the stored chain id with `expected`, and stores it if it is missing or corrupt. That is
-/// safe because the checksums of all other files cover the chain id.
+/// Compares the stored chain id with `expected`, and stores it if it is missing, corrupt or of an
+/// older version. That is safe because the checksums of all other files cover the chain id.
 fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
     if let Some(file) = volume.open_file(CHAIN_ID_PATH)?
         && let bytes = file.read_contents()?
@@ -161,11 +162,13 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
         && let Some(payload) = Checksummer::default().strip_checksum(&bytes[FILE_HEADER_BYTES..])
         && let Ok(actual) = decode::<Hash>(payload)
     {
-        if actual == *expected {
+        if actual != *expected {
+            let path = volume.describe_path("");
+            return Err(StoreError::WrongChain { path, actual, expected: *expected });
+        }
+        if bytes.starts_with(&encode_file_header(CHAIN_ID_MAGIC)) {
             return Ok(());
         }
-        let path = volume.describe_path("");
-        return Err(StoreError::WrongChain { path, actual, expected: *expected });
     }
     if volume.is_read_only() {
         return Ok(());

@@ -93,10 +93,10 @@ impl Volume {
         self.corrupt_record_count.load(Ordering::Relaxed)
     }
 
-    /// Returns whether `bytes` start with an intact file header. Refuses other format versions.
+    /// Returns whether `bytes` start with an intact file header. Refuses newer format versions.
     pub fn check_header(&self, path: &str, magic: Magic, bytes: &[u8]) -> Result<bool> {
         match decode_file_header(magic, bytes) {
-            Some(version) if version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
+            Some(version) if version > FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
                 path: self.describe_path(path),
                 version,
                 supported_version: FORMAT_VERSION,

@@ -1,5 +1,7 @@
-//! Byte-exact fixtures of format version 1. A change that breaks them needs a new version.
+//! Byte-exact fixtures of format version 1. Version 2 differs in the file header only, and a change
+//! that breaks them needs a new version.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use basalt_store::{FileSystem, MemoryFileSystem, StoreError};
@@ -31,17 +33,57 @@ fn write_every_file_type() -> MemoryFileSystem {
     file_system
 }
 
+fn read_fixture(path: &str) -> Vec<u8> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1");
+    std::fs::read(directory.join(path.replace('/', "-") + ".bin")).unwrap()
+}
+
+fn read_files(file_system: &MemoryFileSystem) -> BTreeMap<String, Vec<u8>> {
+    let read_file = |(path, size): (String, u64)| {
+        let mut bytes = vec![0; size as usize];
+        file_system.open_file(&path).unwrap().read_bytes(0, &mut bytes).unwrap();
+        (path, bytes)
+    };
+    file_system.list_files().into_iter().map(read_file).collect()
+}
+
+fn set_version(bytes: &mut [u8], version: u8) {
+    bytes[8] = version;
+    let checksum = crc32fast::hash(&bytes[..12]);
+    bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn load_version_1_store() -> MemoryFileSystem {
+    let file_system = write_every_file_type();
+    for (path, _) in file_system.list_files() {
+        file_system.corrupt_file(&path, |bytes| *bytes = read_fixture(&path)).unwrap();
+    }
+    file_system
+}
+
 #[test]
 fn writes_the_bytes_of_the_fixtures() {
-    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1");
     let file_system = write_every_file_type();
     assert_eq!(file_system.list_files().len(), 6);
-    for (path, size) in file_system.list_files() {
-        let mut actual = vec![0; size as usize];
-        file_system.open_file(&path).unwrap().read_bytes(0, &mut actual).unwrap();
-        let fixture_path = fixture_directory.join(path.replace('/', "-") + ".bin");
-        assert_eq!(actual, std::fs::read(fixture_path).unwrap(), "{path}");
+    for (path, actual) in read_files(&file_system) {
+        let mut expected = read_fixture(&path);
+        set_version(&mut expected, 2);
+        assert_eq!(actual, expected, "{path}");
     }
+}
+
+#[test]
+fn reads_a_version_1_store_and_raises_its_version() {
+    let file_system = load_version_1_store();
+    let store = open_store(&file_system);
+    assert_eq!(store.votes().load().unwrap(), Some(build_value(0, 600)));
+    for key in 126..131 {
+        assert_eq!(store.checkpoints().get(&Height(key)).unwrap(), Some(build_value(key, 8)));
+    }
+    let mut expected = read_fixture("chain-id");
+    set_version(&mut expected, 2);
+    assert_eq!(read_files(&file_system)["chain-id"], expected);
+    assert_eq!(read_files(&file_system).len(), 6);
 }
 
 #[test]
@@ -49,14 +91,9 @@ fn refuses_a_newer_format_version_in_any_file() {
     let original = write_every_file_type();
     for (path, _) in original.list_files() {
         let file_system = original.deep_copy();
-        let set_version = |bytes: &mut Vec<u8>| {
-            bytes[8] = 2;
-            let checksum = crc32fast::hash(&bytes[..12]);
-            bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
-        };
-        file_system.corrupt_file(&path, set_version).unwrap();
+        file_system.corrupt_file(&path, |bytes| set_version(bytes, 3)).unwrap();
         let path = format!("/{path}");
-        let expected = StoreError::UnsupportedVersion { path, version: 2, supported_version: 1 };
+        let expected = StoreError::UnsupportedVersion { path, version: 3, supported_version: 2 };
         assert_eq!(try_open_store(&file_system).err(), Some(expected));
     }
 }
