@@ -9,7 +9,8 @@
 
 mod chunk;
 mod consensus;
-mod driver;
+mod context;
+mod node;
 mod peer;
 mod recovery;
 mod replica;
@@ -23,13 +24,13 @@ pub use chunk::{
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};
-pub use driver::config::ProtocolConfig;
-pub use driver::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
-pub use driver::interface::{
+pub use context::config::ProtocolConfig;
+pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
+pub use context::interface::{
     Action, Input, NodeSetup, Now, RequestId, Role, ShardView, SharedShardView,
 };
-pub use driver::job::{Completion, Job, Lane};
-pub use driver::node::Node;
+pub use context::job::{Completion, Job, Lane};
+pub use node::Node;
 pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
 };

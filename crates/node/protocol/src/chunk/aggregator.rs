@@ -11,11 +11,9 @@ use basalt_types::{
 };
 
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::driver::height_context::HeightContext;
-use crate::driver::job::HeightJobResult;
-use crate::{
-    HeightMessage, HeightStep, OmissionCause, driver::context::Context, peer::retry::Retry,
-};
+use crate::context::height_context::HeightContext;
+use crate::context::job::HeightJobResult;
+use crate::{HeightMessage, HeightStep, OmissionCause, context::Context, peer::retry::Retry};
 
 /// Time without a proposal after which a certificate is sent again. A proposer that was over a block
 /// behind, or restarting, has dropped the first copy.

@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::recipients::Recipients;
 use crate::HeightMessage;
-use crate::driver::context::Context;
+use crate::context::Context;
 use crate::replica::SourceHistory;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.

@@ -3,7 +3,7 @@
 use basalt_store::Store;
 use basalt_types::{Chunk, ChunkPointer, ShardId, SignatureShare, SigningPayload};
 
-use crate::driver::{context::Context, height_context::Identity, job::JobResult};
+use crate::context::{Context, height_context::Identity, job::JobResult};
 use crate::{HeightMessage, HeightStep, Lane};
 
 /// Endorsements whose chunks are on disk.

@@ -10,9 +10,9 @@ use basalt_types::ShardId;
 use super::batch_exchange::build_offers;
 use super::dissemination::{RelayAllowance, choose_layout};
 use super::{planner::Plan, recipients::Recipients};
-use crate::driver::context::Context;
-use crate::driver::height_context::Identity;
-use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::context::Context;
+use crate::context::height_context::Identity;
+use crate::context::job::{HeightJob, HeightJobResult};
 use crate::replica::Replica;
 use crate::{
     BatchOffer, Manifest, PayloadKind, ProtocolConfig, SharedShardView, WitnessPart, encode_witness,

@@ -9,8 +9,8 @@ use super::batch_exchange::BatchExchange;
 use super::dissemination::Dissemination;
 use super::preparation::{PreparedChunk, start_transfer_build};
 use super::report::EndorsementMonitor;
-use crate::driver::context::Context;
-use crate::driver::timers::Timers;
+use crate::context::Context;
+use crate::context::timers::Timers;
 use crate::replica::Replica;
 use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent, OmissionCause};
 

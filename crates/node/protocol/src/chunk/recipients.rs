@@ -11,7 +11,7 @@ use basalt_chain::{Committee, Duties, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
 use super::planner::{Observation, Share, estimate_losses};
-use crate::driver::{context::Context, height_context::HeightContext};
+use crate::context::{Context, height_context::HeightContext};
 
 /// Exceeds the longest round trip. A member that is this slow endorses too late to be useful.
 const PING_TIMEOUT_MS: u32 = 300;

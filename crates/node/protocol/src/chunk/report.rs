@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::planner::Share;
 use super::recipients::Recipients;
-use crate::{Message, driver::context::Context};
+use crate::{Message, context::Context};
 
 /// Load alone makes no member take this many times as long as the majority.
 pub(super) const MAX_LOAD_SPREAD: u32 = 2;

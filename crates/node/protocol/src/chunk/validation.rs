@@ -7,9 +7,9 @@ use basalt_types::{Chunk, ShardId};
 use bytes::Bytes;
 
 use super::endorser::ValidatedChunk;
-use crate::driver::context::Context;
-use crate::driver::height_context::Identity;
-use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::context::Context;
+use crate::context::height_context::Identity;
+use crate::context::job::{HeightJob, HeightJobResult};
 use crate::{HeightStep, Lane, Manifest, PayloadKind, decode_witness};
 
 /// A chunk after its transfer witness.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use basalt_types::{Acknowledgements, Bitmap, SignatureShare, SigningPayload, ValidatorId};
 
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::driver::context::Context;
-use crate::driver::height_context::HeightContext;
-use crate::driver::job::HeightJobResult;
+use crate::context::Context;
+use crate::context::height_context::HeightContext;
+use crate::context::job::HeightJobResult;
 
 /// An acknowledgement that arrives this long after the quorum is late.
 const LATE_AFTER_MS: u32 = 180;

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use basalt_types::ed25519::find_invalid_indexes;
 use basalt_types::{IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
 
-use crate::driver::context::Context;
-use crate::driver::height_context::HeightContext;
-use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::context::Context;
+use crate::context::height_context::HeightContext;
+use crate::context::job::{HeightJob, HeightJobResult};
 
 /// Larger batches save little, and smaller ones spread over more threads.
 const MAX_BATCH_CERTIFICATES: usize = 8;

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_chain::ChainHead;
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
-use crate::driver::context::Context;
-use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::context::Context;
+use crate::context::job::{HeightJob, HeightJobResult};
 use crate::{HeightMessage, HeightStep, Lane, peer::retry::Retry};
 
 /// A certificate often overtakes the proposal, which takes two hops.

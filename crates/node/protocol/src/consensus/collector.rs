@@ -6,7 +6,7 @@ use std::mem::{Discriminant, discriminant};
 use basalt_types::{Round, SigningPayload, ValidatorId, Vote, VoteCertificate, VoteKind};
 
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::{SignedVote, driver::context::Context, driver::job::HeightJobResult};
+use crate::{SignedVote, context::Context, context::job::HeightJobResult};
 
 /// Holds one vote of each kind per voter and round.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use basalt_types::{Round, Signature, ValidatorId, VoteCertificate};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{AcknowledgementPool, Consensus, write_ahead::WriteAhead};
-use crate::driver::{context::Context, height_context::HeightContext};
+use crate::context::{Context, height_context::HeightContext};
 use crate::peer::peers::prefer_candidates;
 use crate::{HeightMessage, Proposal, peer::retry::Retry};
 

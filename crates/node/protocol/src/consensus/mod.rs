@@ -57,10 +57,8 @@ use self::{
 };
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
-use crate::driver::height_context::HeightContext;
-use crate::{
-    Event, HeightMessage, HeightStep, SignedVote, driver::context::Context, peer::retry::Retry,
-};
+use crate::context::height_context::HeightContext;
+use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context, peer::retry::Retry};
 pub use voter::Voter;
 
 /// What this node knows about its current round.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use basalt_chain::Duties;
 use basalt_types::{Height, Round, ValidatorId};
 
-use crate::driver::{context::Context, height_context::HeightContext};
+use crate::context::{Context, height_context::HeightContext};
 
 /// Number of consecutive rounds whose proposers may be monitored.
 pub(super) const MONITORED_ROUND_COUNT: u32 = 8;

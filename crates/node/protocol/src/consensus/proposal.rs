@@ -9,7 +9,7 @@ use basalt_types::{
 };
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
-use crate::{HeightStep, Proposal, consensus::write_ahead::WriteAhead, driver::context::Context};
+use crate::{HeightStep, Proposal, consensus::write_ahead::WriteAhead, context::Context};
 
 const READ_GRACE_MS: u32 = 10;
 

@@ -8,8 +8,8 @@ use basalt_types::{
     AggregateSignature, Bitmap, BlsSignature, Hash, SignatureShare, SigningPayload, ValidatorId,
 };
 
-use crate::driver::context::Context;
-use crate::driver::job::{HeightJob, HeightJobResult};
+use crate::context::Context;
+use crate::context::job::{HeightJob, HeightJobResult};
 
 #[derive(Clone, Copy)]
 struct WeightedShare {

@@ -6,7 +6,7 @@ use basalt_types::{Round, VoteKind};
 
 use super::{Consensus, get_collectors, sign_vote};
 use crate::HeightMessage;
-use crate::driver::{context::Context, timers::Timers};
+use crate::context::{Context, timers::Timers};
 
 /// Time from the moment a proposal is due until a round without one times out.
 const PROPOSAL_TIMEOUT_MS: u32 = 400;

@@ -11,9 +11,9 @@ use basalt_types::encoding::{decode, encode};
 use basalt_types::{Block, ChainSpec, FinalizedBlock, Height, ValidatorId, VoteCertificate};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::driver::height_context::HeightContext;
-use crate::driver::job::JobResult;
-use crate::{HeightMessage, Lane, Message, Voter, driver::context::Context};
+use crate::context::height_context::HeightContext;
+use crate::context::job::JobResult;
+use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 
 /// With this many unwritten blocks, the node stops advancing its head.
 const MAX_PENDING_BLOCKS: usize = 256;

@@ -3,7 +3,7 @@
 //! Network time is the stake-weighted median of the validators' wall clocks. It decides when heights
 //! start and which timestamps are proposed and prevoted. No safety rule reads it.
 
-use crate::driver::context::Context;
+use crate::context::Context;
 
 /// Returns the lowest value that, with all lower ones, has more than half of the weight.
 fn find_weighted_median(mut weighted_values: Vec<(u64, u64)>) -> u64 {

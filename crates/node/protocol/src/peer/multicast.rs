@@ -13,7 +13,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Message, driver::context::Context};
+use crate::{Message, context::Context};
 
 /// A relayed copy is ignored if its height differs more from the recipient's, which limits replays.
 const MAX_AGE_BLOCKS: u64 = 2;

@@ -7,8 +7,8 @@ use basalt_types::{ChainSpec, Height, PeerId, ShardId, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{pings::Pings, quota::Quotas};
-use crate::driver::timers::Timers;
-use crate::{Event, HeightMessage, Message, SafetyMessage, driver::context::Context};
+use crate::context::timers::Timers;
+use crate::{Event, HeightMessage, Message, SafetyMessage, context::Context};
 
 const BAN_MS: u32 = 600_000;
 /// Number of random validators asked at once for a chunk whose endorsers are unknown.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use basalt_types::{ChainSpec, ValidatorId};
 use rand::RngExt;
 
-use crate::{Message, driver::context::Context};
+use crate::{Message, context::Context};
 
 const INTERVAL_MS: u32 = 1000;
 /// Time from the start of a height to its pings, which then do not queue behind witness parts.

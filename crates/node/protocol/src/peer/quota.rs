@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::{PeerId, encoding::count_encoded_bytes};
 
-use crate::driver::timers::Timers;
-use crate::{Message, driver::context::Context};
+use crate::context::timers::Timers;
+use crate::{Message, context::Context};
 
 /// Once a peer has been charged this much within one block interval, its requests are dropped.
 const MAX_SERVED_BYTES_PER_INTERVAL: usize = 32 << 20;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::driver::timers::Timers;
+use crate::context::timers::Timers;
 
 /// A timer that fires this late is a stall. Contention for CPU time causes shorter delays.
 const MIN_STALL_MS: u32 = 150;

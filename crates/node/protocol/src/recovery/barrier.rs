@@ -10,8 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 use basalt_types::{Height, ValidatorId};
 
 use super::probe::Probe;
-use crate::driver::height_context::HeightContext;
-use crate::{Action, HeadReply, RequestId, driver::context::Context};
+use crate::context::height_context::HeightContext;
+use crate::{Action, HeadReply, RequestId, context::Context};
 
 /// Further reads are answered with `None` at once.
 const MAX_WAITING_READS: usize = 65_536;

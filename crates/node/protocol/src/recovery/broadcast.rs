@@ -6,7 +6,7 @@
 use basalt_types::ValidatorId;
 use rand::seq::SliceRandom;
 
-use crate::{Message, driver::context::Context};
+use crate::{Message, context::Context};
 
 const FIRST_COPY_LIFETIME_MS: u32 = 15_000;
 const SAMPLE_SIZE: usize = 32;

@@ -14,7 +14,7 @@ use basalt_types::encoding::encode;
 use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
 
 use super::{HaltCause, SafetyMessage};
-use crate::driver::{context::Context, job::JobResult};
+use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, peer::retry::Retry};
 
 /// Age of the head from which the chain counts as stalled.

@@ -8,7 +8,7 @@ use super::broadcast::{sample_recipients, send_first_copy};
 use super::certified_heads::{CertifiedHeads, HeadComparison};
 use super::{Objection, ProcessId, Recovery, VotingState};
 use crate::consensus::{Consensus, write_ahead::VoteRecord};
-use crate::{Event, HeightMessage, Message, SignedVote, driver::context::Context};
+use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
 
 const CHECK_INTERVAL_MS: u32 = 500;
 /// A voting validator checks with one peer for this many blocks. The height selects the peer, so

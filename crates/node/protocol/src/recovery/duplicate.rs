@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 
 use super::SafetyMessage;
-use crate::{Message, driver::context::Context};
+use crate::{Message, context::Context};
 
 /// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -27,10 +27,9 @@ pub use self::duplicate::{Objection, ProcessId};
 pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
 use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
 use crate::consensus::Consensus;
-use crate::driver::height_context::HeightContext;
+use crate::context::height_context::HeightContext;
 use crate::{
-    Event, HeadReply, Message, SignedVote, consensus::write_ahead::VoteRecord,
-    driver::context::Context,
+    Event, HeadReply, Message, SignedVote, consensus::write_ahead::VoteRecord, context::Context,
 };
 
 /// Number of heights above the head reported by a quorum at which a started node does not vote.

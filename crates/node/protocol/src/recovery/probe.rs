@@ -11,8 +11,8 @@ use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
 
 use super::broadcast::{sample_recipients, send_first_copy};
-use crate::driver::height_context::HeightContext;
-use crate::{HeadReply, Message, VotingState, driver::context::Context, peer::retry::Retry};
+use crate::context::height_context::HeightContext;
+use crate::{HeadReply, Message, VotingState, context::Context, peer::retry::Retry};
 
 const RESEND_TIMEOUT_MS: u32 = 500;
 

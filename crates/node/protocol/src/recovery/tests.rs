@@ -8,7 +8,7 @@ use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{bls::ShareSigner, *};
 
 use super::*;
-use crate::{Action, NodeSetup, Now, Role, driver::job::JobResult};
+use crate::{Action, NodeSetup, Now, Role, context::job::JobResult};
 
 const PEER: PeerId = PeerId(1);
 

@@ -12,9 +12,9 @@ use basalt_types::{
 
 use super::job::{ReplicaJobResult, spawn_replica_job};
 use super::{follower::get_shard_store, receipts::request_batches};
-use crate::driver::outbox::Outbox;
+use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
 
 /// Beyond this many incomplete chunks, the oldest is given up.
 const MAX_INCOMPLETE_CHUNKS: usize = 2048;

@@ -11,12 +11,11 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::header_chain::HeaderChain;
 use super::job::{ReplicaJobResult, spawn_replica_job};
-use crate::driver::height_context::HeightContext;
-use crate::driver::outbox::Outbox;
+use crate::context::height_context::HeightContext;
+use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{
-    Event, Lane, Message, Request, ShardView, SharedShardView, driver::context::Context,
-    peer::retry::Retry,
+    Event, Lane, Message, Request, ShardView, SharedShardView, context::Context, peer::retry::Retry,
 };
 
 const REQUEST_TIMEOUT_MS: u32 = 250;

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_types::{Chunk, ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
 
-use crate::driver::height_context::HeightContext;
-use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::context::height_context::HeightContext;
+use crate::{Message, Request, context::Context, peer::retry::Retry};
 
 /// A replica that is further behind than this needs a snapshot.
 const MAX_LINK_COUNT: usize = 1 << 20;

@@ -13,8 +13,8 @@ use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, V
 
 use super::follower::Follower;
 use super::verification::{Sender, Verification, Verifier};
-use crate::driver::timers::Timers;
-use crate::{Action, Message, MulticastContent, RequestId, driver::context::Context};
+use crate::context::timers::Timers;
+use crate::{Action, Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;

@@ -8,7 +8,7 @@ use basalt_types::{CreditDetails, Height, ShardId, ValidatorId};
 
 use super::follower::{AppliedChunks, Position};
 use super::{Replica, verification::Verification};
-use crate::driver::{context::Context, job::JobResult, outbox::Outbox};
+use crate::context::{Context, job::JobResult, outbox::Outbox};
 use crate::{Event, Lane};
 
 /// The result of a job for one stored shard.

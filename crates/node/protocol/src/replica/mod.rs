@@ -23,9 +23,9 @@ use self::{
     receipts::ReceiptPool,
     snapshots::Snapshots,
 };
-use crate::driver::height_context::HeightContext;
-use crate::driver::outbox::Outbox;
-use crate::{Event, ShardStatus, SignedReceiptsRoot, chunk::Planner, driver::context::Context};
+use crate::context::height_context::HeightContext;
+use crate::context::outbox::Outbox;
+use crate::{Event, ShardStatus, SignedReceiptsRoot, chunk::Planner, context::Context};
 
 pub(crate) struct Replica {
     shard: ShardId,

@@ -6,9 +6,9 @@ use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{BatchId, Hash, ReceiptDelivery, ShardId, Transaction, ValidatorId};
 
-use crate::driver::height_context::HeightContext;
+use crate::context::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::{Message, Request, context::Context, peer::retry::Retry};
 
 /// A larger batch is accepted only once its chunk is finalized and it can be verified.
 const MAX_UNVERIFIED_BYTES: usize = 256 << 10;

@@ -14,9 +14,9 @@ use basalt_types::{Height, ShardId, ShardSummary, ValidatorId};
 
 use super::follower::{Follower, get_shard_store};
 use super::job::{ReplicaJobResult, spawn_replica_job};
-use crate::driver::outbox::Outbox;
-use crate::driver::timers::Timers;
-use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::context::outbox::Outbox;
+use crate::context::timers::Timers;
+use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
 
 const OFFER_TIMEOUT_MS: u32 = 400;
 const MAX_PARTS_IN_FLIGHT: usize = 8;

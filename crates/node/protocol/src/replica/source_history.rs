@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use basalt_chain::ChainHead;
 use basalt_types::{Height, ValidatorId};
 
-use crate::{SignedReceiptsRoot, driver::height_context::RecentBlock};
+use crate::{SignedReceiptsRoot, context::height_context::RecentBlock};
 
 /// A record expires this long after the producer's latest fallback: three hours of 1 s blocks.
 const RETENTION_BLOCKS: u64 = 10_800;

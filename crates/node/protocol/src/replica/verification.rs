@@ -12,7 +12,7 @@ use basalt_types::{PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
 use super::job::{ReplicaJobResult, spawn_replica_job};
-use crate::{Lane, RequestId, driver::context::Context};
+use crate::{Lane, RequestId, context::Context};
 
 /// Limit of the transactions under verification, for clients together and for each replica. A batch
 /// may take half of what is free, so large batches leave capacity for small ones.

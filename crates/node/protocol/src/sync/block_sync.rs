@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_chain::{BlockError, ChainHead};
 use basalt_types::{FinalizedBlock, Height, ValidatorId};
 
-use crate::driver::height_context::HeightContext;
-use crate::driver::job::JobResult;
-use crate::driver::outbox::Outbox;
-use crate::{Lane, Message, Request, driver::context::Context, peer::retry::Retry};
+use crate::context::height_context::HeightContext;
+use crate::context::job::JobResult;
+use crate::context::outbox::Outbox;
+use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
 
 /// A peer's message for the next height often arrives just before the commit certificate.
 const BEHIND_DELAY_MS: u32 = 120;

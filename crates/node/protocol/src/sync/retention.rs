@@ -6,8 +6,8 @@ use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::Height;
 
-use crate::driver::job::JobResult;
-use crate::{Lane, ProtocolConfig, driver::context::Context};
+use crate::context::job::JobResult;
+use crate::{Lane, ProtocolConfig, context::Context};
 
 const PRUNE_INTERVAL_BLOCKS: u64 = 16;
 /// An endorser keeps every chunk at least this long, for replicas restored from a backup.

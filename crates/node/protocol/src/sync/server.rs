@@ -12,8 +12,8 @@ use basalt_types::{
 use borsh::BorshSerialize;
 
 use super::backfill::{MAX_HISTORY_RECORDS, read_history};
-use crate::driver::job::JobResult;
-use crate::{Lane, Message, Request, driver::context::Context};
+use crate::context::job::JobResult;
+use crate::{Lane, Message, Request, context::Context};
 
 /// Further requests of a peer are dropped while this many are queued.
 const MAX_REQUESTS_PER_PEER: usize = 8;

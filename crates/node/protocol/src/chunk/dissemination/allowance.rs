@@ -12,7 +12,7 @@
 use basalt_types::{BlockBody, ShardId};
 
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
-use crate::{PartLayout, PayloadKind, driver::height_context::HeightContext};
+use crate::{PartLayout, PayloadKind, context::height_context::HeightContext};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;

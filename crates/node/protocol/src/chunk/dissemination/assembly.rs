@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 
 use super::routes::group_by_region;
-use crate::driver::{context::Context, timers::Timers};
+use crate::context::{Context, timers::Timers};
 use crate::{HeightMessage, Manifest, WitnessPart};
 
 /// Whom a member asks next. Each step follows the manifest's repair delay without a new part.

@@ -25,7 +25,7 @@ pub use self::routes::Route;
 pub(super) use self::routes::{choose_layout, ping_relays};
 use self::{assembly::Assembly, queue::RelayQueue, relay::RelayState, reserve::Reserve};
 use super::recipients::Recipients;
-use crate::driver::context::Context;
+use crate::context::Context;
 use crate::{HeightMessage, HeightStep, Manifest, PayloadId, PayloadKind, WitnessPart};
 
 /// The first payload with its id that the producer signed.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use basalt_types::ShardId;
 
-use crate::driver::timers::Timers;
+use crate::context::timers::Timers;
 
 /// A shard's parts do not wait until it has sent this much: a full part for a usual committee.
 const QUANTUM_BYTES: usize = 4 << 20;

@@ -7,7 +7,7 @@ use basalt_types::ValidatorId;
 
 use super::routes::{Route, get_home_region, group_by_region};
 use super::{Dissemination, RelayAllowance, Reserve, find_slot};
-use crate::{HeightMessage, WitnessPart, driver::context::Context};
+use crate::{HeightMessage, WitnessPart, context::Context};
 
 pub(super) struct RelayState {
     /// The recipients by region index. It is empty if the payload exceeds the allowance, which

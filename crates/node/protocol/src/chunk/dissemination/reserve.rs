@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use basalt_types::{Bitmap, ValidatorId};
 
-use crate::{Event, HeightMessage, WitnessPart, driver::context::Context};
+use crate::{Event, HeightMessage, WitnessPart, context::Context};
 
 pub(super) struct Reserve {
     parts: Vec<Arc<WitnessPart>>,

@@ -10,7 +10,7 @@ use basalt_types::{Bitmap, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::chunk::recipients::Recipients;
-use crate::driver::{context::Context, height_context::HeightContext};
+use crate::context::{Context, height_context::HeightContext};
 use crate::{HeightMessage, PartLayout, ProtocolConfig, WitnessPart};
 
 /// Fewer members are served by the relays of the producer's region, which costs few more copies.

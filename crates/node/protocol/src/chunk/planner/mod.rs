@@ -26,7 +26,7 @@ pub(super) use self::units::Share;
 use self::units::Work;
 use super::dissemination::ping_relays;
 use super::recipients::{Recipients, ping_missing_members};
-use crate::{ChunkReport, driver::context::Context};
+use crate::{ChunkReport, context::Context};
 
 const OBSERVATION_COUNT: usize = 16;
 const BACKLOG_MEMORY_BLOCKS: usize = 4;

@@ -20,7 +20,7 @@ pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
 pub(crate) use self::step::StepResult;
 pub use self::survey::HistoryStatus;
 use self::{step::Step, survey::Scope};
-use crate::driver::{context::Context, job::JobResult};
+use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, Request, replica::Replica};
 
 /// Time between a task's requests while they succeed. An answer has about 1 MiB at most.

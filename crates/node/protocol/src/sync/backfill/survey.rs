@@ -7,7 +7,7 @@ use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, ShardId};
 
 use super::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, Replicas};
-use crate::{ProtocolConfig, driver::height_context::HeightContext};
+use crate::{ProtocolConfig, context::height_context::HeightContext};
 
 type Heights = RangeInclusive<Height>;
 

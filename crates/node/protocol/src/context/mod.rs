@@ -1,5 +1,13 @@
 //! What the components share. A function that needs only one part takes that part.
 
+pub(crate) mod config;
+pub(crate) mod event;
+pub(crate) mod height_context;
+pub(crate) mod interface;
+pub(crate) mod job;
+pub(crate) mod outbox;
+pub(crate) mod timers;
+
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
@@ -7,7 +15,7 @@ use basalt_types::{FinalizedBlock, PeerId, ValidatorId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{height_context::HeightContext, outbox::Outbox, timers::Timers};
+use self::{height_context::HeightContext, outbox::Outbox, timers::Timers};
 use crate::peer::peers::PeerTable;
 use crate::{Event, HeightMessage, HeightStep, Message, NodeSetup, Now, Priority};
 

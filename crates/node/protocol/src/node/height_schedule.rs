@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use basalt_types::Block;
 
-use super::{context::Context, height_context::HeightContext};
+use crate::context::{Context, height_context::HeightContext};
 
 /// A height that started more than this before its timestamp follows a block with wrong clocks.
 const MAX_ESTIMATE_ERROR_MS: u32 = 100;

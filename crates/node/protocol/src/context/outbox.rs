@@ -32,7 +32,7 @@ impl Outbox {
     }
 
     /// Expires the queued jobs of every height before `height`.
-    pub(super) fn set_height(&mut self, height: Height) {
+    pub(crate) fn set_height(&mut self, height: Height) {
         self.shared_height.store(height.0, Ordering::Relaxed);
     }
 

@@ -1,5 +1,10 @@
 //! The node: its components, and what happens when its head advances.
 
+pub(crate) mod dispatch;
+pub(crate) mod early_messages;
+mod height_schedule;
+mod job_dispatch;
+
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
@@ -13,15 +18,14 @@ use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::consensus::{
     AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
 };
-use crate::driver::height_schedule::HeightSchedule;
-use crate::driver::outbox::Outbox;
+use crate::context::outbox::Outbox;
+use crate::node::height_schedule::HeightSchedule;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
-    Now, SharedShardView, VotingState, driver::context::Context,
-    driver::early_messages::EarlyMessages, peer::stall_detector::StallDetector, replica::Replica,
-    sync::backfill::Backfill, sync::block_sync::BlockSync, sync::retention::Retention,
-    sync::server::Server,
+    Now, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
+    peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
+    sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
 };
 
 /// The node is polled at least this often.

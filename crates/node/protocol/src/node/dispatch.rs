@@ -6,8 +6,7 @@ use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
 
 use crate::{
-    Action, HeightMessage, Input, Message, Node, VotingState, driver::context::Context,
-    replica::Replica,
+    Action, HeightMessage, Input, Message, Node, VotingState, context::Context, replica::Replica,
 };
 
 impl Node {

@@ -68,7 +68,7 @@ impl HeightContext {
         }
     }
 
-    pub(super) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
+    pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         if let Some(acknowledgements) = &finalized.block.body.acknowledgements {
             self.acknowledgement_history.record_acknowledgements(&self.spec, acknowledgements);
         }

@@ -1,7 +1,7 @@
 //! Routes each job's result to the component that started the job.
 
-use super::job::{HeightJobResult, JobResult};
 use crate::Node;
+use crate::context::job::{HeightJobResult, JobResult};
 
 impl Node {
     pub(crate) fn dispatch_job_result(&mut self, result: JobResult) {
