@@ -29,15 +29,17 @@ fn build_body(chain: &TestChain) -> BlockBody {
 /// Returns one alternative for the next block from each validator.
 pub fn build_blocks() -> Vec<Block> {
     let (chain, _) = &*CHAIN;
-    let proposers = chain.head.spec().iter_validators();
+    let proposers = chain.head.validators().iter_validators();
     proposers.map(|proposer| chain.propose_block(proposer, build_body(chain))).collect()
 }
 
 /// Checks that the duties after `head` are assigned to eligible validators.
 pub fn check_duties(head: &ChainHead) {
     let (spec, duties, shard) = (head.spec(), head.duties(), ShardId(0));
-    assert!(duties.get_proposer(Round(1)).as_index() < spec.validator_count());
-    assert!(spec.get_replicas(shard).contains(&duties.get_chunk_producer(shard)));
+    assert!(duties.get_proposer(Round(1)).as_index() < spec.genesis_validators().validator_count());
+    assert!(
+        spec.genesis_placement().get_replicas(shard).contains(&duties.get_chunk_producer(shard))
+    );
     let committee = duties.draw_committee(shard, 0);
     let (members, seat_count) = (committee.members, committee.size.seat_count);
     assert_eq!(members.iter().map(|member| member.seat_count).sum::<u16>(), seat_count);

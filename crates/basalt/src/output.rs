@@ -14,11 +14,12 @@ pub(crate) use print_line;
 
 /// Prints the chain id, the size of the network, and the faults that its committees tolerate.
 pub fn print_chain_summary(spec: &ChainSpec) {
-    let replica_counts = spec.iter_shards().map(|shard| spec.get_replicas(shard).len());
+    let replica_counts =
+        spec.iter_shards().map(|shard| spec.genesis_placement().get_replicas(shard).len());
     print_line!("Chain id:   {}", spec.chain_id());
     print_line!(
         "Size:       {} validators, {} shards with at least {} replicas, {} user accounts",
-        spec.validator_count(),
+        spec.genesis_validators().validator_count(),
         spec.shard_count(),
         replica_counts.min().unwrap_or(0),
         spec.genesis().currencies[0].treasury.0,

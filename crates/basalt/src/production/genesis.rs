@@ -96,7 +96,7 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
 
     let spec = ChainSpec::new(genesis)?;
     let create_node = |id: ValidatorId| {
-        let entry = spec.get_validator(id);
+        let entry = spec.genesis_validators().get_validator(id);
         NetworkNode {
             validator: Some(id),
             host: plan.validators[id.as_index()].host.name.clone(),
@@ -107,7 +107,7 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
             ..NetworkNode::default()
         }
     };
-    let nodes = spec.iter_validators().map(create_node).collect();
+    let nodes = spec.genesis_validators().iter_validators().map(create_node).collect();
     let addresses = descriptors.into_iter().map(|descriptor| descriptor.peer_address).collect();
     bundle.write_metadata(&spec, nodes, addresses)?;
     print_chain_summary(&spec);
@@ -169,8 +169,10 @@ fn warn_about_concentrated_stake(validators: &[ValidatorPlan], spec: &ChainSpec)
         }
     }
     for ((level, name), stake) in domain_stakes {
-        if spec.total_stake().strict_sub(stake) < spec.quorum_stake() {
-            let percentage = stake.strict_mul(100) / spec.total_stake();
+        if spec.genesis_validators().total_stake().strict_sub(stake)
+            < spec.genesis_validators().quorum_stake()
+        {
+            let percentage = stake.strict_mul(100) / spec.genesis_validators().total_stake();
             eprintln!(
                 "warning: {level} {name} has {percentage}% of stake; no block finalizes without it"
             );

@@ -112,7 +112,10 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
 
     print_chain_summary(&spec);
     let shard_numbers: Vec<u16> = shards.iter().map(|shard| shard.0).collect();
-    let (stake, total_stake) = (spec.get_validator(id).stake, spec.total_stake());
+    let (stake, total_stake) = (
+        spec.genesis_validators().get_validator(id).stake,
+        spec.genesis_validators().total_stake(),
+    );
     print_line!("Validator:  id {id}, stake {stake} of {total_stake}, shards {shard_numbers:?}");
     if store.votes().load()?.is_none() {
         print_line!(

@@ -161,9 +161,9 @@ impl HomeWriter<'_> {
 
         let network_key = match node.validator {
             Some(validator) => self.keys.derive_network_seed(validator),
-            None => {
-                self.keys.derive_observer_seed((node_index - self.spec.validator_count()) as u16)
-            }
+            None => self.keys.derive_observer_seed(
+                (node_index - self.spec.genesis_validators().validator_count()) as u16,
+            ),
         };
         let consensus_key = node.validator.map(|id| self.keys.derive_consensus_seed(id));
         create_key_files(&home, &network_key, consensus_key.as_ref())?;
@@ -210,7 +210,7 @@ impl HomeWriter<'_> {
         let ports = self.layout.ports;
         config.api.listen_address.set_port(ports.get_api_port(node_index));
         config.network.listen_address.set_port(ports.get_peer_port(node_index));
-        config.network.validator_addresses = (0..self.spec.validator_count())
+        config.network.validator_addresses = (0..self.spec.genesis_validators().validator_count())
             .map(|index| format!("{}:{}", self.nodes[index].host, ports.get_peer_port(index)))
             .collect();
         for observer_index in 0..self.layout.observer_hosts.len() as u16 {

@@ -60,7 +60,13 @@ async fn restores_a_shard_whose_replicas_all_lost_their_disks() {
     let options =
         NetworkOptions { validator_count: 16, shard_count: 4, ..NetworkOptions::default() };
     let mut network = Network::start(options).await;
-    let replicas = network.ledger.spec.get_replicas(ShardId(1)).iter().map(|id| id.as_index());
+    let replicas = network
+        .ledger
+        .spec
+        .genesis_placement()
+        .get_replicas(ShardId(1))
+        .iter()
+        .map(|id| id.as_index());
     let replicas: Vec<_> = replicas.collect();
 
     // Account 1 receives one transfer in the snapshot and one in the backup's later chunks. It then
@@ -110,7 +116,8 @@ async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies
         NetworkOptions { validator_count: 8, shard_count: 4, ..NetworkOptions::default() };
     let mut network = Network::start(options).await;
     let (shard, nodes) = (ShardId(0), network.ledger.nodes.clone());
-    let replicas = network.ledger.spec.get_replicas(shard).iter().map(|id| id.as_index());
+    let replicas =
+        network.ledger.spec.genesis_placement().get_replicas(shard).iter().map(|id| id.as_index());
     let replicas: Vec<_> = replicas.collect();
     network.ledger.send_transfer(0, 1, 25).await;
     let export = "snapshot export --network net/network.json --dir backup";
@@ -169,7 +176,7 @@ async fn restore_of_an_outdated_backup_fails_and_names_the_missing_heights() {
         network.ledger.wait_for_blocks(10).await;
     }
     network.ledger.send_transfer(2, 1, 25).await;
-    let replica = network.ledger.spec.get_replicas(ShardId(0))[0].as_index();
+    let replica = network.ledger.spec.genesis_placement().get_replicas(ShardId(0))[0].as_index();
     network.kill_nodes([replica]);
     let home = network.get_home(replica);
     fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();

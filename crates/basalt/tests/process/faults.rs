@@ -165,11 +165,14 @@ async fn resumes_after_vote_reset_when_over_a_third_of_stake_loses_its_disks() {
     let spec = network.ledger.spec.clone();
     let mut victims = Vec::new();
     for shard in spec.iter_shards() {
-        let mut replicas = spec.get_replicas(shard).to_vec();
-        replicas.sort_by_key(|&id| spec.get_validator(id).stake);
+        let mut replicas = spec.genesis_placement().get_replicas(shard).to_vec();
+        replicas.sort_by_key(|&id| spec.genesis_validators().get_validator(id).stake);
         victims.extend(replicas.split_off(2));
     }
-    assert!(3 * spec.sum_stake(victims.iter().copied()) > spec.total_stake());
+    assert!(
+        3 * spec.genesis_validators().sum_stake(victims.iter().copied())
+            > spec.genesis_validators().total_stake()
+    );
 
     let victims: Vec<usize> = victims.into_iter().map(ValidatorId::as_index).collect();
     network.kill_nodes(victims.clone());

@@ -11,7 +11,8 @@ async fn accepts_valid_transactions_among_and_beside_forged_ones() {
     let options = NetworkOptions { validator_count: 4, ..NetworkOptions::default() };
     let network = Network::start(options).await;
     let ledger = &network.ledger;
-    let node = &ledger.nodes[ledger.spec.get_replicas(ShardId(0))[0].as_index()];
+    let node =
+        &ledger.nodes[ledger.spec.genesis_placement().get_replicas(ShardId(0))[0].as_index()];
     let submit_batch = async |batch: Vec<SignedTransaction>| {
         let query = ReadQuery { min_height: Some(Height(1)) };
         let response = node.submit_batch(ledger.spec.chain_id(), &batch, query).await.ok()?;

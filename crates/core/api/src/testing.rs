@@ -53,9 +53,11 @@ fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) -> C
     let (height, round) = (header.height, Round(0));
     let vote = Vote { height, round, kind: VoteKind::Precommit(header.compute_hash()) };
     let digest = SigningPayload::Vote(vote).compute_digest(spec.chain_id());
-    let signers = spec.iter_validators().take(signer_count);
+    let signers = spec.genesis_validators().iter_validators().take(signer_count);
     let shares = Vec::from_iter(signers.map(|id| derive_consensus_key(id).sign_share(&digest)));
-    let signers = Bitmap::from_indexes(spec.validator_count(), 0..signer_count);
-    let signature = spec.scheme().aggregate_shares(&shares).expect("the shares are valid");
+    let signers =
+        Bitmap::from_indexes(spec.genesis_validators().validator_count(), 0..signer_count);
+    let signature =
+        spec.genesis_validators().scheme().aggregate_shares(&shares).expect("the shares are valid");
     Commit { round, precommits: AggregateSignature { signers, signature } }
 }

@@ -4,7 +4,8 @@
 //! is a prefix of the draws of a larger one. The draw ignores participation.
 
 use basalt_types::{
-    Bitmap, CommitteeSize, Hash, SeatDraw, ShardId, ValidatorId, ValidatorSet, count_stake_seats,
+    Bitmap, CommitteeSize, Hash, Placement, SeatDraw, ShardId, ValidatorId, ValidatorSet,
+    count_stake_seats,
 };
 
 use crate::QuorumTable;
@@ -57,11 +58,12 @@ impl Committee {
     pub(crate) fn draw(
         validators: &ValidatorSet,
         stakes: &StakeTable,
+        placement: &Placement,
         seed: &Hash,
         shard: ShardId,
         size: CommitteeSize,
     ) -> Self {
-        let mut excluded = validators.get_replicas(shard);
+        let mut excluded = placement.get_replicas(shard);
         if !excludes_replicas(
             validators.sum_stake(excluded.iter().copied()),
             validators.total_stake(),

@@ -7,8 +7,8 @@
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::{
-    ChainSpec, CommitteeSize, MAX_INDEPENDENT_SEATS, ProtocolVersion, Seed, ShardId, ValidatorSet,
-    compute_max_seat_count,
+    ChainSpec, CommitteeSize, MAX_INDEPENDENT_SEATS, Placement, ProtocolVersion, Seed, ShardId,
+    ValidatorSet, compute_max_seat_count,
 };
 
 use crate::draw::StakeTable;
@@ -72,12 +72,14 @@ impl CommitteeRules {
         &self,
         version: ProtocolVersion,
         seed: Seed,
+        placement: &Placement,
         shard: ShardId,
         seat_count: u16,
     ) -> Option<Committee> {
         let size = self.get_quorum_table(version, seed.bias_level).find_size(seat_count)?;
-        (shard.0 < self.shard_count)
-            .then(|| Committee::draw(&self.validators, &self.stakes, &seed.hash, shard, size))
+        (shard.0 < self.shard_count).then(|| {
+            Committee::draw(&self.validators, &self.stakes, placement, &seed.hash, shard, size)
+        })
     }
 
     fn derive_table(&self, bias_level: u16) -> QuorumTable {

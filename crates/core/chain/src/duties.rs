@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use basalt_types::{Bitmap, Hash, Height, ProtocolRules, Round, Seed, ShardId, ValidatorId};
+use basalt_types::{
+    Bitmap, Hash, Height, Placement, ProtocolRules, Round, Seed, ShardId, ValidatorId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::draw::{
@@ -67,7 +69,10 @@ impl Duties {
         let spec = topology.spec.clone();
         let filter_present = |table: &StakeTable| {
             let validators = table.validators().iter().copied();
-            StakeTable::new(&spec, validators.filter(|id| !input.absent.contains(id.as_index())))
+            StakeTable::new(
+                spec.get_validator_set(height),
+                validators.filter(|id| !input.absent.contains(id.as_index())),
+            )
         };
         let mut duties = Self {
             present: filter_present(&topology.all_validators),
@@ -103,6 +108,11 @@ impl Duties {
     /// The rules of this height's chunks and committees.
     pub fn rules(&self) -> ProtocolRules {
         self.rules
+    }
+
+    /// The replicas of this height.
+    pub fn placement(&self) -> &Arc<Placement> {
+        self.topology.spec.genesis_placement()
     }
 
     /// Returns whether `validator` has recently acknowledged blocks on time.
@@ -176,7 +186,7 @@ impl Duties {
     /// The turn rotates over regions first, so each region produces an equal share of every
     /// height's chunks and consecutive producers do not fail together.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
-        let mut candidates = self.topology.spec.get_replicas(shard).to_vec();
+        let mut candidates = self.placement().get_replicas(shard).to_vec();
         if candidates.iter().any(|&replica| self.is_present(replica)) {
             candidates.retain(|&replica| self.is_present(replica));
         }
@@ -230,7 +240,13 @@ impl Duties {
     /// Draws the committee of `shard` with `seat_count` seats, if this height permits both.
     pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<Committee> {
         let rules = &self.topology.committee_rules;
-        rules.find_committee(self.rules.version, self.get_seed(), shard, seat_count)
+        rules.find_committee(
+            self.rules.version,
+            self.get_seed(),
+            self.placement(),
+            shard,
+            seat_count,
+        )
     }
 
     /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest.

@@ -7,7 +7,8 @@ use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
     Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height, IncludedChunk,
-    ProtocolRules, ProtocolVersion, Seed, ShardId, SigningPayload, ValidatorId, ValidatorSet,
+    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SigningPayload, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::error::check_hash;
@@ -61,6 +62,11 @@ impl ChainHead {
     /// The validators of the next height.
     pub fn validators(&self) -> &Arc<ValidatorSet> {
         self.spec().get_validator_set(self.height().next())
+    }
+
+    /// The replicas of the next height.
+    pub fn placement(&self) -> &Arc<Placement> {
+        self.duties().placement()
     }
 
     /// The rules of this block and of the chunks of the next height.

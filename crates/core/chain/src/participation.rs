@@ -38,9 +38,10 @@ impl Participation {
         acknowledgements: &Acknowledgements,
     ) {
         let signers = &acknowledgements.aggregate.signers;
-        let timely_stake = acknowledgements.sum_timely_stake(spec);
-        let counts_misses =
-            timely_stake >= spec.quorum_stake() && self.last_scoring_proposer != Some(proposer);
+        let validators = spec.get_validator_set(height);
+        let timely_stake = acknowledgements.sum_timely_stake(validators);
+        let counts_misses = timely_stake >= validators.quorum_stake()
+            && self.last_scoring_proposer != Some(proposer);
         if counts_misses {
             self.last_scoring_proposer = Some(proposer);
         }

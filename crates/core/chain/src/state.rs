@@ -47,7 +47,7 @@ impl BorshDeserialize for ChainState {
 impl ChainState {
     /// Returns the state at height 0.
     pub fn from_genesis(spec: &ChainSpec) -> Self {
-        let participation = Participation::new(spec.validator_count());
+        let participation = Participation::new(spec.genesis_validators().validator_count());
         let draw_inputs = [1_u64, 2].map(|height| DrawInput {
             seed: Hash::from_value(HashDomain::Seed, &(spec.chain_id(), height)),
             seed_bias_level: 0,
@@ -84,7 +84,7 @@ impl ChainState {
     /// Returns the height through which several replicas have confirmed the chunks of `shard` on
     /// disk: three of twelve or more replicas, otherwise two.
     pub fn get_durable_height(&self, spec: &ChainSpec, shard: ShardId) -> Height {
-        let replicas = spec.get_replicas(shard);
+        let replicas = spec.genesis_placement().get_replicas(shard);
         let mut heights: Vec<_> =
             replicas.iter().map(|&id| self.get_acknowledged_height(id)).collect();
         heights.sort_unstable_by_key(|&height| Reverse(height));

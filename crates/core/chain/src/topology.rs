@@ -23,20 +23,21 @@ pub struct Topology {
 
 impl Topology {
     pub(crate) fn new(spec: Arc<ChainSpec>, height: Height) -> Self {
+        let validators = spec.get_validator_set(height);
         let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
-        for validator in spec.iter_validators() {
+        for validator in validators.iter_validators() {
             members_by_name
-                .entry(&spec.get_validator(validator).region)
+                .entry(&validators.get_validator(validator).region)
                 .or_default()
                 .push(validator);
         }
         let mut regions: Vec<_> = members_by_name
             .into_values()
-            .map(|members| StakeTable::new(&spec, members.into_iter()))
+            .map(|members| StakeTable::new(validators, members.into_iter()))
             .collect();
         regions.sort_by_key(|region| Reverse(region.total_stake()));
 
-        let mut region_indexes = vec![0; spec.validator_count()];
+        let mut region_indexes = vec![0; validators.validator_count()];
         let mut groups = Vec::new();
         for (region_index, region) in regions.iter().enumerate() {
             let members = region.validators();
@@ -44,8 +45,8 @@ impl Topology {
             let group_size = members.len().div_ceil(members.len().div_ceil(MAX_GROUP_SIZE));
             groups.extend(members.chunks(group_size).map(<[_]>::to_vec));
         }
-        let all_validators = StakeTable::new(&spec, spec.iter_validators());
-        let committee_rules = CommitteeRules::new(&spec, spec.get_validator_set(height).clone());
+        let all_validators = StakeTable::new(validators, validators.iter_validators());
+        let committee_rules = CommitteeRules::new(&spec, validators.clone());
         Self { spec, committee_rules, all_validators, regions, region_indexes, groups }
     }
 

@@ -1,12 +1,12 @@
 //! A validated genesis with its chain id, and verification of certificates against it.
 
-use std::{fmt, ops::Deref, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use crate::bls::{AggregateClaim, BlsScheme, ValidatorScheme};
 use crate::{
     AccountId, AggregateSignature, BlockHeader, CertificateError, Commit, CurrencyId, Genesis,
-    GenesisError, Hash, Height, Parameters, ShardId, SigningPayload, ValidatorId, ValidatorSet,
-    VoteCertificate,
+    GenesisError, Hash, Height, Parameters, Placement, ShardId, SigningPayload, ValidatorId,
+    ValidatorSet, VoteCertificate,
 };
 
 /// The immutable description of a chain, shared by all components.
@@ -14,15 +14,7 @@ pub struct ChainSpec {
     genesis: Genesis,
     chain_id: Hash,
     validators: Arc<ValidatorSet>,
-}
-
-/// Gives the genesis set. Code that knows its height uses [`ChainSpec::get_validator_set`].
-impl Deref for ChainSpec {
-    type Target = ValidatorSet;
-
-    fn deref(&self) -> &ValidatorSet {
-        &self.validators
-    }
+    placement: Arc<Placement>,
 }
 
 impl fmt::Debug for ChainSpec {
@@ -47,13 +39,25 @@ impl ChainSpec {
     ) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let members = genesis.validators.clone();
-        let validators = Arc::new(ValidatorSet::new(0, members, genesis.shards.len(), scheme));
-        Ok(Self { chain_id: genesis.compute_chain_id(), genesis, validators })
+        let validators = Arc::new(ValidatorSet::new(0, members, scheme));
+        let placement =
+            Arc::new(Placement::from_genesis(&genesis.validators, genesis.shards.len()));
+        Ok(Self { chain_id: genesis.compute_chain_id(), genesis, validators, placement })
     }
 
     /// Returns the validators that sign at `height`. The genesis set is the only epoch.
     pub fn get_validator_set(&self, _height: Height) -> &Arc<ValidatorSet> {
         &self.validators
+    }
+
+    /// The validators at height 0. Code that knows its height uses [`Self::get_validator_set`].
+    pub fn genesis_validators(&self) -> &Arc<ValidatorSet> {
+        &self.validators
+    }
+
+    /// The placement at height 0. The chain head has the current one.
+    pub fn genesis_placement(&self) -> &Arc<Placement> {
+        &self.placement
     }
 
     /// The genesis.
@@ -106,7 +110,7 @@ impl ChainSpec {
         payload: SigningPayload,
         aggregate: &AggregateSignature,
     ) -> Result<AggregateClaim, CertificateError> {
-        self.build_digest_claim(payload.compute_digest(&self.chain_id), aggregate)
+        self.validators.build_digest_claim(payload.compute_digest(&self.chain_id), aggregate)
     }
 
     /// Checks that more than two-thirds of stake signed the vote of `certificate`.

@@ -15,6 +15,7 @@ pub mod encoding;
 mod genesis;
 mod ids;
 mod payment_id;
+mod placement;
 mod posting;
 mod receipt;
 mod rules;
@@ -45,6 +46,7 @@ pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
+pub use placement::Placement;
 pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};

@@ -1,9 +1,9 @@
-//! The validators of one epoch: their keys, stakes and shards.
+//! The validators of one epoch: their keys and stakes.
 
 use std::sync::Arc;
 
 use crate::bls::{AggregateClaim, ValidatorScheme};
-use crate::{AggregateSignature, GenesisValidator, Hash, PeerId, ShardId, ValidatorId};
+use crate::{AggregateSignature, GenesisValidator, Hash, PeerId, ValidatorId};
 
 /// An aggregate signature that does not prove its payload.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,26 +22,18 @@ pub struct ValidatorSet {
     epoch: u32,
     members: Vec<GenesisValidator>,
     total_stake: u64,
-    replicas: Vec<Vec<ValidatorId>>,
     scheme: Arc<ValidatorScheme>,
 }
 
 impl ValidatorSet {
-    /// Indexes `members`, which must satisfy the genesis rules for `shard_count` shards.
+    /// Indexes `members`, which must satisfy the genesis rules.
     pub(crate) fn new(
         epoch: u32,
         members: Vec<GenesisValidator>,
-        shard_count: usize,
         scheme: Arc<ValidatorScheme>,
     ) -> Self {
-        let mut replicas = vec![Vec::new(); shard_count];
-        for (index, validator) in members.iter().enumerate() {
-            for shard in &validator.shards {
-                replicas[shard.as_index()].push(ValidatorId(index as u16));
-            }
-        }
         let total_stake = members.iter().map(|validator| validator.stake).fold(0, u64::strict_add);
-        Self { epoch, members, total_stake, replicas, scheme }
+        Self { epoch, members, total_stake, scheme }
     }
 
     /// Number of the set. The genesis set is epoch 0.
@@ -87,11 +79,6 @@ impl ValidatorSet {
     /// Returns the validator id of `peer`, or `None` for an observer.
     pub fn find_validator(&self, peer: PeerId) -> Option<ValidatorId> {
         (peer.as_index() < self.validator_count()).then_some(ValidatorId(peer.0))
-    }
-
-    /// Returns the validators that store `shard`, which must exist, in ascending order.
-    pub fn get_replicas(&self, shard: ShardId) -> &[ValidatorId] {
-        &self.replicas[shard.as_index()]
     }
 
     /// Returns the total stake of `validators`, which must be distinct.

@@ -215,7 +215,13 @@ impl<'a> Route<'a> {
 }
 
 fn iter_peer_replicas(gateway: &Gateway, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
-    gateway.spec.get_replicas(shard).iter().copied().filter(|&peer| Some(peer) != gateway.validator)
+    gateway
+        .spec
+        .genesis_placement()
+        .get_replicas(shard)
+        .iter()
+        .copied()
+        .filter(|&peer| Some(peer) != gateway.validator)
 }
 
 /// Bounds text from a peer, which a batch response may repeat for every item.

@@ -120,7 +120,8 @@ impl RunningNode {
         let registry = root_registry.sub_registry_with_prefix("basalt");
         network.register_metrics(registry);
         gateway.register_metrics(registry);
-        let metrics = ProtocolMetrics::register(registry, spec.validator_count());
+        let metrics =
+            ProtocolMetrics::register(registry, spec.genesis_validators().validator_count());
         let traffic_metrics = TrafficMetrics::register(registry, spec.clone(), own_id);
         let job_metrics = Arc::new(JobMetrics::register(registry));
         backend.registry.get_or_init(|| root_registry);
@@ -224,7 +225,9 @@ fn start_gateway(
         store: store.clone(),
         index_directory: path.clone(),
         validator,
-        region: validator.map(|id| spec.get_validator(id).region.clone()).unwrap_or_default(),
+        region: validator
+            .map(|id| spec.genesis_validators().get_validator(id).region.clone())
+            .unwrap_or_default(),
     };
     let result = api_runtime.block_on(api_runtime.spawn_blocking(|| Gateway::start(setup)));
     result.expect("a panic aborts the process").map_err(|source| NodeError::Index { path, source })

@@ -147,14 +147,14 @@ async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
     let text = format!(
         "Network {} with {} validators, finalized height {}\nChain id {}\n{table}",
         escape_controls(&spec.genesis().name),
-        spec.validator_count(),
+        spec.genesis_validators().validator_count(),
         response.height,
         spec.chain_id(),
     );
     let value = json!({
         "name": spec.genesis().name,
         "chain_id": spec.chain_id(),
-        "validator_count": spec.validator_count(),
+        "validator_count": spec.genesis_validators().validator_count(),
         "height": response.height,
         "shards": response.shards,
     });

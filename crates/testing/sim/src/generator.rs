@@ -104,17 +104,18 @@ impl Scenario {
     /// enough honest replicas to keep running.
     fn select_faulty_validators(&self) -> Vec<ValidatorId> {
         let spec = TestChain::new(self).spec;
-        let mut candidates: Vec<_> = spec.iter_validators().collect();
+        let mut candidates: Vec<_> = spec.genesis_validators().iter_validators().collect();
         candidates.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32)));
         let mut selected = Vec::new();
         for candidate in candidates {
             selected.push(candidate);
             let has_honest_replicas = |shard| {
-                let replicas = spec.get_replicas(shard);
+                let replicas = spec.genesis_placement().get_replicas(shard);
                 let honest_count = replicas.iter().filter(|id| !selected.contains(id)).count();
                 honest_count >= MIN_HONEST_REPLICAS.max(replicas.len() / 4)
             };
-            if 3 * spec.sum_stake(selected.iter().copied()) >= spec.total_stake()
+            if 3 * spec.genesis_validators().sum_stake(selected.iter().copied())
+                >= spec.genesis_validators().total_stake()
                 || !spec.iter_shards().all(has_honest_replicas)
             {
                 selected.pop();

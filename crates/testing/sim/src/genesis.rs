@@ -104,7 +104,7 @@ impl TestChain {
     }
 
     pub fn build_role(&self, scenario: &Scenario, node: PeerId) -> Role {
-        let Some(id) = self.spec.find_validator(node) else {
+        let Some(id) = self.spec.genesis_validators().find_validator(node) else {
             let shards = scenario.observers[node.as_index() - scenario.stakes.len()].clone();
             return Role::Observer { shards };
         };

@@ -184,7 +184,7 @@ impl LoadGenerator {
 
     fn submit_transaction(&mut self, transaction: &Transaction) -> Hash {
         let head = self.simulation.head();
-        let replicas = head.spec().get_replicas(head.spec().get_shard(transaction.from));
+        let replicas = head.placement().get_replicas(head.spec().get_shard(transaction.from));
         let is_current = |&node: &PeerId| {
             self.simulation
                 .get_status(node)

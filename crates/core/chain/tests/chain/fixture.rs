@@ -40,7 +40,7 @@ impl TestChain {
         let digest = payload.compute_digest(self.head.spec().chain_id());
         let shares: Vec<_> =
             signers.iter().map(|&id| derive_consensus_key(id).sign_share(&digest)).collect();
-        self.head.spec().scheme().aggregate_shares(&shares).unwrap()
+        self.head.validators().scheme().aggregate_shares(&shares).unwrap()
     }
 
     /// Returns an empty chunk endorsed by the first `member_count` members.
@@ -79,12 +79,15 @@ impl TestChain {
 
     pub fn acknowledge_without(&self, silent: &[ValidatorId]) -> Option<Acknowledgements> {
         let spec = self.head.spec();
-        let ids: Vec<_> = spec.iter_validators().filter(|id| !silent.contains(id)).collect();
+        let ids: Vec<_> =
+            spec.genesis_validators().iter_validators().filter(|id| !silent.contains(id)).collect();
         let signature = self
             .sign_payload(SigningPayload::Acknowledgement { block_hash: self.head.hash() }, &ids);
-        let signers =
-            Bitmap::from_indexes(spec.validator_count(), ids.iter().map(|id| id.as_index()));
-        let late = Bitmap::from_indexes(spec.validator_count(), []);
+        let signers = Bitmap::from_indexes(
+            spec.genesis_validators().validator_count(),
+            ids.iter().map(|id| id.as_index()),
+        );
+        let late = Bitmap::from_indexes(spec.genesis_validators().validator_count(), []);
         Some(Acknowledgements { aggregate: AggregateSignature { signers, signature }, late })
     }
 

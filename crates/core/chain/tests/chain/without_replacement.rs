@@ -26,14 +26,18 @@ fn gives_no_member_more_seats_than_its_stake() {
         for shard in spec.iter_shards() {
             let committee = chain.head.duties().find_committee(shard, 9000).unwrap();
             assert_eq!(
-                spec.iter_validators().map(|id| committee.count_seats(id)).sum::<u16>(),
+                spec.genesis_validators()
+                    .iter_validators()
+                    .map(|id| committee.count_seats(id))
+                    .sum::<u16>(),
                 9000
             );
             for member in &committee.members {
-                let stake = spec.get_validator(member.validator).stake;
-                let seat_stake = u64::from(member.seat_count) * spec.total_stake();
+                let stake = spec.genesis_validators().get_validator(member.validator).stake;
+                let seat_stake =
+                    u64::from(member.seat_count) * spec.genesis_validators().total_stake();
                 assert!((1..=20_000 * stake).contains(&seat_stake), "{member:?}");
-                assert!(!spec.get_replicas(shard).contains(&member.validator));
+                assert!(!spec.genesis_placement().get_replicas(shard).contains(&member.validator));
             }
         }
         chain.append_block(ValidatorId(0), BlockBody::default());
@@ -101,8 +105,10 @@ fn assert_sizes_are_drawable(genesis: Genesis) {
             );
             for member in members.iter().filter(|_| size.get_draw() == SeatDraw::WithoutReplacement)
             {
-                let stake = u128::from(spec.get_validator(member.validator).stake);
-                let seat_stake = u128::from(member.seat_count) * u128::from(spec.total_stake());
+                let stake =
+                    u128::from(spec.genesis_validators().get_validator(member.validator).stake);
+                let seat_stake = u128::from(member.seat_count)
+                    * u128::from(spec.genesis_validators().total_stake());
                 assert!(seat_stake <= 20_000 * stake, "{member:?}");
             }
         }

@@ -163,9 +163,11 @@ impl Cluster {
             history: Vec::new(),
             client,
         };
-        for validator in cluster.spec().iter_validators() {
-            cluster
-                .add_node(Some(validator), &cluster.spec().get_validator(validator).shards.clone());
+        for validator in cluster.spec().genesis_validators().iter_validators() {
+            cluster.add_node(
+                Some(validator),
+                &cluster.spec().genesis_validators().get_validator(validator).shards.clone(),
+            );
         }
         cluster
     }
@@ -258,8 +260,10 @@ impl Cluster {
             (Arc::new(built.chunk), details)
         });
         let chunks: Vec<_> = chunks.collect();
-        let (included, signer_count) =
-            (chunks.iter().map(|(chunk, _)| &**chunk), self.spec().validator_count());
+        let (included, signer_count) = (
+            chunks.iter().map(|(chunk, _)| &**chunk),
+            self.spec().genesis_validators().validator_count(),
+        );
         let block = finalize_chunks(&mut self.ledger, parent_hash, included, signer_count);
         self.network.lock().barrier_height = Some(block.block.header.height);
         self.history.push(FinalizedHeight { block, chunks, ledger: self.ledger.ledger().clone() });

@@ -23,7 +23,7 @@ pub(crate) struct AcknowledgementHistory {
 
 impl AcknowledgementHistory {
     pub fn new(spec: &ChainSpec) -> Self {
-        Self { miss_histories: vec![0; spec.validator_count()] }
+        Self { miss_histories: vec![0; spec.genesis_validators().validator_count()] }
     }
 
     /// Ignores a record without a timely quorum, which shows only that its proposer missed messages.
@@ -32,7 +32,9 @@ impl AcknowledgementHistory {
         spec: &ChainSpec,
         acknowledgements: &Acknowledgements,
     ) {
-        if acknowledgements.sum_timely_stake(spec) < spec.quorum_stake() {
+        if acknowledgements.sum_timely_stake(spec.genesis_validators())
+            < spec.genesis_validators().quorum_stake()
+        {
             return;
         }
         for (index, history) in self.miss_histories.iter_mut().enumerate() {

@@ -210,7 +210,7 @@ impl BatchExchange {
         let roots = self.offers.values().flatten().map(|&(root, _)| root);
         let roots = Vec::from_iter(roots.filter(is_broken));
         if !roots.is_empty() {
-            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
+            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
             context
                 .send_at_height(replicas, HeightMessage::BrokenOffers { shard: self.shard, roots });
         }

@@ -168,7 +168,11 @@ impl WitnessPart {
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
-            && spec.get_validator(producer).network_key.verify(&digest, &self.signature)
+            && spec
+                .genesis_validators()
+                .get_validator(producer)
+                .network_key
+                .verify(&digest, &self.signature)
     }
 
     /// Returns whether the bytes belong to the root. The manifest must be verified.

@@ -102,7 +102,7 @@ impl EndorsementMonitor {
         // Members that may be late because of load can lower the estimate, but never add copies.
         let max_percent = if is_conclusive { u8::MAX } else { report.silent_percent };
         report.silent_percent = self.compute_pending_share().to_percent().min(max_percent);
-        let replicas = context.chain.head.validators().get_replicas(shard).to_vec();
+        let replicas = context.chain.head.placement().get_replicas(shard).to_vec();
         context.send(replicas, Message::ChunkReport { height: self.height, shard, report });
     }
 

@@ -49,8 +49,9 @@ impl AcknowledgementPool {
     /// Returns whether a quorum has arrived but is not aggregated yet.
     pub fn is_quorum_pending(&self, chain: &HeightContext) -> bool {
         let quorum_stake = chain.head.validators().quorum_stake();
-        let lacks_quorum =
-            |latest: &Acknowledgements| latest.sum_timely_stake(&chain.spec) < quorum_stake;
+        let lacks_quorum = |latest: &Acknowledgements| {
+            latest.sum_timely_stake(chain.head.validators()) < quorum_stake
+        };
         self.tally.weight() >= quorum_stake && self.latest.as_ref().is_none_or(lacks_quorum)
     }
 
@@ -110,7 +111,7 @@ impl AcknowledgementPool {
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
             let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
-            let has_quorum = record.sum_timely_stake(&context.chain.spec)
+            let has_quorum = record.sum_timely_stake(context.chain.head.validators())
                 >= context.chain.head.validators().quorum_stake();
             // Which of the stalling signers arrive late is then a matter of chance.
             let mut late = self.late_signers.clone();

@@ -82,8 +82,9 @@ impl Assembler {
             let spec = context.chain.spec.clone();
             let claims: Vec<_> = offers.iter().map(|offer| offer.claim.clone()).collect();
             let work = move || {
-                let invalid_indexes =
-                    find_invalid_indexes(&claims, &|subset| spec.scheme().verify_claims(subset));
+                let invalid_indexes = find_invalid_indexes(&claims, &|subset| {
+                    spec.genesis_validators().scheme().verify_claims(subset)
+                });
                 HeightJobResult::CertificatesVerified { offers, invalid_indexes }
             };
             context.outbox.spawn_height_job(HeightJob::new_urgent("verify_certificates"), work);

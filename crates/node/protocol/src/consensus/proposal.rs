@@ -214,7 +214,7 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     /// Two for the certificates and two for the acknowledgements.
     const BITMAP_COUNT: usize = 4;
     let (shard_count, bitmap_bytes) =
-        (usize::from(spec.shard_count()), spec.validator_count().div_ceil(8));
+        (usize::from(spec.shard_count()), spec.genesis_validators().validator_count().div_ceil(8));
     let chunk_bytes = FIXED_BYTES + bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
     FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * chunk_bytes
 }

@@ -95,8 +95,14 @@ impl Tally {
         let (spec, min_weight) = (context.chain.spec.clone(), self.min_weight);
         let digest = self.payload.compute_digest(spec.chain_id());
         let shares = self.shares.values().copied().collect();
-        let work =
-            move || build_result(aggregate_valid_shares(spec.scheme(), digest, shares, min_weight));
+        let work = move || {
+            build_result(aggregate_valid_shares(
+                spec.genesis_validators().scheme(),
+                digest,
+                shares,
+                min_weight,
+            ))
+        };
         context.outbox.spawn_height_job(HeightJob::new_urgent("aggregate_shares"), work);
     }
 

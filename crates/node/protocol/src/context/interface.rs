@@ -33,7 +33,7 @@ impl Role {
     /// Returns the shards that the node stores.
     pub fn get_shards<'a>(&'a self, spec: &'a ChainSpec) -> &'a [ShardId] {
         match self {
-            Self::Validator { id, .. } => &spec.get_validator(*id).shards,
+            Self::Validator { id, .. } => &spec.genesis_validators().get_validator(*id).shards,
             Self::Observer { shards } => shards,
         }
     }

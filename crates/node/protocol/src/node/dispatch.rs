@@ -133,7 +133,7 @@ impl Node {
             }
             (Message::SnapshotOffer { shard, summary }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
-                    if context.chain.head.validators().get_replicas(shard).contains(&from) {
+                    if context.chain.head.placement().get_replicas(shard).contains(&from) {
                         replica.snapshots.handle_offer(from, summary);
                     }
                 })

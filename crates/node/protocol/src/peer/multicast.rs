@@ -61,7 +61,7 @@ impl Context {
     pub fn send_multicast(&mut self, shard: ShardId, content: MulticastContent) {
         let (head, identity, height) =
             (&self.chain.head, self.chain.identity(), self.chain.height());
-        let replicas = head.validators().get_replicas(shard);
+        let replicas = head.placement().get_replicas(shard);
         let get_region = |id| head.topology().get_region_index(id);
         let producers = (1..=replicas.len() as u64)
             .map(|offset| head.predict_chunk_producer(shard, height.saturating_add(offset)));
@@ -89,7 +89,7 @@ impl Context {
         if shard.0 >= self.chain.spec.shard_count()
             || ![own_id, from, *origin]
                 .iter()
-                .all(|id| head.validators().get_replicas(*shard).contains(id))
+                .all(|id| head.placement().get_replicas(*shard).contains(id))
         {
             return false;
         }
@@ -112,7 +112,7 @@ impl Context {
     fn list_local_replicas(&self, shard: ShardId) -> Vec<ValidatorId> {
         let (head, own_id) = (&self.chain.head, self.chain.identity().id);
         let get_region = |id| head.topology().get_region_index(id);
-        let replicas = head.validators().get_replicas(shard).iter().copied();
+        let replicas = head.placement().get_replicas(shard).iter().copied();
         replicas.filter(|&id| id != own_id && get_region(id) == get_region(own_id)).collect()
     }
 }

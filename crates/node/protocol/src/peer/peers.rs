@@ -121,7 +121,7 @@ impl Context {
     }
 
     pub fn choose_replica(&mut self, shard: ShardId, attempt_index: u32) -> Option<ValidatorId> {
-        self.choose_peer(self.chain.head.validators().get_replicas(shard).to_vec(), attempt_index)
+        self.choose_peer(self.chain.head.placement().get_replicas(shard).to_vec(), attempt_index)
     }
 
     /// Chooses whom to ask for the finalized chunk of `shard` at `height`, alternating between

@@ -73,7 +73,7 @@ pub(crate) struct Pings {
 impl Pings {
     pub fn new(spec: &ChainSpec) -> Self {
         Self {
-            peers: vec![PeerTiming::default(); spec.validator_count()],
+            peers: vec![PeerTiming::default(); spec.genesis_validators().validator_count()],
             next_send_time: Duration::ZERO,
             sent_count: 0,
             initial_rate_end: 0,

@@ -205,7 +205,7 @@ impl Snapshots {
             return self.start_download(context, summary, sources, false);
         }
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
-            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
+            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
             context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
         }
     }
@@ -215,7 +215,7 @@ impl Snapshots {
             && let Some((summary, ref mut retry)) = self.repair
             && retry.poll(&mut context.timers, 0, DOWNLOAD_TIMEOUT_MS).is_some()
         {
-            let replicas = context.chain.head.validators().get_replicas(self.shard).to_vec();
+            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
             self.start_download(context, summary, replicas, true);
         }
     }

@@ -20,7 +20,12 @@ fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedBlock {
     let vote = Vote { height: block.header.height, round: Round(1), kind };
     let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
     let shares = (1..8).map(|id| derive_consensus_key(ValidatorId(id)).sign_share(&digest));
-    let signature = LEDGER.spec().scheme().aggregate_shares(&Vec::from_iter(shares)).unwrap();
+    let signature = LEDGER
+        .spec()
+        .genesis_validators()
+        .scheme()
+        .aggregate_shares(&Vec::from_iter(shares))
+        .unwrap();
     let precommits = AggregateSignature { signers: Bitmap::from_indexes(8, 1..8), signature };
     FinalizedBlock { block: block.into(), commit: Commit { round: vote.round, precommits } }
 }

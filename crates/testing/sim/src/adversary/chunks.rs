@@ -161,7 +161,7 @@ impl Adversary {
             self.send(member, aggregators, Message::AtHeight(height, endorsement));
         }
 
-        let list_replicas = |shard| head.spec().get_replicas(shard).to_vec();
+        let list_replicas = |shard| head.placement().get_replicas(shard).to_vec();
         self.send(producer, list_replicas(shard), Message::Chunks(vec![Arc::new(built.chunk)]));
         for delivery in built.deliveries {
             self.send(

@@ -92,8 +92,8 @@ impl Adversary {
                         .filter(|_| self.rng.random())
                         .unwrap_or(kinds[self.rng.random_range(0..2)]);
                     let payload = SigningPayload::Vote(certificate.vote);
-                    certificate.aggregate.signature =
-                        self.sign_jointly(self.spec.iter_validators(), payload);
+                    certificate.aggregate.signature = self
+                        .sign_jointly(self.spec.genesis_validators().iter_validators(), payload);
                 }
                 HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. } => {
                     mutate_value(&mut self.rng, Arc::make_mut(part))
@@ -112,7 +112,7 @@ impl Adversary {
         let rank = self.plan.validators.iter().filter(|&&id| id < sender).count();
         let head = chain.find_head(chain.head().height().saturating_sub(rank as u64));
         let head = head.expect("the height is finalized");
-        for &shard in &head.spec().get_validator(sender).shards {
+        for &shard in &head.validators().get_validator(sender).shards {
             let summary = head.ledger().shards()[shard.as_index()];
             self.send(sender, self.nodes.clone(), Message::SnapshotOffer { shard, summary });
         }

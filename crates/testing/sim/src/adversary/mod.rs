@@ -222,6 +222,10 @@ impl Adversary {
     ) -> BlsSignature {
         let signers = signers.filter(|&signer| self.controls_node(signer.into()));
         let shares: Vec<_> = signers.map(|signer| self.sign_payload(signer, payload)).collect();
-        self.spec.scheme().aggregate_shares(&shares).unwrap_or(BlsSignature([0; 48]))
+        self.spec
+            .genesis_validators()
+            .scheme()
+            .aggregate_shares(&shares)
+            .unwrap_or(BlsSignature([0; 48]))
     }
 }

@@ -125,11 +125,11 @@ impl Checker {
         let spec = self.head().spec();
         let signers = finalized.commit.precommits.signers.iter();
         let signed_stake = signers.map(|index| spec.genesis().validators[index].stake).sum();
-        if 3 * signed_stake <= 2 * spec.total_stake() {
+        if 3 * signed_stake <= 2 * spec.genesis_validators().total_stake() {
             return Err(Violation::MissingPrecommits {
                 height,
                 signed_stake,
-                total_stake: spec.total_stake(),
+                total_stake: spec.genesis_validators().total_stake(),
             });
         }
         let shards: Vec<_> = included.iter().map(|chunk| chunk.header.shard.0).collect();
@@ -163,13 +163,15 @@ impl Checker {
         let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
         let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
-        let is_signed = spec.scheme().verify_claims(&[AggregateClaim {
+        let is_signed = spec.genesis_validators().scheme().verify_claims(&[AggregateClaim {
             digest: payload.compute_digest(spec.chain_id()),
             signers: signers.clone().map(|(_, member)| member.validator).collect(),
             signature: chunk.endorsements.signature,
         }]);
-        let endorsed_stake = spec.sum_stake(signers.clone().map(|(_, member)| member.validator));
-        let (height, total_stake) = (chunk.header.height, spec.total_stake());
+        let endorsed_stake = spec
+            .genesis_validators()
+            .sum_stake(signers.clone().map(|(_, member)| member.validator));
+        let (height, total_stake) = (chunk.header.height, spec.genesis_validators().total_stake());
         let endorsed_seats =
             signers.filter(|_| is_signed).map(|(_, member)| member.seat_count).sum();
         if 3 * endorsed_seats <= 2 * seat_count {

@@ -94,7 +94,8 @@ impl Simulation {
         }
         let batch = self.clients.wallets.generate_batch(&self.checker.model, workload);
         let spec = &self.chain.spec;
-        let replicas = spec.get_replicas(spec.get_shard(batch[0].transaction.from));
+        let replicas =
+            spec.genesis_placement().get_replicas(spec.get_shard(batch[0].transaction.from));
         let replica = *replicas.choose(&mut self.rng).expect("a shard has replicas");
         self.submit_batch(replica.into(), batch);
     }

@@ -162,8 +162,13 @@ impl Simulation {
                 || self.lacks_data(peer)
                 || self.find_duplicate(peer).is_some()
         };
-        3 * spec.sum_stake(spec.iter_validators().filter(is_faulty)) < spec.total_stake()
-            && spec.iter_shards().all(|shard| !spec.get_replicas(shard).iter().all(is_faulty))
+        3 * spec
+            .genesis_validators()
+            .sum_stake(spec.genesis_validators().iter_validators().filter(is_faulty))
+            < spec.genesis_validators().total_stake()
+            && spec
+                .iter_shards()
+                .all(|shard| !spec.genesis_placement().get_replicas(shard).iter().all(is_faulty))
     }
 
     /// A validator has replaced its lost data once it has acknowledged a block above its earlier

@@ -34,7 +34,8 @@ impl Simulation {
         // `has_record` returns `None` for a store without the record's shard.
         let check_record = |name: String, has_record: &dyn Fn(&Store) -> Option<bool>| {
             let is_source = |(node, store): &(PeerId, Store)| {
-                self.chain.spec.find_validator(*node).is_some() && has_record(store) == Some(true)
+                self.chain.spec.genesis_validators().find_validator(*node).is_some()
+                    && has_record(store) == Some(true)
             };
             match stores.iter().find(|(_, store)| has_record(store) == Some(false)) {
                 Some((node, _)) if stores.iter().any(is_source) => {

@@ -133,7 +133,7 @@ impl Simulation {
             && status.height >= min_height
             && status.shards.iter().all(|shard| shard.height >= Some(min_height));
         require!(is_current, "has {status:?}, expected height {min_height}");
-        let validator = self.chain.spec.find_validator(node);
+        let validator = self.chain.spec.genesis_validators().find_validator(node);
         require!(validator.is_none_or(|id| self.head().duties().is_present(id)), "has no duties");
         self.check_pruning(&process.store)?;
         process.store.iter_shards().try_for_each(|stored| self.check_credit_details(stored))

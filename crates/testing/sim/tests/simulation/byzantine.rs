@@ -158,8 +158,11 @@ fn one_proposer_cannot_take_duties_from_honest_validators() -> TestResult {
     scenario.stakes[0] = 2400;
     let mut simulation = start_simulation(scenario)?;
     for record in finalize_blocks(&mut simulation, 60)? {
-        let absent =
-            record.head.spec().iter_validators().find(|&id| !record.head.duties().is_present(id));
+        let absent = record
+            .head
+            .validators()
+            .iter_validators()
+            .find(|&id| !record.head.duties().is_present(id));
         assert_eq!(absent, None, "height {}", record.head.height());
     }
     assert!(simulation.counters().get(Behavior::FalseAbsence.into()) >= 10);

@@ -27,7 +27,7 @@ fn build_skewed_scenario(validator_count: usize, max_offset_ms: i64) -> Scenario
 }
 
 fn iter_validators(simulation: &Simulation) -> impl Iterator<Item = PeerId> {
-    simulation.head().spec().iter_validators().map(PeerId::from)
+    simulation.head().validators().iter_validators().map(PeerId::from)
 }
 
 /// Checks that `block_count` blocks are complete and final in round 0, and that all validators start

@@ -27,7 +27,7 @@ fn start_stalls(mut scenario: Scenario, stalling_count: u16, pause_ms: u64) -> S
 }
 
 fn list_absent_ids(record: &BlockRecord) -> Vec<u16> {
-    let validators = record.head.spec().iter_validators();
+    let validators = record.head.validators().iter_validators();
     validators.filter(|&id| !record.head.duties().is_present(id)).map(|id| id.0).collect()
 }
 

@@ -43,7 +43,7 @@ pub fn count_chunks(blocks: &[BlockRecord]) -> usize {
 }
 
 pub fn list_replicas(simulation: &Simulation, shard: ShardId) -> Vec<PeerId> {
-    simulation.head().spec().get_replicas(shard).iter().map(|&id| id.into()).collect()
+    simulation.head().placement().get_replicas(shard).iter().map(|&id| id.into()).collect()
 }
 
 /// Returns whether `node` votes and has the state of all its shards at the head.
