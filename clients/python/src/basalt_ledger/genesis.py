@@ -11,7 +11,7 @@ from .encoding import Domain, compute_hash, encode_list, encode_string, encode_v
 from .payment_ids import get_created_ms
 from .transactions import format_account_id, parse_account_id
 
-GENESIS_VERSIONS = (1, 2)
+GENESIS_VERSIONS = (1, 2, 3)
 VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
 
 
@@ -20,7 +20,7 @@ class Genesis:
 
     def __init__(self, document: dict[str, Any]) -> None:
         if document["version"] not in GENESIS_VERSIONS:
-            raise ValueError(f"version is {document['version']}, expected 1 or 2")
+            raise ValueError(f"version is {document['version']}, expected 1 to 3")
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])
         self.block_interval_ms: int = document["parameters"]["block_interval_ms"]
@@ -98,6 +98,7 @@ def _encode_genesis(document: dict[str, Any]) -> bytes:
         + struct.pack("<II", parameters["max_expiry_blocks"], parameters["max_witness_bytes"])
         + struct.pack("<IH", parameters["min_applied_credits"], parameters["max_batch_credits"])
         + (struct.pack("<Q", parameters["payment_id_window_ms"]) if version >= 2 else b"")
+        + (struct.pack("<Q", parameters["repair_after_blocks"]) if version >= 3 else b"")
         + encode_list(sizes)
         + encode_list(currencies)
         + encode_varint(parse_account_id(document["first_registrar_account"]))

@@ -12,7 +12,7 @@ from .genesis import Genesis
 from .payment_set import PaymentSet
 
 SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER}
+HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER_V2, 3: Domain.BLOCK_HEADER_V3}
 # Set in the account count of a summary that ends with a payment set.
 PAYMENTS_FLAG = 1 << 31
 

@@ -108,7 +108,7 @@ impl RecordedNetwork {
         let [locked, switch, ..] = blocks.last_chunk::<4>().unwrap();
         assert_eq!(locked.header.compute_hash().to_string(), self.expected["locked_block_hash"]);
         assert_eq!((locked.header.version, locked.body.chunks.len()), (ProtocolVersion::V1, 2));
-        assert_eq!((switch.header.version, switch.body.chunks.len()), (ProtocolVersion::V2, 0));
+        assert_eq!((switch.header.version, switch.body.chunks.len()), (ProtocolVersion::V3, 0));
         locked_height
     }
 
@@ -216,7 +216,7 @@ fn opens_descriptors_bundle_backup_test_network_and_load_reports() {
          --currencies currencies.csv --payment-id-window-ms 60000 --registrar-key {registrar_key}"
     ));
     let genesis = read_json(&workspace, "next/genesis.json");
-    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [2, 60_000]);
+    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [3, 60_000]);
 
     let test_chain_id = read_chain_id("net");
     let init = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1 --validators 4

@@ -94,7 +94,7 @@ impl FaultThreshold {
             (u128::from(self.0) * u128::from(total_stake)).div_ceil(eligible_stake.max(1).into());
         let weighted_year_ms = match version {
             ProtocolVersion::V1 => VERSION_1_WEIGHTED_YEAR_MS,
-            ProtocolVersion::V2 => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
+            _ => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
         };
         let draws_per_capture =
             (YEARS_PER_CAPTURE * weighted_year_ms * genesis.shards.len() as u128)

@@ -127,7 +127,7 @@ impl ChainState {
         let headers: Vec<_> = body.chunks.iter().map(|chunk| &chunk.header).collect();
         let mut ledger = self.ledger.apply_headers(spec, &headers)?;
         if body.version > self.version() {
-            ledger.switch_to_version_2();
+            ledger.activate_version(body.version);
         }
         let ledger = Arc::new(ledger);
         let mut participation = self.participation.clone();

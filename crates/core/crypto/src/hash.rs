@@ -22,8 +22,9 @@ pub enum HashDomain {
     ReceiptDetails = 7,
     ShardSummary = 8,
     BlockHeaderV1 = 9,
-    /// From version 2 on, so that a version-1 client rejects the commit of a newer header.
-    BlockHeader = 32,
+    BlockHeaderV2 = 32,
+    /// Each version has its own domain, so that an older client rejects the commit of a newer header.
+    BlockHeaderV3 = 64,
     Objection = 33,
     BlockBody = 10,
     ChainState = 11,

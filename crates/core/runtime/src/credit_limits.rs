@@ -54,7 +54,7 @@ impl CreditLimits {
     pub fn clamp_window(self, declared_window: u16) -> u32 {
         match self.version {
             ProtocolVersion::V1 => self.min_applied_credits,
-            ProtocolVersion::V2 => {
+            _ => {
                 let window =
                     if declared_window == 0 { DEFAULT_CREDIT_WINDOW } else { declared_window };
                 self.min_applied_credits.min(window.max(MIN_CREDIT_WINDOW).into())
@@ -66,7 +66,7 @@ impl CreditLimits {
     pub(crate) fn get_max_declared_window(self) -> u16 {
         match self.version {
             ProtocolVersion::V1 => 0,
-            ProtocolVersion::V2 => self.min_applied_credits as u16,
+            _ => self.min_applied_credits as u16,
         }
     }
 
@@ -76,7 +76,7 @@ impl CreditLimits {
         let batch_credits = u32::from(self.max_batch_credits);
         match self.version {
             ProtocolVersion::V1 => (self.min_applied_credits + batch_credits).saturating_sub(1),
-            ProtocolVersion::V2 => self.min_applied_credits + batch_credits / 2,
+            _ => self.min_applied_credits + batch_credits / 2,
         }
     }
 
@@ -85,7 +85,7 @@ impl CreditLimits {
     pub(crate) fn get_max_granting_batches(self, shard_count: usize) -> usize {
         match self.version {
             ProtocolVersion::V1 => usize::MAX,
-            ProtocolVersion::V2 => MAX_CREDIT_DELAY_BLOCKS as usize * shard_count,
+            _ => MAX_CREDIT_DELAY_BLOCKS as usize * shard_count,
         }
     }
 
@@ -93,7 +93,7 @@ impl CreditLimits {
     pub(crate) fn get_max_mandatory_batches(self, shard_count: usize) -> usize {
         match self.version {
             ProtocolVersion::V1 => self.min_applied_credits as usize,
-            ProtocolVersion::V2 => (self.get_max_mandatory_credits() as usize)
+            _ => (self.get_max_mandatory_credits() as usize)
                 .min(self.get_max_granting_batches(shard_count) + shard_count),
         }
     }

@@ -118,9 +118,9 @@ impl LedgerState {
         self.position.get_protocol_rules(height)
     }
 
-    /// Converts the version-1 state after the switch block to version 2.
-    pub fn switch_to_version_2(&mut self) {
-        self.position.switch_height = Some(self.height());
+    /// Converts the state after a switch block to `version`.
+    pub fn activate_version(&mut self, version: ProtocolVersion) {
+        self.position.activate_version(version);
         self.grants = GrantCache::default();
     }
 
@@ -176,7 +176,7 @@ impl LedgerState {
             let is_last_chance = age + STALL_BLOCKS > MAX_CREDIT_DELAY_BLOCKS;
             let is_needed = match limits.version {
                 _ if is_stalled => credit_count == 0,
-                ProtocolVersion::V2 if is_last_chance => true,
+                ProtocolVersion::V2 | ProtocolVersion::V3 if is_last_chance => true,
                 _ => credit_count < limits.min_applied_credits,
             };
             credit_count += u32::from(entry.credit_count);
@@ -235,8 +235,8 @@ impl LedgerState {
             return Err(HeaderError::ShardOrder { shard: pair[1].shard, preceding: pair[0].shard });
         }
         headers.iter().try_for_each(|header| self.validate_header(spec, header))?;
-        let position = ChainPosition { height: self.height().next(), ..self.position };
-        let mut next = Self { position, grants: GrantCache::default(), ..self.clone() };
+        let mut next = Self { grants: GrantCache::default(), ..self.clone() };
+        next.position.height = self.height().next();
         next.pending_chunks.extend(headers.iter().map(|header| PendingChunk {
             height: header.height,
             source: header.shard,

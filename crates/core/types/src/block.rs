@@ -40,7 +40,8 @@ impl BlockHeader {
     pub fn compute_hash(&self) -> Hash {
         let domain = match self.version {
             ProtocolVersion::V1 => HashDomain::BlockHeaderV1,
-            ProtocolVersion::V2 => HashDomain::BlockHeader,
+            ProtocolVersion::V2 => HashDomain::BlockHeaderV2,
+            ProtocolVersion::V3 => HashDomain::BlockHeaderV3,
         };
         Hash::from_value(domain, self)
     }

@@ -17,6 +17,8 @@ pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
 const MIN_PAYMENT_ID_WINDOW_MS: u64 = 1000;
 const MAX_PAYMENT_ID_WINDOW_MS: u64 = 24 * 3_600_000;
+/// The default `repair_after_blocks`, and that of every chain with an older genesis.
+const DEFAULT_REPAIR_AFTER_BLOCKS: u64 = 600;
 /// The default `min_applied_credits` and `max_batch_credits`.
 pub const DEFAULT_CREDIT_LIMIT: u16 = 12_288;
 /// Maximum number of shards.
@@ -48,6 +50,10 @@ pub struct Parameters {
     #[borsh(serialize_with = "write_if_present")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payment_id_window_ms: Option<u64>,
+    /// Present exactly from version 3 on. See [`Self::get_repair_after_blocks`].
+    #[borsh(serialize_with = "write_if_present")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repair_after_blocks: Option<u64>,
 }
 
 /// Writes no tag, because the genesis version determines whether `value` is present.
@@ -61,9 +67,29 @@ impl Parameters {
         self.payment_id_window_ms.unwrap_or(DEFAULT_PAYMENT_ID_WINDOW_MS)
     }
 
-    /// Returns the genesis version that has exactly these parameters.
+    /// Returns the number of blocks without an acknowledgement after which a replica is replaced.
+    pub fn get_repair_after_blocks(&self) -> u64 {
+        self.repair_after_blocks.unwrap_or(DEFAULT_REPAIR_AFTER_BLOCKS)
+    }
+
+    /// Returns the latest genesis version of which these parameters have a field.
     pub fn get_genesis_version(&self) -> ProtocolVersion {
-        self.payment_id_window_ms.map_or(ProtocolVersion::V1, |_| ProtocolVersion::V2)
+        match (self.payment_id_window_ms, self.repair_after_blocks) {
+            (None, None) => ProtocolVersion::V1,
+            (_, None) => ProtocolVersion::V2,
+            _ => ProtocolVersion::V3,
+        }
+    }
+
+    /// Returns these parameters with exactly the fields that a genesis of `version` has.
+    pub fn convert_to_version(&self, version: ProtocolVersion) -> Self {
+        Self {
+            payment_id_window_ms: (version >= ProtocolVersion::V2)
+                .then(|| self.get_payment_id_window_ms()),
+            repair_after_blocks: (version >= ProtocolVersion::V3)
+                .then(|| self.get_repair_after_blocks()),
+            ..*self
+        }
     }
 }
 
@@ -77,6 +103,7 @@ impl Default for Parameters {
             min_applied_credits: DEFAULT_CREDIT_LIMIT.into(),
             max_batch_credits: DEFAULT_CREDIT_LIMIT,
             payment_id_window_ms: Some(DEFAULT_PAYMENT_ID_WINDOW_MS),
+            repair_after_blocks: Some(DEFAULT_REPAIR_AFTER_BLOCKS),
         }
     }
 }
@@ -218,6 +245,9 @@ impl BorshDeserialize for Genesis {
             payment_id_window_ms: (version >= ProtocolVersion::V2)
                 .then(|| read_value(reader))
                 .transpose()?,
+            repair_after_blocks: (version >= ProtocolVersion::V3)
+                .then(|| read_value(reader))
+                .transpose()?,
         };
         let (committee_sizes, currencies, first_registrar_account, shards, validators) =
             read_value(reader)?;
@@ -240,7 +270,9 @@ impl BorshDeserialize for Genesis {
 pub enum GenesisError {
     #[error("{field} is {value}, expected {minimum} to {maximum}")]
     OutOfRange { field: &'static str, value: u128, minimum: u64, maximum: u64 },
-    #[error("version is {version}, but payment_id_window_ms must be set exactly from version 2 on")]
+    #[error(
+        "version is {version}, but payment_id_window_ms must be set exactly from version 2 on, and repair_after_blocks from version 3 on"
+    )]
     ParameterVersion { version: ProtocolVersion },
     #[error("currency code {code:?} must be unique and have 3 to 8 uppercase letters or digits")]
     CurrencyCode { code: String },
@@ -277,7 +309,7 @@ impl Genesis {
 
     /// Checks every rule except the proofs of possession.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        if self.version != self.parameters.get_genesis_version() {
+        if self.parameters != self.parameters.convert_to_version(self.version) {
             return Err(GenesisError::ParameterVersion { version: self.version });
         }
         check_range("shard count", self.shards.len(), 2, MAX_SHARD_COUNT as u64)?;

@@ -1,8 +1,8 @@
 //! Protocol versions, and the rules that apply at each height.
 //!
-//! A chain with a version-2 genesis follows version 2 from height 0. A chain with a version-1
-//! genesis switches at its first finalized version-2 header, the switch block. That block has no
-//! chunks, so every chunk follows the version of the state after its parent block.
+//! A chain follows the version of its genesis from height 0. It activates a later version at its
+//! first finalized header of that version, the switch block. That block has no chunks, so every
+//! chunk follows the version of the state after its parent block.
 
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -21,8 +21,10 @@ const VERSION_MARKER: [u8; 2] = [0x80, 0x00];
 pub enum ProtocolVersion {
     /// Decoded and validated, but never produced.
     V1 = 1,
-    /// The version of new blocks.
+    /// Decoded and validated, but never produced.
     V2 = 2,
+    /// The version of new blocks.
+    V3 = 3,
 }
 
 /// A version number that this release does not implement.
@@ -32,7 +34,7 @@ pub struct UnsupportedVersion(pub u16);
 
 impl ProtocolVersion {
     /// The version of every block and genesis that this release creates.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Writes a `field` that exists from version `since` on, in a value of this version.
     pub fn write_field<T: BorshSerialize>(
@@ -73,6 +75,7 @@ impl TryFrom<u16> for ProtocolVersion {
         match number {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(UnsupportedVersion(number)),
         }
     }
@@ -110,31 +113,51 @@ impl ProtocolRules {
     }
 }
 
+/// The versions that a chain can activate, in ascending order.
+const ACTIVATED_VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V2, ProtocolVersion::V3];
+
 /// The height of a chain state and the versions up to it. It is the first field of an encoded
 /// state, and tells the decoder the version of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainPosition {
     /// Height of the last applied block.
     pub height: Height,
-    /// The first height of version 2, once the chain has reached it.
-    pub switch_height: Option<Height>,
+    /// The first height of each of [`ACTIVATED_VERSIONS`] that the chain has reached. A skipped
+    /// version has the height of the next one.
+    activation_heights: [Option<Height>; ACTIVATED_VERSIONS.len()],
 }
 
 impl ChainPosition {
     /// Returns height 0 of a chain whose genesis has `version`.
     pub fn from_genesis(version: ProtocolVersion) -> Self {
-        Self {
-            height: Height(0),
-            switch_height: (version >= ProtocolVersion::V2).then_some(Height(0)),
+        let mut position = Self { height: Height(0), activation_heights: Default::default() };
+        position.activate_version(version);
+        position
+    }
+
+    /// Makes `version` apply from this height on, unless it already applies.
+    pub fn activate_version(&mut self, version: ProtocolVersion) {
+        for (activated, height) in ACTIVATED_VERSIONS.into_iter().zip(&mut self.activation_heights)
+        {
+            if activated <= version {
+                height.get_or_insert(self.height);
+            }
         }
+    }
+
+    /// Returns the first height that follows `version` or a later one, if the chain has reached it.
+    pub fn find_activation_height(self, version: ProtocolVersion) -> Option<Height> {
+        let index = ACTIVATED_VERSIONS.iter().position(|&activated| activated == version);
+        index.map_or(Some(Height(0)), |index| self.activation_heights[index])
     }
 
     /// Returns the rules of `height`. Above this position, it assumes no further switch.
     pub fn get_protocol_rules(self, height: Height) -> ProtocolRules {
-        let has_switched = self.switch_height.is_some_and(|switch_height| height >= switch_height);
-        ProtocolRules {
-            version: if has_switched { ProtocolVersion::V2 } else { ProtocolVersion::V1 },
-        }
+        let is_active = |&version: &_| {
+            self.find_activation_height(version).is_some_and(|first| first <= height)
+        };
+        let version = ACTIVATED_VERSIONS.into_iter().rfind(is_active);
+        ProtocolRules { version: version.unwrap_or(ProtocolVersion::V1) }
     }
 
     /// Returns the version of the state at this position.
@@ -145,73 +168,85 @@ impl ChainPosition {
 
 impl BorshSerialize for ChainPosition {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if let Some(switch_height) = self.switch_height {
-            BorshSerialize::serialize(
-                &(VERSION_MARKER, ProtocolVersion::V2, switch_height),
-                writer,
-            )?;
-        }
-        BorshSerialize::serialize(&self.height, writer)
+        let version = self.get_version();
+        version.write_field(ProtocolVersion::V2, &(VERSION_MARKER, version), writer)?;
+        let mut heights = self.activation_heights.iter().flatten().chain([&self.height]);
+        heights.try_for_each(|height| BorshSerialize::serialize(height, writer))
     }
 }
 
 impl BorshDeserialize for ChainPosition {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut position = Self::from_genesis(ProtocolVersion::V1);
         let mut prefix = vec![u8::deserialize_reader(reader)?];
         if prefix[0] == VERSION_MARKER[0] {
             prefix.push(u8::deserialize_reader(reader)?);
         }
         if prefix != VERSION_MARKER {
-            let height = Height::deserialize_reader(&mut prefix.as_slice().chain(reader))?;
-            return Ok(Self { height, switch_height: None });
+            position.height = Height::deserialize_reader(&mut prefix.as_slice().chain(reader))?;
+            return Ok(position);
         }
-        let (version, switch_height, height) =
-            <(ProtocolVersion, Height, Height)>::deserialize_reader(reader)?;
-        if version != ProtocolVersion::V2 || switch_height > height {
-            return Err(build_invalid_data(format!(
-                "a state at height {height} cannot have version {version} from switch_height {switch_height}"
-            )));
+        let version = ProtocolVersion::deserialize_reader(reader)?;
+        if version == ProtocolVersion::V1 {
+            return Err(build_invalid_data("a version-1 state has no version field"));
         }
-        Ok(Self { height, switch_height: Some(switch_height) })
+        let mut read_height = |minimum: Height| match Height::deserialize_reader(reader)? {
+            height if height >= minimum => Ok(height),
+            height => Err(build_invalid_data(format!(
+                "height {height} is below the preceding activation height {minimum}"
+            ))),
+        };
+        for activated in ACTIVATED_VERSIONS.into_iter().filter(|&activated| activated <= version) {
+            position.height = read_height(position.height)?;
+            position.activate_version(activated);
+        }
+        position.height = read_height(position.height)?;
+        Ok(position)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::ProtocolVersion::{V1, V2, V3};
     use super::*;
     use crate::encoding::{decode, encode};
 
     #[test]
     fn encodes_a_version_1_position_as_its_height() {
         for height in [0, 1, 127, 128, 256, 1 << 14, u64::MAX].map(Height) {
-            let position = ChainPosition { height, switch_height: None };
+            let mut position = ChainPosition { height, ..ChainPosition::from_genesis(V1) };
             assert_eq!(encode(&position), encode(&height));
-            for position in [position, ChainPosition { height, switch_height: Some(height) }] {
+            for version in [V1, V2, V3] {
+                position.activate_version(version);
                 assert_eq!(decode(&encode(&position)), Ok(position));
             }
         }
     }
 
     #[test]
-    fn rejects_positions_with_an_unknown_version_or_a_future_switch() {
-        let decode_fields = |version: u16, switch_height| {
-            decode::<ChainPosition>(&encode(&(
-                VERSION_MARKER,
-                version,
-                Height(switch_height),
-                Height(5),
-            )))
+    fn rejects_positions_with_an_unknown_version_or_a_future_activation() {
+        let decode_fields = |version: u16, heights: &[u8]| {
+            decode::<ChainPosition>(&[&encode(&(VERSION_MARKER, version)), heights].concat())
         };
-        assert!(decode_fields(2, 5).is_ok());
-        assert!(decode_fields(2, 6).is_err());
-        assert!(decode_fields(1, 5).is_err());
-        assert_eq!(decode_fields(3, 5).unwrap_err().0, UnsupportedVersion(3).to_string());
+        assert!(decode_fields(2, &[5, 5]).is_ok());
+        assert!(decode_fields(2, &[6, 5]).is_err());
+        assert!(decode_fields(3, &[4, 4, 5]).is_ok());
+        assert!(decode_fields(3, &[4, 3, 5]).is_err());
+        assert!(decode_fields(1, &[5, 5]).is_err());
+        assert_eq!(decode_fields(4, &[5]).unwrap_err().0, UnsupportedVersion(4).to_string());
     }
 
     #[test]
-    fn applies_version_2_from_the_switch_height() {
-        let position = ChainPosition { height: Height(9), switch_height: Some(Height(7)) };
-        assert_eq!(position.get_protocol_rules(Height(6)).version, ProtocolVersion::V1);
-        assert_eq!(position.get_protocol_rules(Height(7)).version, ProtocolVersion::V2);
+    fn applies_each_version_from_its_activation_height() {
+        let list_versions = |activations: &[(u64, ProtocolVersion)]| {
+            let mut position = ChainPosition::from_genesis(V1);
+            for &(height, version) in activations {
+                position.height = Height(height);
+                position.activate_version(version);
+            }
+            [6, 7, 8, 9].map(|height| position.get_protocol_rules(Height(height)).version)
+        };
+        assert_eq!(list_versions(&[(7, V2), (9, V3)]), [V1, V2, V2, V3]);
+        assert_eq!(list_versions(&[(8, V3), (9, V3)]), [V1, V1, V3, V3]);
     }
 }

@@ -153,7 +153,7 @@ fn switches_to_version_2_once_and_only_in_a_block_without_chunks() {
     let (mut genesis, states) = build_genesis(4, 4);
     genesis.version = V1;
     assert_eq!(genesis.validate(), Err(GenesisError::ParameterVersion { version: V1 }));
-    genesis.parameters.payment_id_window_ms = None;
+    genesis.parameters = genesis.parameters.convert_to_version(V1);
     let mut chain = TestChain::new((genesis, states));
     let build_body = |version| BlockBody { version, ..BlockBody::default() };
     let get_error = |head: &ChainHead, body| {

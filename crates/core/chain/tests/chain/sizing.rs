@@ -50,7 +50,8 @@ fn compute_yearly_risks(genesis: &Genesis, faulty_stake: f64) -> [f64; 6] {
 
 fn build_version_1_genesis(sizes: &[(u16, u16)]) -> Genesis {
     let (mut genesis, _) = build_genesis(64, 2);
-    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    genesis.version = ProtocolVersion::V1;
+    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     genesis.committee_sizes =
         sizes.iter().map(|&(seat_count, quorum)| CommitteeSize { seat_count, quorum }).collect();
     genesis

@@ -53,7 +53,8 @@ fn encodes_a_version_1_witness_with_one_credit_and_one_transfer() {
     };
     let states = vec![config.build_state(ShardId(0)), config.build_state(ShardId(1))];
     let mut genesis = config.build_genesis(&states);
-    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    genesis.version = ProtocolVersion::V1;
+    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     let mut fixture = TestLedger::from_genesis(genesis, states);
     assert_eq!(
         fixture.spec().chain_id().to_string(),

@@ -171,7 +171,8 @@ fn the_credit_window_follows_the_byte_budget_of_the_destination() {
 #[test]
 fn an_upgrade_raises_only_the_default_credit_limits() {
     let mut genesis = TestLedger::default().spec().genesis().clone();
-    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    genesis.version = ProtocolVersion::V1;
+    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     for (stated, expected) in [((4096, 2048), (12_288, 12_288)), ((4096, 1000), (4096, 1000))] {
         (genesis.parameters.min_applied_credits, genesis.parameters.max_batch_credits) = stated;
         let spec = basalt_types::ChainSpec::new(genesis.clone()).unwrap();
@@ -179,7 +180,7 @@ fn an_upgrade_raises_only_the_default_credit_limits() {
             |limits: CreditLimits| (limits.min_applied_credits, limits.max_batch_credits);
         let mut ledger = LedgerState::from_genesis(&spec);
         assert_eq!(get_pair(ledger.get_credit_limits(&spec)), stated);
-        ledger.switch_to_version_2();
+        ledger.activate_version(ProtocolVersion::V2);
         assert_eq!(get_pair(ledger.get_credit_limits(&spec)), expected);
     }
 }

@@ -9,9 +9,12 @@ use crate::{HeightMessage, Message, Proposal, VotingState};
 #[test]
 fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
     let mut genesis = LEDGER.spec().genesis().clone();
-    (genesis.version, genesis.parameters.payment_id_window_ms) = (ProtocolVersion::V1, None);
+    genesis.version = ProtocolVersion::V1;
+    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     let spec = Arc::new(ChainSpec::new(genesis).unwrap());
-    for (version, expected) in [(ProtocolVersion::V1, false), (ProtocolVersion::V2, true)] {
+    for (version, expected) in
+        [(ProtocolVersion::V1, false), (ProtocolVersion::V2, false), (ProtocolVersion::V3, true)]
+    {
         let mut voter = TestNode::open_with_spec(ValidatorId(0), spec.clone());
         voter.node.recovery.voting_state = VotingState::Voting;
         let head = voter.node.head();
