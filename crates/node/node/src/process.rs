@@ -98,6 +98,7 @@ impl RunningNode {
             Role::Validator { id, .. } => Some(id),
             Role::Observer { .. } => None,
         };
+        let observers = setup.observers.clone();
         let node = Node::open(setup, &store, clock.read_time())?;
         let (network, network_driver) = Network::start(&build_network_config(home, &spec))?;
 
@@ -105,9 +106,7 @@ impl RunningNode {
         let backend = Arc::new(NodeBackend {
             client_requests: request_sender,
             network: network.clone(),
-            observers: (0..home.config.network.allowed_observers.len() as u16)
-                .map(basalt_types::PeerId::from_observer_index)
-                .collect(),
+            observers,
             shard_views: node.get_shard_views(),
             phase: Arc::default(),
             registry: OnceLock::new(),
@@ -247,7 +246,9 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         config: config.map_err(|error| NodeError::ProtocolConfig(Box::new(error)))?,
         spec: Arc::new(ChainSpec::new(home.genesis.clone())?),
         role,
-        allows_observers: !home.config.network.allowed_observers.is_empty(),
+        observers: (0..home.config.network.allowed_observers.len() as u16)
+            .map(basalt_types::PeerId::from_observer_index)
+            .collect(),
         random_seed: rand::random(),
     })
 }

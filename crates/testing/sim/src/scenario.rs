@@ -89,6 +89,12 @@ impl Scenario {
         (0..(self.stakes.len() + self.observers.len()) as u16).map(PeerId)
     }
 
+    /// Returns the observers that may connect to `node`. Observers connect only to validators.
+    pub fn list_observers(&self, node: PeerId) -> Vec<PeerId> {
+        let is_validator = |node: PeerId| node.as_index() < self.stakes.len();
+        self.iter_nodes().filter(|&peer| is_validator(node) && !is_validator(peer)).collect()
+    }
+
     /// Returns the region of `node` according to the genesis.
     pub fn get_region_label(&self, node: PeerId) -> String {
         let offset = usize::from(self.mislabeled_validators.contains(&node));

@@ -5,8 +5,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use basalt_chain::{ChainHead, Duties};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    ChainSpec, FinalizedBlock, Hash, Height, SecretKey, ShardId, SignatureShare, SigningPayload,
-    ValidatorId,
+    ChainSpec, FinalizedBlock, Hash, Height, PeerId, SecretKey, ShardId, SignatureShare,
+    SigningPayload, ValidatorId,
 };
 
 use crate::chunk::AcknowledgementHistory;
@@ -104,15 +104,15 @@ impl HeightContext {
             + Duration::from_millis(self.spec.parameters().endorsement_timeout_ms.into())
     }
 
-    /// Returns whether `validator` produces the chunk of `shard` at one of the next two heights.
+    /// Returns whether `peer` produces the chunk of `shard` at one of the next two heights.
     pub fn is_upcoming_producer(
         &self,
-        validator: ValidatorId,
+        peer: impl Into<PeerId>,
         shard: ShardId,
         height: Height,
     ) -> bool {
         shard.0 < self.spec.shard_count()
             && (self.height()..=self.height().next()).contains(&height)
-            && self.head.predict_chunk_producer(shard, height) == validator
+            && PeerId::from(self.head.predict_chunk_producer(shard, height)) == peer.into()
     }
 }

@@ -48,8 +48,8 @@ pub struct NodeSetup {
     pub config: ProtocolConfig,
     /// Keys and shards.
     pub role: Role,
-    /// Whether any observer may connect to this node.
-    pub allows_observers: bool,
+    /// The observers that may connect to this node.
+    pub observers: Vec<PeerId>,
     /// Must differ at every start: it makes replies to an earlier process recognizable.
     pub random_seed: [u8; 32],
 }

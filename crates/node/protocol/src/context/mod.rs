@@ -31,13 +31,14 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
-    pub allows_observers: bool,
+    /// The observers that may connect.
+    pub observers: Vec<PeerId>,
 }
 
 impl Context {
     pub fn new(setup: NodeSetup, head: Arc<ChainHead>, now: Now) -> Self {
         let rng = ChaCha8Rng::from_seed(setup.random_seed);
-        let allows_observers = setup.allows_observers;
+        let observers = setup.observers.clone();
         let chain = HeightContext::new(setup, head, now.monotonic);
         Self {
             timers: Timers::new(now, chain.spec.parameters().block_interval_ms),
@@ -46,7 +47,7 @@ impl Context {
             chain,
             rng,
             delayed_messages: Vec::new(),
-            allows_observers,
+            observers,
         }
     }
 

@@ -54,7 +54,43 @@ impl Node {
             (Message::HeadQuery { nonce }, _) => {
                 self.recovery.handle_query(context, self.write_ahead.record(), peer, nonce)
             }
-            // Observers may only ask.
+            (Message::Receipts(deliveries), _) => {
+                for delivery in deliveries {
+                    self.visit_replica(delivery.id.destination, |context, replica| {
+                        replica.handle_delivery(context, peer, delivery)
+                    });
+                }
+            }
+            (Message::Chunks(chunks), _) => {
+                for chunk in chunks {
+                    self.visit_replica(chunk.header.shard, |context, replica| {
+                        replica.follower.handle_chunk(context, peer, chunk)
+                    });
+                }
+            }
+            (Message::ChunkHeaders(headers), _) => {
+                for header in headers {
+                    self.visit_replica(header.shard, |context, replica| {
+                        replica.follower.headers.handle_header(&context.chain, &header)
+                    });
+                }
+            }
+            (Message::History { shard, records }, _) => {
+                self.backfill.handle_records(context, &self.replicas, peer, shard, records)
+            }
+            (Message::SnapshotOffer { shard, summary }, _) => {
+                self.visit_replica(shard, |context, replica| {
+                    if context.list_shard_sources(shard).contains(&peer) {
+                        replica.snapshots.handle_offer(peer, summary);
+                    }
+                })
+            }
+            (Message::SnapshotPart { shard, height, index, bytes }, _) => {
+                self.visit_replica(shard, |context, replica| {
+                    replica.snapshots.handle_part(&mut context.outbox, peer, height, index, bytes)
+                });
+            }
+            // Observers may only ask, and supply the data of shards.
             (_, None) => {}
             (Message::AtHeight(height, message), Some(from)) => {
                 self.dispatch_by_height(from, height, message)
@@ -94,20 +130,6 @@ impl Node {
                     );
                 })
             }
-            (Message::Receipts(deliveries), Some(from)) => {
-                for delivery in deliveries {
-                    self.visit_replica(delivery.id.destination, |context, replica| {
-                        replica.handle_delivery(context, from, delivery)
-                    });
-                }
-            }
-            (Message::Chunks(chunks), Some(from)) => {
-                for chunk in chunks {
-                    self.visit_replica(chunk.header.shard, |context, replica| {
-                        replica.follower.handle_chunk(context, from, chunk)
-                    });
-                }
-            }
             (Message::Multicast { multicast, signature }, Some(from)) => {
                 if context.accept_multicast(from, &multicast, signature) {
                     let origin = multicast.origin.into();
@@ -121,28 +143,6 @@ impl Node {
                 .visit_replica(shard, |context, replica| {
                     replica.planner.handle_report(context, from, height, report)
                 }),
-            (Message::ChunkHeaders(headers), _) => {
-                for header in headers {
-                    self.visit_replica(header.shard, |context, replica| {
-                        replica.follower.headers.handle_header(&context.chain, &header)
-                    });
-                }
-            }
-            (Message::History { shard, records }, Some(from)) => {
-                self.backfill.handle_records(context, &self.replicas, from, shard, records)
-            }
-            (Message::SnapshotOffer { shard, summary }, Some(from)) => {
-                self.visit_replica(shard, |context, replica| {
-                    if context.chain.head.placement().get_replicas(shard).contains(&from) {
-                        replica.snapshots.handle_offer(from, summary);
-                    }
-                })
-            }
-            (Message::SnapshotPart { shard, height, index, bytes }, Some(from)) => {
-                self.visit_replica(shard, |context, replica| {
-                    replica.snapshots.handle_part(&mut context.outbox, from, height, index, bytes)
-                });
-            }
         }
     }
 

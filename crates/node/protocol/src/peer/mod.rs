@@ -7,4 +7,5 @@ pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod quota;
 pub(crate) mod retry;
+mod sources;
 pub(crate) mod stall_detector;

@@ -125,13 +125,14 @@ impl Context {
     }
 
     /// Chooses whom to ask for the finalized chunk of `shard` at `height`, alternating between
-    /// its endorsers and the shard's replicas.
+    /// its endorsers and the shard's replicas. Later attempts also ask another source.
     pub fn choose_chunk_holders(
         &mut self,
         shard: ShardId,
         height: Height,
         attempt_index: u32,
-    ) -> Vec<ValidatorId> {
+    ) -> Vec<PeerId> {
+        let other_source = (attempt_index >= 2).then(|| self.choose_other_source(shard)).flatten();
         let endorsers = self.find_endorsers(shard, height);
         let is_even_attempt = attempt_index.is_multiple_of(2);
         let search_width = if endorsers.is_none() && !is_even_attempt { SEARCH_WIDTH } else { 0 };
@@ -141,7 +142,7 @@ impl Context {
         };
         let guesses =
             (0..search_width).map(|_| self.chain.head.duties().select_present(self.rng.random()));
-        known_holder.into_iter().chain(guesses).collect()
+        known_holder.into_iter().chain(guesses).map(PeerId::from).chain(other_source).collect()
     }
 
     fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {

@@ -187,7 +187,7 @@ impl Recovery {
                 nonce,
                 height,
                 voting_state: self.voting_state,
-                allows_observers: context.allows_observers,
+                allows_observers: !context.observers.is_empty(),
                 latest_vote,
             }),
         );

@@ -48,7 +48,7 @@ impl Fixture {
             spec,
             config: Default::default(),
             role,
-            allows_observers: false,
+            observers: Vec::new(),
             random_seed: [start_ms; 32],
         };
         let mut context = Context::new(setup, head, build_time(start_ms.into()));

@@ -136,7 +136,7 @@ impl DetailsCollector {
                 .filter(|(_, batch)| heights.contains(&batch.applied_height));
             request_batches(context, ids.map(|(&id, _)| id), attempt_index / 3);
         } else {
-            let peer = context.choose_replica(self.shard, attempt_index);
+            let peer = context.choose_shard_source(self.shard, attempt_index);
             context.send(
                 peer,
                 Message::Request(Request::AppliedReceipts { shard: self.shard, heights }),

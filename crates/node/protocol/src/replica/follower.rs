@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_runtime::{ExecutionError, FrozenState, ShardState};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{
-    ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, ShardId, ValidatorId,
+    ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, PeerId, ShardId,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
@@ -123,12 +123,7 @@ impl Follower {
     }
 
     /// Keeps a finalized chunk, or one that its producer offers for the next two heights.
-    pub fn handle_chunk(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorId,
-        mut chunk: Arc<Chunk>,
-    ) {
+    pub fn handle_chunk(&mut self, context: &mut Context, from: PeerId, mut chunk: Arc<Chunk>) {
         let height = chunk.header.height;
         if self.chunks.contains_key(&height)
             || !(self.headers.convert_to_finalized(&mut chunk)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use basalt_runtime::ShardState;
 use basalt_store::{Store, StoreError};
-use basalt_types::{CreditDetails, Height, ShardId, ValidatorId};
+use basalt_types::{CreditDetails, Height, PeerId, ShardId};
 
 use super::follower::{AppliedChunks, Position};
 use super::{Replica, verification::Verification};
@@ -34,7 +34,7 @@ pub(crate) enum ReplicaJobResult {
     },
     SnapshotPartStored {
         download_id: u64,
-        from: ValidatorId,
+        from: PeerId,
         index: u32,
         result: Result<(), String>,
     },

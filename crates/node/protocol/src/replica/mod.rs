@@ -12,7 +12,7 @@ mod source_history;
 mod verification;
 
 use basalt_runtime::ShardState;
-use basalt_types::{Block, Chunk, ReceiptDelivery, ShardId, ValidatorId};
+use basalt_types::{Block, Chunk, PeerId, ReceiptDelivery, ShardId, ValidatorId};
 
 pub(crate) use self::source_history::SourceHistory;
 use self::{
@@ -96,7 +96,7 @@ impl Replica {
     pub fn handle_delivery(
         &mut self,
         context: &mut Context,
-        from: ValidatorId,
+        from: PeerId,
         delivery: ReceiptDelivery,
     ) {
         if self.details.is_missing(delivery.id) {

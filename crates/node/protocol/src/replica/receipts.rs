@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{BatchId, Hash, ReceiptDelivery, ShardId, Transaction, ValidatorId};
+use basalt_types::{BatchId, Hash, PeerId, ReceiptDelivery, ShardId, Transaction};
 
 use crate::context::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
@@ -24,7 +24,7 @@ pub(crate) struct ReceiptPool {
     same_block_roots: BTreeMap<BatchId, Hash>,
     verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
     /// Batches of chunks that are not finalized yet, by id and sender.
-    unverified: BTreeMap<(BatchId, ValidatorId), ReceiptDelivery>,
+    unverified: BTreeMap<(BatchId, PeerId), ReceiptDelivery>,
     /// `None` unless this node produces one of the next two chunks and may lack a batch.
     retry: Option<Retry>,
 }
@@ -91,7 +91,7 @@ impl ReceiptPool {
     pub(super) fn handle_delivery(
         &mut self,
         chain: &HeightContext,
-        from: ValidatorId,
+        from: PeerId,
         delivery: ReceiptDelivery,
     ) {
         let id = delivery.id;

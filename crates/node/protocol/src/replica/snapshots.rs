@@ -10,7 +10,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::{Store, StoreError};
-use basalt_types::{Height, ShardId, ShardSummary, ValidatorId};
+use basalt_types::{Height, PeerId, ShardId, ShardSummary};
 
 use super::follower::{Follower, get_shard_store};
 use super::job::{ReplicaJobResult, spawn_replica_job};
@@ -39,17 +39,17 @@ struct Download {
     /// `None` until the store has listed them.
     missing_indexes: Option<Vec<u32>>,
     /// The source and time of each request, or `None` while the part is being written.
-    in_flight: BTreeMap<u32, Option<(ValidatorId, Duration)>>,
+    in_flight: BTreeMap<u32, Option<(PeerId, Duration)>>,
     /// Number of timeouts of each replica that offered the snapshot.
-    timeout_counts: BTreeMap<ValidatorId, u32>,
+    timeout_counts: BTreeMap<PeerId, u32>,
     progressed_at: Duration,
 }
 
 pub(crate) struct Snapshots {
     shard: ShardId,
-    offers: BTreeMap<ValidatorId, ShardSummary>,
+    offers: BTreeMap<PeerId, ShardSummary>,
     /// Number of abandoned downloads from each replica.
-    failure_counts: BTreeMap<ValidatorId, u32>,
+    failure_counts: BTreeMap<PeerId, u32>,
     offer_retry: Retry,
     download: Option<Download>,
     download_count: u64,
@@ -108,14 +108,14 @@ impl Snapshots {
         }
     }
 
-    pub fn handle_offer(&mut self, from: ValidatorId, summary: ShardSummary) {
+    pub fn handle_offer(&mut self, from: PeerId, summary: ShardSummary) {
         self.offers.insert(from, summary);
     }
 
     pub fn handle_part(
         &mut self,
         outbox: &mut Outbox,
-        from: ValidatorId,
+        from: PeerId,
         height: Height,
         index: u32,
         bytes: Vec<u8>,
@@ -145,7 +145,7 @@ impl Snapshots {
         &mut self,
         context: &mut Context,
         download_id: u64,
-        from: ValidatorId,
+        from: PeerId,
         index: u32,
         result: Result<(), String>,
     ) {
@@ -205,8 +205,8 @@ impl Snapshots {
             return self.start_download(context, summary, sources, false);
         }
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
-            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
-            context.send(replicas, Message::Request(Request::SnapshotOffer { shard: self.shard }));
+            let sources = context.list_shard_sources(self.shard);
+            context.send(sources, Message::Request(Request::SnapshotOffer { shard: self.shard }));
         }
     }
 
@@ -215,8 +215,8 @@ impl Snapshots {
             && let Some((summary, ref mut retry)) = self.repair
             && retry.poll(&mut context.timers, 0, DOWNLOAD_TIMEOUT_MS).is_some()
         {
-            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
-            self.start_download(context, summary, replicas, true);
+            let sources = context.list_shard_sources(self.shard);
+            self.start_download(context, summary, sources, true);
         }
     }
 
@@ -262,7 +262,7 @@ impl Snapshots {
     pub fn start_backfill(
         &mut self,
         context: &mut Context,
-        source: ValidatorId,
+        source: PeerId,
         summary: ShardSummary,
     ) -> bool {
         let is_idle =
@@ -277,7 +277,7 @@ impl Snapshots {
         &mut self,
         context: &mut Context,
         summary: ShardSummary,
-        sources: Vec<ValidatorId>,
+        sources: Vec<PeerId>,
         is_backfill: bool,
     ) {
         self.download_count += 1;
@@ -344,15 +344,16 @@ impl Download {
             _ => true,
         });
         self.timeout_counts.retain(|&source, _| {
-            !context.peers.is_banned(&context.timers, source.into())
-                && Some(source) != context.chain.validator_id()
+            !context.peers.is_banned(&context.timers, source)
+                && Some(source) != context.chain.validator_id().map(PeerId::from)
         });
         let min_timeout_count = self.timeout_counts.values().min();
         let sources =
             self.timeout_counts.iter().filter(|(_, count)| Some(*count) == min_timeout_count);
         let max_in_flight = if self.is_backfill { 1 } else { MAX_PARTS_IN_FLIGHT };
         while self.in_flight.len() < max_in_flight
-            && let Some(source) = context.choose_peer(sources.clone().map(|(&source, _)| source), 0)
+            && let Some(source) =
+                context.choose_source(sources.clone().map(|(&source, _)| source).collect())
             && let Some(index) = missing_indexes.pop()
         {
             self.in_flight.insert(index, Some((source, context.timers.now())));

@@ -87,7 +87,7 @@ impl TestNode {
             spec,
             config: ProtocolConfig::default(),
             role: build_role(id),
-            allows_observers: false,
+            observers: Vec::new(),
             random_seed: [id.0 as u8; 32],
         };
         let now = Duration::ZERO;

@@ -41,6 +41,12 @@ impl Simulation {
         }
     }
 
+    /// Deletes all files of the stopped `node`, even beyond the ledger's assumptions.
+    pub fn erase_disk(&mut self, node: PeerId) {
+        self.restore_backup(node);
+        self.machines[node.as_index()].disk = MemoryFileSystem::new();
+    }
+
     pub(super) fn schedule_fault(&mut self, fault: Fault) {
         self.faults_end = self.faults_end.max(fault.start + fault.duration);
         self.schedule_task(fault.start, Task::StartFault(fault));

@@ -105,7 +105,7 @@ impl Simulation {
             spec: self.chain.spec.clone(),
             config: self.scenario.config.clone(),
             role: machine.role.clone(),
-            allows_observers: !self.scenario.observers.is_empty(),
+            observers: self.scenario.list_observers(id),
             random_seed: self.rng.random(),
         };
         let store = self.chain.open_store(&machine.disk, &machine.role)?;

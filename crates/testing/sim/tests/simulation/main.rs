@@ -18,6 +18,7 @@ mod read_barrier;
 mod recovery;
 mod regions;
 mod relays;
+mod repair;
 mod rollbacks;
 mod routing;
 mod same_block;

@@ -13,7 +13,7 @@ mod survey;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use basalt_types::{Height, ShardId, ValidatorId};
+use basalt_types::{Height, PeerId, ShardId};
 
 pub use self::records::{HistoryKind, HistoryRecords, HistoryRequest};
 pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
@@ -43,7 +43,7 @@ enum Phase {
     /// The next request, or the next job if nothing is missing, starts at this time.
     Waiting(Duration),
     Requesting {
-        peer: ValidatorId,
+        peer: PeerId,
         request: HistoryRequest,
         deadline: Duration,
     },
@@ -97,7 +97,7 @@ impl Backfill {
         &mut self,
         context: &mut Context,
         replicas: &Replicas,
-        from: ValidatorId,
+        from: PeerId,
         shard: Option<ShardId>,
         records: HistoryRecords,
     ) {
@@ -165,11 +165,10 @@ impl Task {
         self.request_index = self.request_index.checked_rem(self.requests.len())?;
         let request = self.requests[self.request_index].clone();
         let peer = match shard {
-            Some(shard) => context.choose_replica(shard, self.failure_count)?,
-            None => context.choose_peer(
-                context.chain.head.validators().iter_validators(),
-                self.failure_count,
-            )?,
+            Some(shard) => context.choose_shard_source(shard, self.failure_count)?,
+            None => context
+                .choose_peer(context.chain.head.validators().iter_validators(), self.failure_count)?
+                .into(),
         };
         context.send([peer], Message::Request(Request::History(request.clone())));
         let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);

@@ -9,7 +9,7 @@ use basalt_chain::ChainHead;
 use basalt_runtime::{LedgerState, compute_details_hash};
 use basalt_store::{RecordLog, Result, ShardStore, Store};
 use basalt_types::{
-    Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Height, ShardSummary, ValidatorId,
+    Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Height, PeerId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -19,7 +19,7 @@ use super::{HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS};
 pub(super) struct Step {
     pub scope: Scope,
     /// The request that preceded this step, and its recipient.
-    pub request: Option<(ValidatorId, HistoryRequest)>,
+    pub request: Option<(PeerId, HistoryRequest)>,
     /// The answer, unless the request timed out.
     pub records: Option<HistoryRecords>,
     pub should_survey: bool,
@@ -31,7 +31,7 @@ pub(crate) struct StepResult {
     pub(super) had_request: bool,
     pub(super) stored_count: usize,
     /// An authentic snapshot that the store lacks, and the peer that offers it.
-    pub(super) snapshot: Option<(ValidatorId, ShardSummary)>,
+    pub(super) snapshot: Option<(PeerId, ShardSummary)>,
     /// Chunks, without their transactions, whose credit details a replica did not supply.
     pub(super) incomplete_chunks: Vec<Chunk>,
     pub(super) inspected_height: Option<Height>,

@@ -1,0 +1,39 @@
+//! The peers from which a node fetches the data of a shard. Every answer is verified, so any copy
+//! serves, even that of an observer.
+
+use basalt_types::{PeerId, ShardId};
+use rand::seq::IndexedRandom;
+
+use crate::context::Context;
+
+impl Context {
+    /// Returns every peer that may have a snapshot of `shard`.
+    pub fn list_shard_sources(&self, shard: ShardId) -> Vec<PeerId> {
+        let replicas = self.chain.head.placement().get_replicas(shard);
+        replicas.iter().map(|&id| id.into()).chain(self.list_other_sources(shard)).collect()
+    }
+
+    /// Chooses whom to ask for the history of `shard`: a replica in three of four attempts.
+    pub fn choose_shard_source(&mut self, shard: ShardId, attempt_index: u32) -> Option<PeerId> {
+        let other = (attempt_index % 4 == 3).then(|| self.choose_other_source(shard)).flatten();
+        other.or_else(|| self.choose_replica(shard, attempt_index).map(PeerId::from))
+    }
+
+    /// Chooses a peer that may store `shard` and is not its replica.
+    pub(super) fn choose_other_source(&mut self, shard: ShardId) -> Option<PeerId> {
+        self.list_other_sources(shard).choose(&mut self.rng).copied()
+    }
+
+    /// Chooses one of `sources`, a nearby validator if possible.
+    pub fn choose_source(&mut self, sources: Vec<PeerId>) -> Option<PeerId> {
+        let validators = self.chain.head.validators().clone();
+        let candidates = sources.iter().filter_map(|&peer| validators.find_validator(peer));
+        let validator = self.choose_peer(candidates, 0).map(PeerId::from);
+        validator.or_else(|| sources.choose(&mut self.rng).copied())
+    }
+
+    fn list_other_sources(&self, _shard: ShardId) -> Vec<PeerId> {
+        let observers = self.observers.iter().copied();
+        observers.filter(|&peer| !self.peers.is_banned(&self.timers, peer)).collect()
+    }
+}
