@@ -21,6 +21,8 @@ const MAX_SMALL_NETWORK_VALIDATORS: usize = 320;
 pub struct CommitteeRules {
     validators: Arc<ValidatorSet>,
     stakes: StakeTable,
+    /// The replicas that committees leave out. They stay those of the genesis, like the risk model.
+    excluded: Arc<Placement>,
     shard_count: u16,
     fault_threshold: FaultThreshold,
     model: RiskModel,
@@ -44,6 +46,7 @@ impl CommitteeRules {
             (&genesis.committee_sizes, FaultThreshold::from_genesis(genesis));
         Self {
             stakes: StakeTable::new(&validators, validators.iter_validators()),
+            excluded: spec.genesis_placement().clone(),
             shard_count: spec.shard_count(),
             fault_threshold,
             model: fault_threshold.build_risk_model(
@@ -72,13 +75,12 @@ impl CommitteeRules {
         &self,
         version: ProtocolVersion,
         seed: Seed,
-        placement: &Placement,
         shard: ShardId,
         seat_count: u16,
     ) -> Option<Committee> {
         let size = self.get_quorum_table(version, seed.bias_level).find_size(seat_count)?;
         (shard.0 < self.shard_count).then(|| {
-            Committee::draw(&self.validators, &self.stakes, placement, &seed.hash, shard, size)
+            Committee::draw(&self.validators, &self.stakes, &self.excluded, &seed.hash, shard, size)
         })
     }
 

@@ -14,6 +14,7 @@ pub(crate) enum Purpose {
     Committee(ShardId),
     Aggregators,
     Relays,
+    Learners(ShardId),
 }
 
 /// Returns the ChaCha8 keystream for `seed` and `purpose`, as fractions of 2^64.

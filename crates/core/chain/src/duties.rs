@@ -36,6 +36,9 @@ pub(crate) struct DrawInput {
     #[borsh(skip)]
     pub seed_bias_level: u16,
     pub absent: Bitmap,
+    /// Encoded like `seed_bias_level`, from version 3 on. `None` is the genesis placement.
+    #[borsh(skip)]
+    pub placement: Option<Arc<Placement>>,
 }
 
 impl DrawInput {
@@ -110,9 +113,9 @@ impl Duties {
         self.rules
     }
 
-    /// The replicas of this height.
+    /// The replicas and learners of this height.
     pub fn placement(&self) -> &Arc<Placement> {
-        self.topology.spec.genesis_placement()
+        self.input.placement.as_ref().unwrap_or(self.topology.spec.genesis_placement())
     }
 
     /// Returns whether `validator` has recently acknowledged blocks on time.
@@ -240,13 +243,7 @@ impl Duties {
     /// Draws the committee of `shard` with `seat_count` seats, if this height permits both.
     pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<Committee> {
         let rules = &self.topology.committee_rules;
-        rules.find_committee(
-            self.rules.version,
-            self.get_seed(),
-            self.placement(),
-            shard,
-            seat_count,
-        )
+        rules.find_committee(self.rules.version, self.get_seed(), shard, seat_count)
     }
 
     /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest.

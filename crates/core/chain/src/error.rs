@@ -44,6 +44,12 @@ pub enum BlockError {
         "chunk of shard {shard} must have dropped_credits exactly if the block lacks a credited source"
     )]
     ChunkForm { shard: ShardId },
+    #[error(
+        "readiness for shard {shard} must be signed by a learner, and names validator {validator}"
+    )]
+    Readiness { shard: ShardId, validator: ValidatorId },
+    #[error("readiness of validator {validator} for shard {shard} is repeated or out of order")]
+    ReadinessOrder { shard: ShardId, validator: ValidatorId },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]

@@ -64,7 +64,7 @@ impl ChainHead {
         self.spec().get_validator_set(self.height().next())
     }
 
-    /// The replicas of the next height.
+    /// The replicas and learners of the next height.
     pub fn placement(&self) -> &Arc<Placement> {
         self.duties().placement()
     }

@@ -5,8 +5,11 @@
 //! misses, and one timely acknowledgement ends it. Two faulty proposers in a row can therefore make
 //! honest validators absent, but only until the next honest block, whose turn they cannot affect.
 
+use basalt_runtime::LedgerState;
 use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::repair::RepairInput;
 
 const ABSENT_SCORE: u8 = 2;
 const MAX_SCORE: u8 = 3;
@@ -55,6 +58,14 @@ impl Participation {
                 *score = MAX_SCORE.min(*score + 1);
             }
         }
+    }
+
+    pub fn build_repair_input<'a>(
+        &'a self,
+        spec: &'a ChainSpec,
+        ledger: &'a LedgerState,
+    ) -> RepairInput<'a> {
+        RepairInput { spec, ledger, acknowledged_heights: &self.acknowledged_heights }
     }
 
     pub fn build_absent_set(&self) -> Bitmap {

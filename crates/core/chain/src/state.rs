@@ -1,14 +1,16 @@
 //! The state that every node derives from the finalized blocks.
 
 use std::io::{self, Read, Write};
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BlockBody, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, ShardId, ValidatorId,
+    BlockBody, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, Readiness, ShardId,
+    ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::repair::{RepairState, compute_durable_height};
 use crate::{BlockError, duties::DrawInput, participation::Participation, seed::derive_seed};
 
 /// A shard is suspended once its latest chunk is this far above its durable height.
@@ -21,14 +23,18 @@ pub struct ChainState {
     /// Inputs for the duties of the next two heights.
     pub(crate) draw_inputs: [DrawInput; 2],
     participation: Participation,
+    /// Present from the first block of version 3 on.
+    repair: Option<RepairState>,
 }
 
 impl BorshSerialize for ChainState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { ledger, draw_inputs, participation } = self;
+        let Self { ledger, draw_inputs, participation, repair } = self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
-        self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)
+        self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)?;
+        let placements = draw_inputs.each_ref().map(|input| &input.placement);
+        self.version().write_field(ProtocolVersion::V3, &(repair, placements), writer)
     }
 }
 
@@ -37,9 +43,11 @@ impl BorshDeserialize for ChainState {
         // The ledger's encoding starts with the version of the whole state.
         let ledger = Arc::new(LedgerState::deserialize_reader(reader)?);
         let (draw_inputs, participation) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut state = Self { ledger, draw_inputs, participation };
+        let mut state = Self { ledger, draw_inputs, participation, repair: None };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
+        (state.repair, [state.draw_inputs[0].placement, state.draw_inputs[1].placement]) =
+            state.version().read_field::<(_, [_; 2])>(ProtocolVersion::V3, reader)?;
         Ok(state)
     }
 }
@@ -52,8 +60,14 @@ impl ChainState {
             seed: Hash::from_value(HashDomain::Seed, &(spec.chain_id(), height)),
             seed_bias_level: 0,
             absent: participation.build_absent_set(),
+            placement: None,
         });
-        Self { ledger: Arc::new(LedgerState::from_genesis(spec)), draw_inputs, participation }
+        Self {
+            ledger: Arc::new(LedgerState::from_genesis(spec)),
+            draw_inputs,
+            participation,
+            repair: None,
+        }
     }
 
     /// Height of the last applied block.
@@ -82,14 +96,38 @@ impl ChainState {
     }
 
     /// Returns the height through which several replicas have confirmed the chunks of `shard` on
-    /// disk: three of twelve or more replicas, otherwise two.
+    /// disk: three of twelve or more replicas, otherwise two. It never decreases.
     pub fn get_durable_height(&self, spec: &ChainSpec, shard: ShardId) -> Height {
+        if let Some(repair) = &self.repair {
+            return repair.get_shard(shard).durable_height;
+        }
         let replicas = spec.genesis_placement().get_replicas(shard);
-        let mut heights: Vec<_> =
-            replicas.iter().map(|&id| self.get_acknowledged_height(id)).collect();
-        heights.sort_unstable_by_key(|&height| Reverse(height));
-        let copy_count = (replicas.len() / 4).clamp(2, 3);
-        heights[copy_count - 1].saturating_sub(1)
+        let heights = replicas.iter().map(|&id| self.get_acknowledged_height(id));
+        compute_durable_height(heights.collect(), replicas.len())
+    }
+
+    /// Returns how many fewer replicas than at genesis `shard` has, not counting the overdue ones.
+    pub fn count_missing_replicas(&self, spec: &ChainSpec, shard: ShardId) -> usize {
+        let input = self.participation.build_repair_input(spec, &self.ledger);
+        self.repair
+            .as_ref()
+            .map_or(0, |repair| repair.get_shard(shard).count_missing_replicas(input))
+    }
+
+    /// Returns the latest validators to depart from `shard`, which may still have its history.
+    pub fn get_former_replicas(&self, shard: ShardId) -> &[ValidatorId] {
+        self.repair.as_ref().map_or(&[], |repair| &repair.get_shard(shard).former_replicas)
+    }
+
+    /// Checks that the next block may include `readiness`.
+    pub fn validate_readiness(
+        &self,
+        spec: &ChainSpec,
+        readiness: &Readiness,
+    ) -> Result<(), BlockError> {
+        let Readiness { shard, validator, .. } = *readiness;
+        let repair = self.repair.as_ref().ok_or(BlockError::Readiness { shard, validator })?;
+        repair.validate_readiness(spec, self.height().next(), readiness)
     }
 
     /// Checks that enough replicas keep up with `shard` for it to add a chunk.
@@ -134,13 +172,25 @@ impl ChainState {
         if let Some(acknowledgements) = &body.acknowledgements {
             participation.record_acknowledgements(spec, self.height(), proposer, acknowledgements);
         }
+        let repair = (body.version >= ProtocolVersion::V3)
+            .then(|| self.repair.clone().unwrap_or_else(|| RepairState::from_genesis(spec)))
+            .map(|repair| {
+                repair.apply_block(participation.build_repair_input(spec, &ledger), &body.readiness)
+            })
+            .transpose()?;
         let [_, next_input] = &self.draw_inputs;
         let seed = derive_seed(next_input.get_seed(), ledger.height(), body);
         let following_input = DrawInput {
             seed: seed.hash,
             seed_bias_level: seed.bias_level,
             absent: participation.build_absent_set(),
+            placement: repair.as_ref().map(|repair| Arc::new(repair.build_placement())),
         };
-        Ok(Self { ledger, draw_inputs: [next_input.clone(), following_input], participation })
+        Ok(Self {
+            ledger,
+            draw_inputs: [next_input.clone(), following_input],
+            participation,
+            repair,
+        })
     }
 }

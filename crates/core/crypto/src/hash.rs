@@ -40,6 +40,7 @@ pub enum HashDomain {
     PaymentLeaf = 41,
     PaymentBranch = 42,
     Multicast = 34,
+    Readiness = 80,
     CreditedSources = 48,
     ReceiptsRoot = 49,
 }

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::read_value;
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, ProtocolVersion, Round, ShardId, ValidatorId, ValidatorSet, Vote, VoteCertificate,
-    VoteKind,
+    Height, ProtocolVersion, Readiness, Round, ShardId, ValidatorId, ValidatorSet, Vote,
+    VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -132,13 +132,16 @@ pub struct BlockBody {
     /// The seed of this height, so that its committees follow from the block alone. Absent exactly
     /// in version 1.
     pub seed: Option<Seed>,
+    /// The learners that are ready, in order of shard and validator. Empty before version 3.
+    pub readiness: Vec<Readiness>,
 }
 
 impl BorshSerialize for BlockBody {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, chunks, seed_reveal, acknowledgements, seed } = self;
+        let Self { version, chunks, seed_reveal, acknowledgements, seed, readiness } = self;
         (chunks, seed_reveal, acknowledgements).serialize(writer)?;
-        version.write_field(ProtocolVersion::V2, seed, writer)
+        version.write_field(ProtocolVersion::V2, seed, writer)?;
+        version.write_field(ProtocolVersion::V3, readiness, writer)
     }
 }
 
@@ -146,7 +149,8 @@ impl BlockBody {
     fn read_fields(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<Self> {
         let (chunks, seed_reveal, acknowledgements) = BorshDeserialize::deserialize_reader(reader)?;
         let seed = version.read_field(ProtocolVersion::V2, reader)?;
-        Ok(Self { version, chunks, seed_reveal, acknowledgements, seed })
+        let readiness = version.read_field(ProtocolVersion::V3, reader)?;
+        Ok(Self { version, chunks, seed_reveal, acknowledgements, seed, readiness })
     }
 
     /// Returns the hash that the header commits to.

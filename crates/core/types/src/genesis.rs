@@ -345,6 +345,7 @@ impl Genesis {
         check_range("block_interval_ms", interval_ms, 10, 60_000)?;
         check_range("endorsement_timeout_ms", parameters.endorsement_timeout_ms, 1, interval_ms)?;
         check_range("max_expiry_blocks", parameters.max_expiry_blocks, 4, 4096)?;
+        check_range("repair_after_blocks", parameters.get_repair_after_blocks(), 4, 1 << 32)?;
         check_range("max_witness_bytes", parameters.max_witness_bytes, 1 << 12, 8 << 20)?;
         check_range(
             "payment_id_window_ms",

@@ -46,7 +46,7 @@ pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
-pub use placement::Placement;
+pub use placement::{Placement, Readiness, ShardPlacement};
 pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};

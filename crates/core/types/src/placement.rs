@@ -2,29 +2,72 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{GenesisValidator, ShardId, ValidatorId};
+use crate::{GenesisValidator, Hash, HashDomain, Height, ShardId, Signature, ValidatorId};
 
-/// The replicas of every shard at one height.
+/// The validators that follow one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardPlacement {
+    /// Produce its chunks and confirm that they are durable. In ascending order.
+    pub replicas: Vec<ValidatorId>,
+    /// Sync it in order to become replicas, and have no duty until then. In ascending order.
+    pub learners: Vec<ValidatorId>,
+}
+
+/// The replicas and learners of every shard at one height.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Placement {
-    /// Indexed by shard.
-    replicas: Vec<Vec<ValidatorId>>,
+pub struct Placement(Vec<ShardPlacement>);
+
+impl FromIterator<ShardPlacement> for Placement {
+    fn from_iter<I: IntoIterator<Item = ShardPlacement>>(shards: I) -> Self {
+        Self(shards.into_iter().collect())
+    }
 }
 
 impl Placement {
     /// Returns the placement that `validators` list for `shard_count` shards.
     pub fn from_genesis(validators: &[GenesisValidator], shard_count: usize) -> Self {
-        let mut replicas = vec![Vec::new(); shard_count];
+        let mut shards = vec![ShardPlacement::default(); shard_count];
         for (index, validator) in validators.iter().enumerate() {
             for shard in &validator.shards {
-                replicas[shard.as_index()].push(ValidatorId(index as u16));
+                shards[shard.as_index()].replicas.push(ValidatorId(index as u16));
             }
         }
-        Self { replicas }
+        Self(shards)
     }
 
     /// Returns the replicas of `shard`, which must exist, in ascending order.
     pub fn get_replicas(&self, shard: ShardId) -> &[ValidatorId] {
-        &self.replicas[shard.as_index()]
+        &self.0[shard.as_index()].replicas
+    }
+
+    /// Returns the learners of `shard`, which must exist, in ascending order.
+    pub fn get_learners(&self, shard: ShardId) -> &[ValidatorId] {
+        &self.0[shard.as_index()].learners
+    }
+
+    /// Iterates over the shards of which `validator` is a replica or a learner.
+    pub fn iter_followed_shards(&self, validator: ValidatorId) -> impl Iterator<Item = ShardId> {
+        (0..self.0.len() as u16).map(ShardId).filter(move |&shard| {
+            self.get_replicas(shard).contains(&validator)
+                || self.get_learners(shard).contains(&validator)
+        })
+    }
+}
+
+/// A learner's statement that it has the current state of its shard on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Readiness {
+    /// The shard.
+    pub shard: ShardId,
+    /// The learner.
+    pub validator: ValidatorId,
+    /// The signature of [`Self::compute_digest`] by the learner's network key.
+    pub signature: Signature,
+}
+
+impl Readiness {
+    /// Returns the digest of a statement about `shard` that only the block at `height` may include.
+    pub fn compute_digest(chain_id: &Hash, height: Height, shard: ShardId) -> Hash {
+        Hash::from_value(HashDomain::Readiness, &(chain_id, height, shard))
     }
 }

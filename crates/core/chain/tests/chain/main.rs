@@ -4,6 +4,7 @@ mod blocks;
 mod duties;
 mod fixture;
 mod participation;
+mod repair;
 mod seed_bias;
 mod sizing;
 mod without_replacement;

@@ -126,13 +126,7 @@ fn describe_certified_chunk(
     let rules = &gateway.committee_rules;
     let table = rules.get_quorum_table(body.version, body.seed.map_or(0, |seed| seed.bias_level));
     let committee = body.seed.and_then(|seed| {
-        rules.find_committee(
-            body.version,
-            seed,
-            gateway.spec.genesis_placement(),
-            chunk.header.shard,
-            chunk.seat_count,
-        )
+        rules.find_committee(body.version, seed, chunk.header.shard, chunk.seat_count)
     });
     let members = committee.iter().flat_map(|committee| &committee.members);
     let signers =

@@ -1,0 +1,133 @@
+//! The replacement of replicas that stay away.
+//!
+//! A replica is overdue after `repair_after_blocks` without an acknowledgement in the chain. One
+//! honest proposer resets that count, so faulty validators cannot evict a connected replica. A shard
+//! that lacks replicas gets learners. A learner becomes a replica when a block includes its signed
+//! readiness, and an overdue replica departs once the shard runs with its successor.
+//!
+//! A decision of block `h` takes effect at height `h + 2`, like every other input of the duties.
+//! Committees keep leaving out the genesis replicas, so no move changes a draw or the capture bound.
+
+mod candidates;
+mod shard;
+
+use basalt_runtime::LedgerState;
+use basalt_types::{ChainSpec, Height, Placement, Readiness, ShardId, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use self::candidates::Candidates;
+pub use self::shard::MAX_LEARNERS_PER_SHARD;
+use self::shard::ShardRepair;
+pub(crate) use self::shard::compute_durable_height;
+use crate::BlockError;
+
+/// A sync gets at least this many blocks, however low `repair_after_blocks` is.
+const MIN_SYNC_TIMEOUT_BLOCKS: u64 = 64;
+
+/// What the repair rules read from the state after a block.
+#[derive(Clone, Copy)]
+pub(crate) struct RepairInput<'a> {
+    pub spec: &'a ChainSpec,
+    pub ledger: &'a LedgerState,
+    /// Indexed by validator id.
+    pub acknowledged_heights: &'a [Height],
+}
+
+impl RepairInput<'_> {
+    fn count_blocks_since(self, height: Height) -> u64 {
+        self.ledger.height().count_blocks_since(height)
+    }
+
+    fn get_acknowledged_height(self, validator: ValidatorId) -> Height {
+        self.acknowledged_heights[validator.as_index()]
+    }
+
+    fn get_last_chunk_height(self, shard: ShardId) -> Height {
+        self.ledger.shards()[shard.as_index()].last_chunk.height
+    }
+
+    /// Returns whether a sync that started at `height` has used up its time.
+    fn has_sync_timed_out(self, height: Height) -> bool {
+        let timeout_blocks = self.spec.parameters().get_repair_after_blocks();
+        self.count_blocks_since(height) >= timeout_blocks.max(MIN_SYNC_TIMEOUT_BLOCKS)
+    }
+
+    /// Returns the number of replicas that `shard` should have.
+    fn get_target_count(self, shard: ShardId) -> usize {
+        self.spec.genesis_placement().get_replicas(shard).len()
+    }
+}
+
+/// The replicas, learners and durable height of every shard. It exists from version 3 on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RepairState(Vec<ShardRepair>);
+
+impl RepairState {
+    pub fn from_genesis(spec: &ChainSpec) -> Self {
+        Self(spec.iter_shards().map(|shard| ShardRepair::from_genesis(spec, shard)).collect())
+    }
+
+    pub fn get_shard(&self, shard: ShardId) -> &ShardRepair {
+        &self.0[shard.as_index()]
+    }
+
+    pub fn build_placement(&self) -> Placement {
+        self.0.iter().map(ShardRepair::build_placement).collect()
+    }
+
+    /// Checks that the block at `height` may include `readiness`.
+    pub fn validate_readiness(
+        &self,
+        spec: &ChainSpec,
+        height: Height,
+        readiness: &Readiness,
+    ) -> Result<(), BlockError> {
+        let Readiness { shard, validator, signature } = *readiness;
+        let digest = Readiness::compute_digest(spec.chain_id(), height, shard);
+        let is_valid =
+            self.0.get(shard.as_index()).is_some_and(|entry| entry.is_learner(validator))
+                && spec
+                    .get_validator_set(height)
+                    .get_validator(validator)
+                    .network_key
+                    .verify(&digest, &signature);
+        if is_valid { Ok(()) } else { Err(BlockError::Readiness { shard, validator }) }
+    }
+
+    /// Returns the state after the block that led to `input` and that includes `readiness`.
+    pub fn apply_block(
+        mut self,
+        input: RepairInput,
+        readiness: &[Readiness],
+    ) -> Result<Self, BlockError> {
+        let mut previous_key = None;
+        for statement @ &Readiness { shard, validator, .. } in readiness {
+            if previous_key.replace((shard, validator)) >= Some((shard, validator)) {
+                return Err(BlockError::ReadinessOrder { shard, validator });
+            }
+            self.validate_readiness(input.spec, input.ledger.height(), statement)?;
+        }
+        // Replicas that acknowledge can still withhold the shard's data. If most shards have no
+        // chunks, the cause is not their placement.
+        let is_idle = |shard| input.has_sync_timed_out(input.get_last_chunk_height(shard));
+        let idle_count = input.spec.iter_shards().filter(|&shard| is_idle(shard)).count();
+        let is_withheld = |shard| is_idle(shard) && 2 * idle_count <= self.0.len();
+        let withheld_shards = Vec::from_iter(input.spec.iter_shards().map(is_withheld));
+
+        let mut requests = Vec::new();
+        for (entry, is_withheld) in self.0.iter_mut().zip(withheld_shards) {
+            let shard = entry.shard;
+            let ready = readiness.iter().filter(|statement| statement.shard == shard);
+            entry.update_members(input, ready.map(|statement| statement.validator), is_withheld);
+            let request_count = entry.count_free_learner_slots(input, is_withheld);
+            requests.extend(std::iter::repeat_n(shard, request_count));
+        }
+        if !requests.is_empty() {
+            let mut candidates = Candidates::new(input, &self.0);
+            for shard in requests {
+                candidates.assign_learner(&mut self.0[shard.as_index()]);
+            }
+        }
+        Ok(self)
+    }
+}
