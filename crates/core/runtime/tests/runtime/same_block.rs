@@ -8,6 +8,7 @@ use basalt_runtime::{
     validate_transfer_witness,
 };
 use basalt_trie::Trie;
+use basalt_types::encoding::encode;
 use basalt_types::{
     AccountId, Amount, BatchId, Bitmap, Chunk, CurrencyId, DeclineReason, Hash, Height, Operation,
     Outcome, Parameters, ReceiptBatch, ReceiptDelivery, Reference, ShardId,
@@ -193,6 +194,31 @@ fn rejects_every_altered_shortened_or_extended_credit_witness() {
     let expected = ExecutionError::WitnessTooLarge { witness_bytes, max_witness_bytes };
     let oversized = vec![0; witness_bytes - built.witness.len()];
     assert_eq!(validate(&oversized), Err(WitnessError::Execution(expected)));
+}
+
+#[test]
+fn rejects_a_forged_credited_leaf_under_a_matching_chunk_hash() {
+    let fixture = create_ledger();
+    let built = build_payments(&fixture).remove(0);
+    let (chunk, state) = validate_transfer_witness(&fixture.context, &built.witness).unwrap();
+    let validate =
+        |witness: &[u8]| state.validate_credit_witness(&fixture.context, chunk.clone(), witness);
+    let witness = built.credit_witness.unwrap();
+    let balances = encode(&fixture.get_account(RECIPIENT).balances);
+    let balances_offset =
+        witness.windows(balances.len()).position(|bytes| bytes == balances).unwrap();
+    let hash_offset = witness.len() - size_of::<Hash>();
+    // The leaf's authority hash, its balances and its proof.
+    for offset in balances_offset - size_of::<Hash>()..hash_offset {
+        let mut forged = witness.clone();
+        forged[offset] ^= 1;
+        if let Err(WitnessError::Execution(ExecutionError::ChunkHash { expected, .. })) =
+            validate(&forged)
+        {
+            forged[hash_offset..].copy_from_slice(&expected.0);
+        }
+        assert!(validate(&forged).is_err(), "accepted a forged leaf at offset {offset}");
+    }
 }
 
 #[test]
