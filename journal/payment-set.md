@@ -43,7 +43,36 @@ Of the 24 bytes per id, 17 are the id and its tag. The design had guessed 25 for
 Keys and new leaves are hashed in SIMD lanes, and branches one at a time. Hashing branches by level was not tried.
 
 The first limit was 256 unpacked pages a chunk. Scattered ids then took 52 and 55 ms to build, and 87 ms with 27 million records,
-which anyone could have imposed on every chunk. The limit is now 64.
+which anyone could have imposed on every chunk. The next limit was 64, which starved backlogs.
+
+## Backlogs
+
+The queue of a 35 s halt drained on a young chain, but never on a busy one. The `backlog` benchmark of `basalt-mempool` reproduces
+that with one shard's pool and builder and 1.7 million records. Clients that retry in the order of creation hide the fault: 300,000
+ids drained in 28 blocks. With independent retries, three causes add up:
+
+1. Ids in random order share less of their paths. A transfer needs 710 bytes instead of 580 (with a credit), or 560 instead of 340 (without).
+   A load between the two capacities is stable until the first halt, and never drains after it. This is inherent in the tree.
+2. The pool counted each old id with its whole path, about 750 bytes, and so listed too few candidates. Chunks reached 72 to 82% of
+   their budget, which the planner does not take as full. The pool now divides the newer records among the ids of a full chunk.
+3. A chunk could unpack 64 pages. Once the backlog's records exceed the 262,144 that stay unpacked, all are packed again. Ids that are
+   scattered over the window met that limit at once.
+
+The producer now has only the limit of the validity rule, which version 3 raises to 2,560 pages. A page is hashed level by level in SIMD
+lanes, and only the nodes of a path are created. That takes about 90 us a page instead of 350, with a flat profile.
+
+One release-build run each, on a busy machine, after a halt of 60 s:
+
+| Transfers/s, byte budget, age of ids | Before | After | Median build, after |
+|---|---|---|---|
+| 390, 550 kB, new | Drained in 86 blocks | 84 | 11 ms |
+| 1,735 (half of the capacity), 2 MB, new | 92 | 90 | 64 ms, from 49 |
+| 1,250, 1.5 MB, new, no credits | 63 | 39 | 48 ms |
+| 2,500, 1.5 MB, new, no credits | Grew to 385,000 | Shrank by 220 a block | |
+| 1,000, 2.5 MB, up to 55 minutes | 133 a block, never drained | 2,837 a block, 33 blocks | 275 to 305 ms |
+
+The rows without credits sent every transfer to one account. The price is that scattered ids cost a producer about 110 ms for each megabyte of witness, in
+place of 17. Serving the oldest creation time first would restore the shared paths, but lets anyone gain priority with a backdated id.
 
 ## Pruning
 

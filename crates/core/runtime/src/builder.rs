@@ -28,9 +28,6 @@ use crate::{
 const TRANSACTION_RESERVE_DIVISOR: usize = 4;
 /// The bytes reserved for each candidate: a transaction with a leaf and an unshared path.
 const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
-/// A chunk unpacks at most this many pages of the payment set, which bounds its disk reads. Ids in
-/// further pages wait for the next chunk.
-const MAX_UNPACKED_PAGES: usize = 64;
 
 /// A chunk with everything that its producer distributes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,7 +166,9 @@ impl<'a> Selector<'a> {
             input: ChunkInput::new(context, state.shard, &[], &[], &[]),
             size: WitnessSizeCounter::new(&context.spec, state, has_hints),
             payments: state.payments.create_view(),
-            payment_paths: PathCounter::default(),
+            payment_paths: PathCounter::new(crate::get_max_chunk_pages(
+                context.ledger.rules().version,
+            )),
             payment_keys: HashSet::default(),
             balance_changes: HashMap::with_capacity(2 * candidate_count),
             senders: HashMap::with_capacity(candidate_count),
@@ -223,7 +222,7 @@ impl<'a> Selector<'a> {
             return Ok(false);
         }
         let bound = RecordKey::from_time(summary.next_pruned_before_ms);
-        let byte_count = self.payment_paths.measure_path(&mut self.payments, &bound, usize::MAX)?;
+        let byte_count = self.payment_paths.measure_path(&mut self.payments, &bound)?;
         let is_pruning = byte_count.is_some_and(|count| self.size.try_add_bytes(count, max_bytes));
         if is_pruning {
             self.payment_paths.include_path();
@@ -301,8 +300,7 @@ impl<'a> Selector<'a> {
 
     /// Returns the proof bytes of the payment with `key`, or `None` if it is used or has to wait.
     fn measure_payment(&mut self, key: &RecordKey) -> Option<usize> {
-        let byte_count =
-            self.payment_paths.measure_path(&mut self.payments, key, MAX_UNPACKED_PAGES).ok()??;
+        let byte_count = self.payment_paths.measure_path(&mut self.payments, key).ok()??;
         let is_unused = !self.payment_keys.contains(key) && !self.payments.has_unpacked_record(key);
         is_unused.then_some(byte_count)
     }

@@ -52,8 +52,8 @@ pub enum ExecutionError {
     InvalidSignature,
     #[error("the witness has {witness_bytes} bytes, max_witness_bytes is {max_witness_bytes}")]
     WitnessTooLarge { witness_bytes: usize, max_witness_bytes: u32 },
-    #[error("the payment ids reach {page_count} pages, the limit is {}", crate::MAX_CHUNK_PAGES)]
-    TooManyPaymentPages { page_count: usize },
+    #[error("the payment ids reach {page_count} pages, the limit is {max_page_count}")]
+    TooManyPaymentPages { page_count: usize, max_page_count: usize },
     #[error("the chunk has state_root {actual}, execution yields {expected}")]
     StateRoot { actual: Hash, expected: Hash },
     #[error("the chunk's outcomes differ from those of execution")]

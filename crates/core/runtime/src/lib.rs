@@ -52,9 +52,9 @@ pub use ledger::{
 };
 pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
 pub use payments::{
-    MAX_CHUNK_PAGES, MAX_PAYMENT_ID_LEAD_MS, MAX_PAYMENT_PATH_BYTES, PageWriter, PaymentPart,
-    PaymentRecord, PaymentSet, PaymentSetError, ProofEstimate, StoredPage, SubtreeDescriptor,
-    compute_payment_sort_key, count_retention_chunks, validate_payment_time,
+    MAX_PAYMENT_ID_LEAD_MS, MAX_PAYMENT_PATH_BYTES, PageWriter, PaymentPart, PaymentRecord,
+    PaymentSet, PaymentSetError, ProofEstimate, StoredPage, SubtreeDescriptor,
+    compute_payment_sort_key, count_retention_chunks, get_max_chunk_pages, validate_payment_time,
     verify_payment_records,
 };
 pub use receipts::{

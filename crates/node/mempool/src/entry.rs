@@ -45,8 +45,9 @@ pub(crate) struct Entry {
     pub byte_count: usize,
     /// The sender's leaf and path, which all its transactions in a chunk share.
     pub sender_bytes: usize,
-    /// `byte_count` plus the leaf and path of a recipient on this shard. Others may share those, so
-    /// this counts toward fairness but not toward the size of a chunk.
+    /// `byte_count` plus the rest of its payment id's path, and the leaf and path of a recipient on
+    /// this shard. Others may share those, so this counts toward fairness but not toward the size
+    /// of a chunk.
     pub charged_bytes: usize,
     /// The cost class on arrival.
     pub class: usize,

@@ -30,6 +30,8 @@ pub(crate) struct Limits {
     pub byte_budget: usize,
     /// The estimated size of one leaf's Merkle path in a witness that fills `byte_budget`.
     pub path_bytes: usize,
+    /// The estimated number of leaves in that witness, and of ids in its payment proof.
+    pub leaf_count: usize,
 }
 
 impl Limits {
@@ -52,6 +54,7 @@ impl Limits {
             equal_grant: equal_grant.min(credit_limits.max_batch_credits.into()).max(1) as usize,
             byte_budget,
             path_bytes: unshared_levels as usize * size_of::<basalt_types::Hash>(),
+            leaf_count,
         }
     }
 

@@ -114,9 +114,11 @@ impl Mempool {
         let sender = backlog.get_sender(transaction.from);
         let sender_bytes = checked.leaf_bytes + limits.path_bytes;
         let sibling_count = sender.count_siblings(get_created_ms(transaction));
-        let byte_count = checked.witness_bytes - checked.proof.count_bytes(0)
-            + checked.proof.count_bytes(sibling_count);
-        let (mut charged_bytes, mut credit, mut expects_decline) = (byte_count, None, false);
+        let transaction_bytes = checked.witness_bytes - checked.proof.count_bytes(0);
+        let byte_count = transaction_bytes
+            + checked.proof.count_shared_bytes(sibling_count, limits.leaf_count as u64);
+        let mut charged_bytes = transaction_bytes + checked.proof.count_bytes(sibling_count);
+        let (mut credit, mut expects_decline) = (None, false);
         if let Some(Credit { account: to, currency, amount }) = transaction.operation.get_credit() {
             let pending_debit = backlog.get_pending_debit(transaction.from, currency);
             expects_decline = amount.0 > checked.balance.0.saturating_sub(pending_debit)

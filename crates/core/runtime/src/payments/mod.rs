@@ -8,6 +8,7 @@ mod packing;
 mod parts;
 mod proof;
 mod rules;
+mod slice;
 mod view;
 
 use std::{fmt, io};
@@ -25,7 +26,7 @@ pub(crate) use proof::PathCounter;
 pub use proof::{MAX_PAYMENT_PATH_BYTES, verify_payment_records};
 pub(crate) use rules::{ChunkPayments, is_pruning_due};
 pub use rules::{
-    MAX_CHUNK_PAGES, MAX_PAYMENT_ID_LEAD_MS, count_retention_chunks, validate_payment_time,
+    MAX_PAYMENT_ID_LEAD_MS, count_retention_chunks, get_max_chunk_pages, validate_payment_time,
 };
 pub(crate) use view::PaymentView;
 
@@ -159,8 +160,17 @@ impl ProofEstimate {
     /// Returns the bytes that the id adds to a proof that has the paths of the newest record and of
     /// `sibling_count` ids with its creation time: one step for each doubling of the records between.
     pub fn count_bytes(&self, sibling_count: u64) -> usize {
-        let record_count =
-            self.same_time_count.checked_div(sibling_count).unwrap_or(self.newer_count);
-        (2 * record_count + 1).ilog2() as usize * PATH_STEP_BYTES
+        count_path_bytes(
+            self.same_time_count.checked_div(sibling_count).unwrap_or(self.newer_count),
+        )
     }
+
+    /// Like [`Self::count_bytes`], in a proof of `id_count` ids that are spread over the newer records.
+    pub fn count_shared_bytes(&self, sibling_count: u64, id_count: u64) -> usize {
+        self.count_bytes(sibling_count).min(count_path_bytes(self.newer_count / id_count.max(1)))
+    }
+}
+
+fn count_path_bytes(record_count: u64) -> usize {
+    (2 * record_count + 1).ilog2() as usize * PATH_STEP_BYTES
 }

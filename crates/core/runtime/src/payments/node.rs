@@ -1,11 +1,12 @@
 //! The keys, records and immutable nodes of a payment set's crit-bit tree.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use basalt_types::{AccountId, Hash, HashDomain, Height, Outcome, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::packing::{PackedRecords, Page};
+use super::slice::RecordSlice;
 use crate::hashing::hash_values;
 
 pub(super) const KEY_BYTES: usize = 24;
@@ -13,9 +14,7 @@ pub(super) const KEY_BITS: u8 = 8 * KEY_BYTES as u8;
 const TIME_BYTES: usize = 6;
 
 /// The creation time of a payment id, followed by 144 bits of the hash of its sender and itself.
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordKey(pub(super) [u8; KEY_BYTES]);
 
 /// Returns a value with the order of the payment set. Payments that are adjacent in this order share
@@ -52,11 +51,32 @@ impl RecordKey {
         self.0[usize::from(index / 8)] & (0x80 >> (index % 8)) != 0
     }
 
-    fn count_common_bits(&self, other: &Self) -> u8 {
-        let index = (0..KEY_BYTES).find(|&index| self.0[index] != other.0[index]);
-        index.map_or(KEY_BITS, |index| {
-            8 * index as u8 + (self.0[index] ^ other.0[index]).leading_zeros() as u8
-        })
+    /// Returns the first 128 bits and the last 64.
+    fn to_words(self) -> (u128, u64) {
+        let (high, low) = (self.0.first_chunk(), self.0.last_chunk());
+        let words = high.zip(low).expect("a key has 24 bytes");
+        (u128::from_be_bytes(*words.0), u64::from_be_bytes(*words.1))
+    }
+
+    pub(super) fn count_common_bits(&self, other: &Self) -> u8 {
+        let (first, second) = (self.to_words(), other.to_words());
+        match (first.0 ^ second.0).leading_zeros() {
+            u128::BITS => (u128::BITS + (first.1 ^ second.1).leading_zeros()) as u8,
+            bit_count => bit_count as u8,
+        }
+    }
+}
+
+impl Ord for RecordKey {
+    /// The order of the bytes, without a call of `memcmp`.
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.to_words().cmp(&other.to_words())
+    }
+}
+
+impl PartialOrd for RecordKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -69,12 +89,15 @@ pub(super) struct Prefix {
 }
 
 impl Prefix {
-    fn from_keys(first: &RecordKey, last: &RecordKey) -> Self {
-        let (bit_count, mut min_key) = (first.count_common_bits(last), *first);
-        if let Some((partial, rest)) = min_key.0[usize::from(bit_count / 8)..].split_first_mut() {
-            *partial &= !(0xff >> (bit_count % 8));
-            rest.fill(0);
-        }
+    /// Returns the first `bit_count` bits of `key`.
+    pub fn new(key: &RecordKey, bit_count: u8) -> Self {
+        let ((high, low), bits) = (key.to_words(), u32::from(bit_count));
+        let high = high & !u128::MAX.unbounded_shr(bits);
+        let low = low & !u64::MAX.unbounded_shr(bits.saturating_sub(u128::BITS));
+        let mut min_key = RecordKey::default();
+        let (high_bytes, low_bytes) = min_key.0.split_at_mut(size_of::<u128>());
+        high_bytes.copy_from_slice(&high.to_be_bytes());
+        low_bytes.copy_from_slice(&low.to_be_bytes());
         Self { bit_count, min_key }
     }
 
@@ -129,9 +152,9 @@ pub(super) struct Node {
     pub record_count: u64,
     pub prefix: Prefix,
     pub content: Content,
-    /// Number of [`Content::Leaf`] nodes in the subtree.
+    /// Number of records in the subtree that are not packed.
     pub leaf_count: u64,
-    /// The highest `height` among the records of those leaves.
+    /// The highest `height` among those of them that were never packed.
     pub modified_height: Height,
     /// For an unpacked subtree, the stored page that has its older records.
     pub page: Option<Arc<Page>>,
@@ -141,7 +164,9 @@ pub(super) enum Content {
     Leaf(PaymentRecord),
     /// The subtrees in which the bit after the prefix is 0 and 1.
     Branch([Tree; 2]),
-    /// Records without their nodes.
+    /// Two or more unpacked records whose nodes have not been created.
+    Slice(RecordSlice),
+    /// Encoded records without their hashes.
     Packed(PackedRecords),
     /// A sibling in a proof. Its prefix is unknown, and so empty.
     Omitted,
@@ -195,7 +220,8 @@ pub(super) fn join_subtrees(subtrees: &[Tree]) -> Option<Tree> {
 
 fn join_ordered_subtrees(subtrees: &[Tree]) -> Tree {
     let [first, .., last] = subtrees else { return subtrees[0].clone() };
-    let prefix = Prefix::from_keys(&first.prefix.min_key, &last.prefix.min_key);
+    let first_key = &first.prefix.min_key;
+    let prefix = Prefix::new(first_key, first_key.count_common_bits(&last.prefix.min_key));
     let index = subtrees.partition_point(|node| !node.prefix.min_key.is_bit_set(prefix.bit_count));
     let (left, right) = subtrees.split_at(index);
     Node::from_children(prefix, join_ordered_subtrees(left), join_ordered_subtrees(right))

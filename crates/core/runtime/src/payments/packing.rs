@@ -10,14 +10,13 @@ use basalt_types::encoding::read_value;
 use basalt_types::{Hash, Height, PaymentSetSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::node::{
-    Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree, build_leaves, join_subtrees,
-};
+use super::node::{Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree};
+use super::slice::RecordSlice;
 use super::{PaymentSet, PaymentSetError};
 use crate::append_encoded;
 
 /// Larger pages take longer to unpack, and smaller ones need more nodes in memory.
-/// [`super::MAX_CHUNK_PAGES`] makes this a validity rule.
+/// [`super::get_max_chunk_pages`] makes this a validity rule.
 pub(super) const MAX_PAGE_RECORDS: u64 = 256;
 /// A subtree is packed after this many blocks without an insertion.
 const IDLE_BLOCKS: u64 = 16;
@@ -78,7 +77,7 @@ impl PackedRecords {
     pub fn read_entries(&self) -> Result<Vec<Entry>, PaymentSetError> {
         let Storage { page, added } = self.get_storage();
         let stored = page.map_or(Some(Vec::new()), |page| page.stored.read_bytes());
-        let mut entries: Vec<Entry> = Vec::new();
+        let mut entries: Vec<Entry> = Vec::with_capacity(MAX_PAGE_RECORDS as usize);
         for mut bytes in [&stored.ok_or(PaymentSetError::CorruptPage)?[..], &added] {
             while !bytes.is_empty() {
                 entries.push(read_value(&mut bytes).map_err(|_| PaymentSetError::CorruptPage)?);
@@ -88,10 +87,10 @@ impl PackedRecords {
         Ok(entries)
     }
 
-    /// Builds the leaves and branches of `node`, whose content this is.
+    /// Reads and hashes the records of `node`, whose content this is.
     pub fn unpack_tree(&self, node: &Node) -> Result<Tree, PaymentSetError> {
-        let tree = join_subtrees(&build_leaves(&self.read_entries()?));
-        let tree = tree.filter(|tree| tree.hash == node.hash).and_then(Arc::into_inner);
+        let tree =
+            RecordSlice::build_tree(self.read_entries()?).filter(|tree| tree.hash == node.hash);
         let page = self.get_storage().page;
         Ok(Arc::new(Node { page, ..tree.ok_or(PaymentSetError::CorruptPage)? }))
     }
@@ -121,6 +120,7 @@ impl Node {
             Content::Branch(children) => {
                 children.iter().try_for_each(|child| child.collect_entries(entries))?
             }
+            Content::Slice(slice) => entries.extend_from_slice(slice.get_entries()),
             Content::Packed(records) => entries.extend(records.read_entries()?),
             Content::Omitted => unreachable!("only a proof omits nodes"),
         }
@@ -186,7 +186,9 @@ pub(super) fn write_subtree<W: PageWriter>(
         Content::Branch(children) => {
             return children.iter().try_for_each(|child| write_subtree(child, writer, descriptors));
         }
-        Content::Leaf(_) | Content::Omitted => unreachable!("the caller packs all subtrees"),
+        Content::Leaf(_) | Content::Slice(_) | Content::Omitted => {
+            unreachable!("the caller packs all subtrees")
+        }
     };
     let mut storage = records.get_storage();
     if storage.page.as_ref().is_none_or(|page| {

@@ -14,7 +14,7 @@ use foldhash::HashSet;
 
 use super::node::{Content, KEY_BITS, KEY_BYTES, Node, Prefix, RecordKey, Tree};
 use super::packing::MAX_PAGE_RECORDS;
-use super::{MAX_CHUNK_PAGES, PaymentRecord, PaymentSetError, PaymentView};
+use super::{PaymentRecord, PaymentSetError, PaymentView};
 use crate::append_encoded;
 use crate::witness_size::HASH_BYTES;
 
@@ -42,7 +42,9 @@ impl BorshSerialize for NodeHeader<'_> {
                 writer.write_all(suffix)?;
                 write_varint(&left.record_count, writer)
             }
-            Content::Packed(_) | Content::Omitted => unreachable!("the caller opens the node"),
+            Content::Slice(_) | Content::Packed(_) | Content::Omitted => {
+                unreachable!("the caller opens the node")
+            }
         }
     }
 }
@@ -151,8 +153,8 @@ impl PaymentView {
 }
 
 /// Computes the exact growth of a proof as keys are added to it.
-#[derive(Default)]
 pub(crate) struct PathCounter {
+    max_page_count: usize,
     included: HashSet<Hash>,
     /// The nodes that the last measured key would add.
     measured: Vec<Hash>,
@@ -162,13 +164,18 @@ pub(crate) struct PathCounter {
 }
 
 impl PathCounter {
-    /// Returns the bytes that `key` would add, or `None` if `view` would then have more than
-    /// `max_unpacked_count` unpacked subtrees, or the proof more than [`MAX_CHUNK_PAGES`] pages.
+    /// Creates a counter for a proof that may reach `max_page_count` pages.
+    pub fn new(max_page_count: usize) -> Self {
+        let (included, measured, page_count, has_measured_page) = Default::default();
+        Self { max_page_count, included, measured, page_count, has_measured_page }
+    }
+
+    /// Returns the bytes that `key` would add, or `None` if the proof would then reach, or `view`
+    /// have unpacked, more than `max_page_count` pages.
     pub fn measure_path(
         &mut self,
         view: &mut PaymentView,
         key: &RecordKey,
-        max_unpacked_count: usize,
     ) -> Result<Option<usize>, PaymentSetError> {
         self.measured.clear();
         self.has_measured_page = false;
@@ -177,12 +184,12 @@ impl PathCounter {
         while let Some(node) = next.take() {
             if !is_in_page && node.record_count <= MAX_PAGE_RECORDS {
                 (is_in_page, self.has_measured_page) = (true, !self.included.contains(&node.hash));
-                if self.has_measured_page && self.page_count == MAX_CHUNK_PAGES {
+                if self.has_measured_page && self.page_count == self.max_page_count {
                     return Ok(None);
                 }
             }
             if matches!(node.content, Content::Packed(_))
-                && view.unpacked.len() >= max_unpacked_count
+                && view.unpacked.len() >= self.max_page_count
                 && !view.unpacked.contains_key(&node.hash)
             {
                 return Ok(None);

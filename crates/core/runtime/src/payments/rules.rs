@@ -8,9 +8,12 @@ use crate::{ExecutionError, PaymentSetError, TransactionError};
 
 /// An id may execute this long before its creation time, which tolerates a fast client clock.
 pub const MAX_PAYMENT_ID_LEAD_MS: u64 = 300_000;
-/// The paths of a chunk's keys reach at most this many pages, which bounds the disk reads of each
+
+/// Returns how many pages the paths of a chunk's keys may reach, which bounds the disk reads of each
 /// replica. A page is a largest subtree of at most 256 records, whether or not a replica has packed it.
-pub const MAX_CHUNK_PAGES: usize = 1024;
+pub fn get_max_chunk_pages(version: ProtocolVersion) -> usize {
+    if version >= ProtocolVersion::V3 { 2560 } else { 1024 }
+}
 
 /// Returns the minimum number of chunks between the end of an id's window and its pruning. A halt
 /// or a stall adds no chunk, and so does not shorten the time in which absence is provable.
@@ -98,8 +101,9 @@ impl ChunkPayments {
         }
         let page_count =
             self.view.root.as_ref().map_or(0, |root| root.count_pages(&self.proved_keys));
-        if page_count > MAX_CHUNK_PAGES {
-            return Err(ExecutionError::TooManyPaymentPages { page_count });
+        let max_page_count = get_max_chunk_pages(input.version);
+        if page_count > max_page_count {
+            return Err(ExecutionError::TooManyPaymentPages { page_count, max_page_count });
         }
         let entries = self.insertions.iter().map(|&(key, index)| {
             let record = PaymentRecord {
@@ -145,10 +149,15 @@ mod tests {
 
     #[test]
     fn committee_accepts_exactly_the_pages_that_a_producer_selects() {
+        check_page_limit(ProtocolVersion::V2, 1024);
+        check_page_limit(ProtocolVersion::V3, 2560);
+    }
+
+    fn check_page_limit(version: ProtocolVersion, max_page_count: usize) {
         let (ledger, sender) = (TestLedger::default(), AccountId(4));
         // The ids of each millisecond fill one page.
         let list_ids = |number: u64| {
-            (0..=MAX_CHUNK_PAGES as u128)
+            (0..=max_page_count as u128)
                 .map(move |time_ms| PaymentId((time_ms << 80 | u128::from(number)).to_be_bytes()))
         };
         let (height, transaction_hash, outcome) = (Height(0), Hash::default(), Outcome::Applied);
@@ -157,21 +166,23 @@ mod tests {
             (PaymentView::new(None), (1..=MAX_PAGE_RECORDS).flat_map(list_ids));
         view.insert_entries(used_ids.map(|id| (RecordKey::new(sender, id), record)).collect())
             .unwrap();
-        let (root, mut counter) = (view.root.clone().unwrap(), PathCounter::default());
+        let root = view.root.clone().unwrap();
+        let mut counter = PathCounter::new(get_max_chunk_pages(version));
         let selected_ids = list_ids(0).filter(|&id| {
             let key = RecordKey::new(sender, id);
-            let byte_count = counter.measure_path(&mut view, &key, usize::MAX).unwrap();
+            let byte_count = counter.measure_path(&mut view, &key).unwrap();
             byte_count.inspect(|_| counter.include_path()).is_some()
         });
-        assert_eq!(selected_ids.count(), MAX_CHUNK_PAGES);
+        assert_eq!(selected_ids.count(), max_page_count);
 
         let sign_payment =
             |id| ledger.sign_payment(sender, id, build_transfer(sender, 1)).signed.clone();
         let transactions = Vec::from_iter(list_ids(0).map(sign_payment));
-        let page_count = MAX_CHUNK_PAGES + 1;
-        let errors = [MAX_CHUNK_PAGES, page_count].map(|count| {
+        let page_count = max_page_count + 1;
+        let errors = [max_page_count, page_count].map(|count| {
             let mut input =
                 ChunkInput::new(&ledger.context, ShardId(0), &[], &[], &transactions[..count]);
+            input.version = version;
             (input.before.payments.root, input.before.payments.record_count) =
                 (root.hash, root.record_count);
             let view = PaymentView::new(Some(root.clone()));
@@ -181,6 +192,9 @@ mod tests {
                 .apply_chunk(&input, &vec![transaction_hash; count], &vec![outcome; count])
                 .err()
         });
-        assert_eq!(errors, [None, Some(ExecutionError::TooManyPaymentPages { page_count })]);
+        assert_eq!(
+            errors,
+            [None, Some(ExecutionError::TooManyPaymentPages { page_count, max_page_count })]
+        );
     }
 }

@@ -24,15 +24,21 @@ impl PaymentView {
     pub(super) fn open_node(&mut self, node: &Tree) -> Result<Tree, PaymentSetError> {
         match &node.content {
             Content::Leaf(_) | Content::Branch(_) => Ok(node.clone()),
-            Content::Packed(records) => Ok(match self.unpacked.entry(node.hash) {
-                hash_map::Entry::Occupied(entry) => entry.get().clone(),
-                hash_map::Entry::Vacant(entry) => entry.insert(records.unpack_tree(node)?).clone(),
-            }),
+            Content::Slice(slice) => Ok(slice.open_branch(node)),
+            Content::Packed(records) => {
+                let unpacked = match self.unpacked.entry(node.hash) {
+                    hash_map::Entry::Occupied(entry) => entry.get().clone(),
+                    hash_map::Entry::Vacant(entry) => {
+                        entry.insert(records.unpack_tree(node)?).clone()
+                    }
+                };
+                self.open_node(&unpacked)
+            }
             Content::Omitted => unreachable!("a decoded proof has the path of each of its keys"),
         }
     }
 
-    /// Returns the leaf of `key`, or the still packed subtree that may have it.
+    /// Returns the leaf of `key`, or the slice or packed subtree that may have it.
     fn find_content(&self, key: &RecordKey) -> Option<&Content> {
         let mut node = self.root.as_ref()?;
         while node.prefix.contains(key) {
@@ -54,6 +60,7 @@ impl PaymentView {
         match self.find_content(key) {
             None => Ok(None),
             Some(Content::Leaf(record)) => Ok(Some(*record)),
+            Some(Content::Slice(slice)) => Ok(slice.find_entry(key).map(|entry| entry.1)),
             Some(Content::Packed(records)) => Ok(records
                 .read_entries()?
                 .iter()
@@ -67,7 +74,10 @@ impl PaymentView {
 
     /// Returns whether `key` has a record outside the packed subtrees. It never reads the disk.
     pub fn has_unpacked_record(&self, key: &RecordKey) -> bool {
-        matches!(self.find_content(key), Some(Content::Leaf(_)))
+        match self.find_content(key) {
+            Some(Content::Slice(slice)) => slice.find_entry(key).is_some(),
+            content => matches!(content, Some(Content::Leaf(_))),
+        }
     }
 
     /// Adds `entries`, and returns those that it skipped because their key already had a record.

@@ -79,7 +79,10 @@ proptest! {
         for has_hints in [false, true] {
             let (context, state) = (&fixture.context, &fixture.states[0]);
             let built = build_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
-            prop_assert!((byte_budget.saturating_sub(400)..=byte_budget).contains(&built.witness.len()));
+            // The first transfer shares no hash, so it needs more than any later one.
+            let max_unused_bytes = if built.chunk.body.transactions.is_empty() { 480 } else { 400 };
+            let min_bytes = byte_budget.saturating_sub(max_unused_bytes);
+            prop_assert!((min_bytes..=byte_budget).contains(&built.witness.len()));
         }
     }
 }

@@ -67,3 +67,23 @@ fn ids_with_one_old_creation_time_fill_the_byte_budget() {
     let executed_count = built.chunk.body.transactions.len();
     assert!((500..candidates.len()).contains(&executed_count), "executed_count={executed_count}");
 }
+
+#[test]
+fn ids_with_scattered_creation_times_fill_the_byte_budget() {
+    const BYTE_BUDGET: usize = 200_000;
+    let mut producer = Producer::new(4, 8, BYTE_BUDGET);
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    let signer = producer.fixture.clone();
+    let sign_payment = |age_ms| {
+        let id = PaymentId::new(NOW_MS - age_ms, [0; 10]);
+        signer.sign_payment(get_account(0, 1), id, build_transfer(get_account(0, 2), 1))
+    };
+    producer.fixture.advance(&Vec::from_iter((0..4000).map(|index| sign_payment(100 * index))));
+    for index in 0..1500 {
+        let age_ms = 100 * (index * 1237 % 4000) + 50;
+        producer.admit_transaction(sign_payment(age_ms), Origin::Client).unwrap();
+    }
+    let candidates = producer.pool.select_candidates(BYTE_BUDGET);
+    let witness_bytes = producer.fixture.build_chunk(SHARD, &candidates, BYTE_BUDGET).witness.len();
+    assert!(witness_bytes > BYTE_BUDGET - 1000, "witness_bytes={witness_bytes}");
+}
