@@ -43,6 +43,8 @@ class ChunkHeader:
     """The fields of a chunk header that a client needs. A pointer is a height and a hash."""
 
     height: int
+    """The height of the block in which the chunk became final."""
+    execution_height: int
     shard: int
     previous: tuple[int, bytes]
     body_hash: bytes
@@ -70,8 +72,10 @@ class ChunkHeader:
             if reader.read_integer(1):
                 credited_sources = reader.read_integer(reader.read_integer(4))
                 reader.read_bytes(3 * HASH_BYTES)
+        delay_blocks = reader.read_integer(1) if version > 2 else 0
         return cls(
             height,
+            height - delay_blocks,
             shard,
             previous,
             body_hash,
@@ -89,9 +93,9 @@ class ChunkHeader:
     def covers_chunk(self, source: "ChunkHeader") -> bool:
         """Return whether this chunk or an earlier one of its shard has the credits of `source`."""
         if self.credited_sources >> source.shard & 1:
-            return self.height >= source.height
+            return self.execution_height >= source.execution_height
         age = self.applied_ages[source.shard]
-        return age > 0 and self.height - age >= source.height
+        return age > 0 and self.execution_height - age >= source.execution_height
 
 
 class HeaderVerifier:

@@ -30,6 +30,10 @@ pub enum BlockError {
     SeedReveal { proposer: ValidatorId, base_proposer: ValidatorId },
     #[error("seed is {actual:?}, expected {expected:?}")]
     Seed { actual: Option<Seed>, expected: Option<Seed> },
+    #[error(
+        "chunk of shard {shard} has execution_height {execution_height}, whose chunks are not includable"
+    )]
+    ClosedHeight { shard: ShardId, execution_height: Height },
     #[error("shard {shard} has no committee with seat_count {seat_count}")]
     UnknownCommittee { shard: ShardId, seat_count: u16 },
     #[error(
@@ -41,7 +45,7 @@ pub enum BlockError {
     )]
     UnderReplicated { shard: ShardId, durable_height: Height },
     #[error(
-        "chunk of shard {shard} must have dropped_credits exactly if the block lacks a credited source"
+        "chunk of shard {shard} must have dropped_credits exactly if the chain lacks a credited source"
     )]
     ChunkForm { shard: ShardId },
     #[error(

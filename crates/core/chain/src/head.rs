@@ -1,17 +1,19 @@
 //! The latest block of a chain, and the construction and validation of its successor.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
     Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height, IncludedChunk,
-    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SigningPayload, ValidatorId,
-    ValidatorSet,
+    MAX_INCLUSION_DELAY_BLOCKS, Placement, ProtocolRules, ProtocolVersion, Seed, ShardId,
+    SigningPayload, ValidatorId, ValidatorSet,
 };
 
+use crate::duties::DrawInput;
 use crate::error::check_hash;
+use crate::open_height::OpenHeight;
 use crate::{BlockError, ChainState, Duties, Topology};
 
 /// A block's hash, the state after it, and the duties of the two heights that follow.
@@ -22,12 +24,23 @@ pub struct ChainHead {
     timestamp_ms: u64,
     state: ChainState,
     duties: [Arc<Duties>; 2],
+    /// The duties of each of the state's `open_heights`.
+    open_duties: Vec<Arc<Duties>>,
 }
 
 fn draw_duties(topology: &Arc<Topology>, state: &ChainState, input_index: usize) -> Arc<Duties> {
     let height = state.height().saturating_add(input_index as u64 + 1);
+    draw_duties_at(topology, state, height, &state.draw_inputs[input_index])
+}
+
+fn draw_duties_at(
+    topology: &Arc<Topology>,
+    state: &ChainState,
+    height: Height,
+    input: &DrawInput,
+) -> Arc<Duties> {
     let rules = state.ledger().get_protocol_rules(height);
-    Arc::new(Duties::new(topology.clone(), height, rules, state.draw_inputs[input_index].clone()))
+    Arc::new(Duties::new(topology.clone(), height, rules, input.clone()))
 }
 
 impl ChainHead {
@@ -51,7 +64,11 @@ impl ChainHead {
     fn from_state(spec: Arc<ChainSpec>, hash: Hash, timestamp_ms: u64, state: ChainState) -> Self {
         let topology = Arc::new(Topology::new(spec, state.height().next()));
         let duties = [0, 1].map(|input_index| draw_duties(&topology, &state, input_index));
-        Self { topology, hash, timestamp_ms, state, duties }
+        let draw_open_duties = |(age, open): (u64, &OpenHeight)| {
+            draw_duties_at(&topology, &state, state.height().saturating_sub(age), &open.draw_input)
+        };
+        let open_duties = (0..).zip(&state.open_heights).map(draw_open_duties).collect();
+        Self { topology, hash, timestamp_ms, state, duties, open_duties }
     }
 
     /// The chain's description.
@@ -109,15 +126,50 @@ impl ChainHead {
         &self.duties[0]
     }
 
+    /// Returns the duties of `execution_height` if the next block may include its chunks.
+    pub fn find_duties(&self, execution_height: Height) -> Option<&Arc<Duties>> {
+        self.iter_includable_heights()
+            .map(|(_, duties)| duties)
+            .find(|duties| duties.height() == execution_height)
+    }
+
+    /// Returns whether a block after this one may include a chunk of `execution_height`.
+    pub fn is_includable_later(&self, execution_height: Height) -> bool {
+        execution_height > self.height() || self.find_duties(execution_height).is_some()
+    }
+
+    /// Iterates over the parent hash and the duties of each height whose chunks the next block may
+    /// include, newest first.
+    fn iter_includable_heights(&self) -> impl Iterator<Item = (Hash, &Arc<Duties>)> {
+        let parent_hashes = self.state.open_heights.iter().map(|open| open.parent_hash);
+        iter::once((self.hash, self.duties())).chain(parent_hashes.zip(&self.open_duties))
+    }
+
+    /// Returns the open heights after the next block, which has `timestamp_ms`.
+    fn list_next_open_heights(&self, timestamp_ms: u64) -> Vec<OpenHeight> {
+        let version = self.rules().version;
+        let max_delay_ms = self.spec().parameters().get_max_inclusion_delay_ms(version);
+        let newest = OpenHeight {
+            parent_hash: self.hash,
+            parent_timestamp_ms: self.timestamp_ms,
+            draw_input: self.state.draw_inputs[0].clone(),
+        };
+        iter::once(newest)
+            .chain(self.state.open_heights.iter().cloned())
+            .take(MAX_INCLUSION_DELAY_BLOCKS.into())
+            .take_while(|open| timestamp_ms - open.parent_timestamp_ms <= max_delay_ms)
+            .collect()
+    }
+
     /// Duties of the height after the next.
     pub fn following_duties(&self) -> &Arc<Duties> {
         &self.duties[1]
     }
 
-    /// Returns the chunk producer of `shard` at a `height` above this block. The result is exact
-    /// for the next two heights and a prediction beyond them.
+    /// Returns the chunk producer of `shard` at a `height` whose chunks are includable later. The
+    /// result is exact through the next two heights and a prediction beyond them.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
-        match self.duties.iter().find(|duties| duties.height() == height) {
+        match self.duties.iter().chain(&self.open_duties).find(|duties| duties.height() == height) {
             Some(duties) => duties.get_chunk_producer(shard),
             None => self.duties[1].predict_chunk_producer(shard, height),
         }
@@ -146,7 +198,7 @@ impl ChainHead {
         mut body: BlockBody,
     ) -> Result<Block, BlockError> {
         body.seed = self.get_recorded_seed(body.version);
-        body.choose_chunk_forms();
+        self.ledger().choose_chunk_forms(&mut body);
         let (header, _) = self.execute_body(proposer, timestamp_ms, &body)?;
         Ok(Block { header, body })
     }
@@ -180,7 +232,9 @@ impl ChainHead {
         } else {
             draw_duties(&self.topology, &state, 0)
         };
+        let open_duties = self.iter_includable_heights().map(|(_, duties)| duties.clone());
         Ok(Self {
+            open_duties: open_duties.take(state.open_heights.len()).collect(),
             topology: self.topology.clone(),
             hash: header.compute_hash(),
             timestamp_ms: header.timestamp_ms,
@@ -221,10 +275,12 @@ impl ChainHead {
     /// Checks that the next block may include `chunk`, which must have its endorsed form, provided
     /// the returned claim holds. The result does not depend on the block's other chunks.
     pub fn validate_chunk(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
-        if chunk.dropped_credits.is_some() {
+        if chunk.dropped_credits.is_some() || chunk.header.delay_blocks > 0 {
             return Err(BlockError::ChunkForm { shard: chunk.header.shard });
         }
-        self.ledger().validate_header(self.spec(), &chunk.header)?;
+        let mut header = chunk.header.clone();
+        header.set_inclusion_height(self.height().next());
+        self.ledger().validate_header(self.spec(), &header)?;
         self.check_chunk_position(chunk)?;
         self.build_chunk_claim(chunk)
     }
@@ -233,14 +289,27 @@ impl ChainHead {
         (version >= ProtocolVersion::V2).then(|| self.duties().get_seed())
     }
 
+    /// Returns the parent hash and the duties of the height at which `chunk` executed.
+    fn find_execution_height(
+        &self,
+        chunk: &IncludedChunk,
+    ) -> Result<(Hash, &Arc<Duties>), BlockError> {
+        let (shard, execution_height) = (chunk.header.shard, chunk.header.get_execution_height());
+        self.iter_includable_heights()
+            .find(|(_, duties)| duties.height() == execution_height)
+            .ok_or(BlockError::ClosedHeight { shard, execution_height })
+    }
+
     fn check_chunk_position(&self, chunk: &IncludedChunk) -> Result<(), BlockError> {
-        check_hash("chunk parent_hash", chunk.header.parent_hash, self.hash)?;
+        let (parent_hash, _) = self.find_execution_height(chunk)?;
+        check_hash("chunk parent_hash", chunk.header.parent_hash, parent_hash)?;
         self.state.check_replication(self.spec(), chunk.header.shard)
     }
 
     fn build_chunk_claim(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
         let (shard, seat_count) = (chunk.header.shard, chunk.seat_count);
-        let committee = self.duties().find_committee(shard, seat_count);
+        let (_, duties) = self.find_execution_height(chunk)?;
+        let committee = duties.find_committee(shard, seat_count);
         let committee = committee.ok_or(BlockError::UnknownCommittee { shard, seat_count })?;
         chunk.endorsements.signers.check_bit_count(committee.members.len())?;
         let signers: Vec<_> = committee.iter_signers(&chunk.endorsements.signers).collect();
@@ -274,9 +343,10 @@ impl ChainHead {
         if body.seed_reveal.is_some() != (proposer == base_proposer) {
             return Err(BlockError::SeedReveal { proposer, base_proposer });
         }
-        let state = self.state.apply_body(self.spec(), proposer, body)?;
+        let mut state = self.state.apply_body(self.spec(), proposer, body)?;
+        state.open_heights = self.list_next_open_heights(timestamp_ms);
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
-        if let Some(shard) = body.find_wrong_chunk_form() {
+        if let Some(shard) = self.ledger().find_wrong_chunk_form(body) {
             return Err(BlockError::ChunkForm { shard });
         }
         let header = BlockHeader {

@@ -8,6 +8,7 @@ mod draw;
 mod duties;
 mod error;
 mod head;
+mod open_height;
 mod participation;
 mod quorum_table;
 mod repair;

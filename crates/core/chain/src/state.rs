@@ -10,6 +10,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::open_height::OpenHeight;
 use crate::repair::{RepairState, compute_durable_height};
 use crate::{BlockError, duties::DrawInput, participation::Participation, seed::derive_seed};
 
@@ -25,16 +26,19 @@ pub struct ChainState {
     participation: Participation,
     /// Present from the first block of version 3 on.
     repair: Option<RepairState>,
+    /// The latest heights, newest first, as long as their chunks are includable. Empty before
+    /// version 3.
+    pub(crate) open_heights: Vec<OpenHeight>,
 }
 
 impl BorshSerialize for ChainState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { ledger, draw_inputs, participation, repair } = self;
+        let Self { ledger, draw_inputs, participation, repair, open_heights } = self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
         self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)?;
         let placements = draw_inputs.each_ref().map(|input| &input.placement);
-        self.version().write_field(ProtocolVersion::V3, &(repair, placements), writer)
+        self.version().write_field(ProtocolVersion::V3, &(repair, placements, open_heights), writer)
     }
 }
 
@@ -43,11 +47,15 @@ impl BorshDeserialize for ChainState {
         // The ledger's encoding starts with the version of the whole state.
         let ledger = Arc::new(LedgerState::deserialize_reader(reader)?);
         let (draw_inputs, participation) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut state = Self { ledger, draw_inputs, participation, repair: None };
+        let mut state =
+            Self { ledger, draw_inputs, participation, repair: None, open_heights: Vec::new() };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
-        (state.repair, [state.draw_inputs[0].placement, state.draw_inputs[1].placement]) =
-            state.version().read_field::<(_, [_; 2])>(ProtocolVersion::V3, reader)?;
+        (
+            state.repair,
+            [state.draw_inputs[0].placement, state.draw_inputs[1].placement],
+            state.open_heights,
+        ) = state.version().read_field::<(_, [_; 2], _)>(ProtocolVersion::V3, reader)?;
         Ok(state)
     }
 }
@@ -67,6 +75,7 @@ impl ChainState {
             draw_inputs,
             participation,
             repair: None,
+            open_heights: Vec::new(),
         }
     }
 
@@ -191,6 +200,7 @@ impl ChainState {
             draw_inputs: [next_input.clone(), following_input],
             participation,
             repair,
+            open_heights: Vec::new(),
         })
     }
 }

@@ -312,7 +312,8 @@ impl<'a> Selector<'a> {
         payment_key: Option<RecordKey>,
         max_bytes: usize,
     ) -> Option<()> {
-        let ChunkInput { spec, height, shard, .. } = self.input;
+        let ChunkInput { spec, shard, .. } = self.input;
+        let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
         let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
@@ -381,7 +382,7 @@ impl<'a> Selector<'a> {
         candidate: &VerifiedTransaction,
         payment_key: Option<RecordKey>,
     ) -> bool {
-        let ChunkInput { spec, height, .. } = self.input;
+        let (spec, height) = (self.input.spec, self.input.get_last_inclusion_height());
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
         let Authority { public_key, nonces } = &account.authority;

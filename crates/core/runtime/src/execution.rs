@@ -70,7 +70,10 @@ pub enum ExecutionError {
 #[derive(Clone, Copy)]
 pub(crate) struct ChunkInput<'a> {
     pub spec: &'a ChainSpec,
+    /// The execution height.
     pub height: Height,
+    /// Selects the form of the resulting header, and affects nothing else.
+    pub delay_blocks: u8,
     pub shard: ShardId,
     pub parent_hash: Hash,
     pub parent_timestamp_ms: u64,
@@ -107,6 +110,7 @@ impl<'a> ChunkInput<'a> {
         Self {
             spec: &context.spec,
             height: context.ledger.height().next(),
+            delay_blocks: 0,
             shard,
             parent_hash: context.parent_hash,
             parent_timestamp_ms: context.parent_timestamp_ms,
@@ -127,17 +131,28 @@ impl<'a> ChunkInput<'a> {
         find_leaf_index(self.spec, self.shard, self.before.account_count, account)
     }
 
+    /// Returns the height at which expiries and nonce gaps are evaluated.
+    pub fn get_last_inclusion_height(&self) -> Height {
+        self.version.get_last_inclusion_height(self.height)
+    }
+
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         validate_transaction(self.spec, transaction)?;
-        validate_expiry(self.spec, transaction.expiry_height, self.height)?;
+        for height in [self.height, self.get_last_inclusion_height()] {
+            validate_expiry(self.spec, transaction.expiry_height, height)?;
+        }
         match transaction.replay_key.get_payment_id() {
             None => Ok(()),
             Some(_) if self.version == ProtocolVersion::V1 => {
                 Err(TransactionError::PaymentIdUnsupported)
             }
             Some(payment_id) => {
-                validate_payment_time(self.spec, payment_id, self.parent_timestamp_ms)
+                let max_delay_ms = self.spec.parameters().get_max_inclusion_delay_ms(self.version);
+                [0, max_delay_ms].into_iter().try_for_each(|delay_ms| {
+                    let timestamp_ms = self.parent_timestamp_ms.saturating_add(delay_ms);
+                    validate_payment_time(self.spec, payment_id, timestamp_ms)
+                })
             }
         }
     }
@@ -242,7 +257,8 @@ pub(crate) fn apply_chunk(
     let body = (input.incoming, input.transactions, &outcomes);
     let header = ChunkHeader {
         version: input.version,
-        height: input.height,
+        height: input.height.saturating_add(input.delay_blocks.into()),
+        delay_blocks: input.delay_blocks,
         shard: input.shard,
         parent_hash: input.parent_hash,
         previous: input.before.last_chunk,
@@ -284,14 +300,15 @@ impl Executor<'_> {
     ) -> Result<Vec<u64>, ExecutionError> {
         let ChunkInput { spec, height, shard, .. } = *self.input;
         let mut applied_ages = vec![0; spec.shard_count().into()];
-        let mut previous_id = None;
         for &ReceiptBatch { id, ref credits, .. } in batches {
-            let is_valid = previous_id < Some(id) && id.destination == shard && id.height < height;
-            let age = applied_ages.get_mut(id.source.as_index()).filter(|_| is_valid);
-            *age.ok_or(ExecutionError::IncomingBatch { id })? =
-                height.count_blocks_since(id.height);
+            // The batches of one source apply oldest first. The inbox orders those of all sources.
+            let age = height.count_blocks_since(id.height);
+            let is_valid = |previous_age: &&mut u64| {
+                id.destination == shard && age > 0 && (**previous_age == 0 || age < **previous_age)
+            };
+            let applied_age = applied_ages.get_mut(id.source.as_index()).filter(is_valid);
+            *applied_age.ok_or(ExecutionError::IncomingBatch { id })? = age;
             credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
-            previous_id = Some(id);
         }
         Ok(applied_ages)
     }
@@ -336,7 +353,8 @@ impl Executor<'_> {
         &mut self,
         transaction: &Transaction,
     ) -> Result<(usize, PublicKey), TransactionError> {
-        let (spec, height, from) = (self.input.spec, self.input.height, transaction.from);
+        let (spec, height, from) =
+            (self.input.spec, self.input.get_last_inclusion_height(), transaction.from);
         self.input.validate_transaction(transaction)?;
         let position = self.find_position(from).ok_or(TransactionError::UnknownSender { from })?;
         let authority_position = self.state.leaves[position].authority_position;

@@ -1,8 +1,8 @@
 //! The rules that every voter checks on a chunk header, without the body.
 
 use basalt_types::{
-    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
-    ShardId, ShardSummary,
+    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD,
+    MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion, ShardId, ShardSummary,
 };
 
 use crate::LedgerState;
@@ -23,6 +23,10 @@ pub enum HeaderError {
     ListLength { shard: ShardId, shard_count: u16 },
     #[error("the chunk has height {actual}, expected {expected}")]
     Height { actual: Height, expected: Height },
+    #[error(
+        "the chunk has execution_height {execution_height}, expected at least {min_execution_height}"
+    )]
+    ExecutionHeight { execution_height: Height, min_execution_height: Height },
     #[error("the chunk has version {actual}, expected {expected}")]
     Version { actual: ProtocolVersion, expected: ProtocolVersion },
     #[error("the chunk has previous {actual:?}, expected {expected:?}")]
@@ -79,6 +83,7 @@ impl LedgerState {
             return Err(HeaderError::Version { actual, expected });
         }
         validate_previous(header.previous, summary)?;
+        self.validate_execution_height(header)?;
         let (actual, minimum) = (header.account_count, summary.account_count);
         if !(minimum..=MAX_ACCOUNTS_PER_SHARD).contains(&actual) {
             return Err(HeaderError::AccountCount { actual, minimum });
@@ -86,6 +91,20 @@ impl LedgerState {
         self.validate_outgoing_credits(spec, header)?;
         self.validate_applied_ages(spec, header)?;
         self.validate_credited_sources(spec, header)
+    }
+
+    /// Checks that `header` executed after the shard's latest chunk became final, after the switch
+    /// to its version, and recently enough.
+    fn validate_execution_height(&self, header: &ChunkHeader) -> Result<(), HeaderError> {
+        let activation_height = self.position().find_activation_height(header.version);
+        let min_execution_height = (header.previous.height.next())
+            .max(activation_height.unwrap_or(header.height).next())
+            .max(header.height.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into()));
+        let execution_height = header.get_execution_height();
+        if execution_height < min_execution_height {
+            return Err(HeaderError::ExecutionHeight { execution_height, min_execution_height });
+        }
+        Ok(())
     }
 
     /// Checks the only rules that the credited form of a chunk has beyond its fallback form.
@@ -103,7 +122,12 @@ impl LedgerState {
         {
             return Err(HeaderError::CreditedSources { shard, shard_count });
         }
-        let mut ids = self.get_inbox(shard).into_iter().map(|entry| entry.id);
+        // A source with a batch that became final later has no other chunk of this execution height,
+        // so that batch can only cause the fallback.
+        let entries = self.get_inbox(shard).into_iter();
+        let mut ids = entries
+            .filter(|entry| entry.debit_height < header.get_execution_height())
+            .map(|entry| entry.id);
         ids.find(|&id| sources.contains(id.source.as_index()) && !header.covers_inbox_batch(id))
             .map_or(Ok(()), |id| Err(HeaderError::OvertakenBatch { id }))
     }
@@ -144,9 +168,10 @@ impl LedgerState {
     ) -> Result<(), HeaderError> {
         let inbox = self.get_inbox(header.shard);
         let mut unmatched_ages = header.applied_ages.clone();
-        for entry in &inbox {
+        let execution_height = header.get_execution_height();
+        for entry in inbox.iter().filter(|entry| entry.debit_height < execution_height) {
             let age = &mut unmatched_ages[entry.id.source.as_index()];
-            if *age == header.height.count_blocks_since(entry.id.height) {
+            if *age == execution_height.count_blocks_since(entry.id.height) {
                 *age = 0;
             }
         }

@@ -1,10 +1,11 @@
 //! The state that every node derives from chunk headers: shard summaries, inboxes and demands.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
 use basalt_trie::Trie;
-use basalt_types::encoding::{read_varints, write_varints};
+use basalt_types::encoding::{build_invalid_data, read_varints, write_varints};
 use basalt_types::{
     AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Hash, Height, ProtocolRules,
     ProtocolVersion, ShardId, ShardSummary,
@@ -26,6 +27,8 @@ pub const MAX_CREDIT_DELAY_BLOCKS: u64 = OVERDUE_AGE_BLOCKS + 2 * STALL_BLOCKS -
 pub struct InboxEntry {
     /// The batch's origin and destination.
     pub id: BatchId,
+    /// Height of the block in which the debits became final.
+    pub debit_height: Height,
     /// Number of credits in the batch.
     pub credit_count: u16,
     /// The `receipts_root` of the source chunk.
@@ -42,10 +45,23 @@ struct CreditCounts(
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct PendingChunk {
     height: Height,
+    /// Encoded at the end of the ledger, from version 3 on.
+    #[borsh(skip)]
+    delay_blocks: u8,
     source: ShardId,
     receipts_root: Hash,
     /// Zero for a destination that has no batch or has applied it.
     unapplied: CreditCounts,
+}
+
+impl PendingChunk {
+    fn get_execution_height(&self) -> Height {
+        self.height.saturating_sub(self.delay_blocks.into())
+    }
+
+    fn get_batch_id(&self, destination: ShardId) -> BatchId {
+        BatchId { height: self.get_execution_height(), source: self.source, destination }
+    }
 }
 
 /// Grants indexed by source, then destination. They are derived, so equality ignores them.
@@ -67,21 +83,37 @@ pub struct LedgerState {
     pending_chunks: Vec<PendingChunk>,
     /// The `credit_demands` of each shard's latest chunk.
     demands: Vec<CreditCounts>,
+    /// The grants of the shards that the last block lacks, because their chunks are still
+    /// includable. Empty before version 3.
+    held_grants: BTreeMap<ShardId, CreditCounts>,
     grants: GrantCache,
 }
 
 impl BorshSerialize for LedgerState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { position, shards, pending_chunks, demands, grants: _ } = self;
-        (position, shards, pending_chunks, demands).serialize(writer)
+        let Self { position, shards, pending_chunks, demands, held_grants, grants: _ } = self;
+        (position, shards, pending_chunks, demands).serialize(writer)?;
+        let delays = Vec::from_iter(pending_chunks.iter().map(|chunk| chunk.delay_blocks));
+        position.get_version().write_field(ProtocolVersion::V3, &(delays, held_grants), writer)
     }
 }
 
 impl BorshDeserialize for LedgerState {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let position = ChainPosition::deserialize_reader(reader)?;
-        let (shards, pending_chunks, demands) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { position, shards, pending_chunks, demands, grants: GrantCache::default() })
+        let (shards, mut pending_chunks, demands): (_, Vec<PendingChunk>, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let version = position.get_version();
+        let (delays, held_grants): (Vec<u8>, _) =
+            version.read_field(ProtocolVersion::V3, reader)?;
+        if version >= ProtocolVersion::V3 && delays.len() != pending_chunks.len() {
+            return Err(build_invalid_data("each pending chunk must have one delay"));
+        }
+        for (chunk, delay_blocks) in pending_chunks.iter_mut().zip(delays) {
+            chunk.delay_blocks = delay_blocks;
+        }
+        let grants = GrantCache::default();
+        Ok(Self { position, shards, pending_chunks, demands, held_grants, grants })
     }
 }
 
@@ -94,6 +126,7 @@ impl LedgerState {
             demands: vec![CreditCounts(vec![0; shards.len()]); shards.len()],
             shards: shards.collect(),
             pending_chunks: Vec::new(),
+            held_grants: BTreeMap::new(),
             grants: GrantCache::default(),
         }
     }
@@ -143,21 +176,42 @@ impl LedgerState {
         self.position.height.count_blocks_since(last_height) >= STALL_BLOCKS
     }
 
-    /// Returns the unapplied batches of `destination`, oldest first.
+    /// Returns the unapplied batches of `destination`, in the order in which they became final.
     pub fn get_inbox(&self, destination: ShardId) -> Vec<InboxEntry> {
         self.iter_inbox(destination).collect()
     }
 
     fn iter_inbox(&self, destination: ShardId) -> impl Iterator<Item = InboxEntry> {
         self.pending_chunks.iter().filter_map(move |chunk| {
-            let PendingChunk { height, source, receipts_root, ref unapplied } = *chunk;
+            let PendingChunk { height: debit_height, receipts_root, ref unapplied, .. } = *chunk;
             let credit_count = *unapplied.0.get(destination.as_index())?;
-            let id = BatchId { height, source, destination };
-            (credit_count > 0).then_some(InboxEntry { id, credit_count, receipts_root })
+            let id = chunk.get_batch_id(destination);
+            (credit_count > 0).then_some(InboxEntry {
+                id,
+                debit_height,
+                credit_count,
+                receipts_root,
+            })
         })
     }
 
-    /// Iterates in ascending order over the source chunks that still have an unapplied batch.
+    /// Returns the `receipts_root` of the pending chunk of `source` with `execution_height`.
+    pub(crate) fn find_pending_root(
+        &self,
+        execution_height: Height,
+        source: ShardId,
+    ) -> Option<Hash> {
+        let recent = self.pending_chunks.iter().rev();
+        recent
+            .take_while(|chunk| chunk.height >= execution_height)
+            .find(|chunk| {
+                (chunk.get_execution_height(), chunk.source) == (execution_height, source)
+            })
+            .map(|chunk| chunk.receipts_root)
+    }
+
+    /// Iterates in ascending order over the source chunks that still have an unapplied batch, each
+    /// with the height of its block.
     pub fn iter_pending_chunks(&self) -> impl Iterator<Item = (Height, ShardId)> {
         self.pending_chunks.iter().map(|chunk| (chunk.height, chunk.source))
     }
@@ -172,7 +226,7 @@ impl LedgerState {
         let (limits, is_stalled) = (self.get_credit_limits(spec), self.is_stalled(shard));
         let mut credit_count = 0;
         let is_mandatory = |entry: &InboxEntry| {
-            let age = self.height().next().count_blocks_since(entry.id.height);
+            let age = self.height().next().count_blocks_since(entry.debit_height);
             let is_last_chance = age + STALL_BLOCKS > MAX_CREDIT_DELAY_BLOCKS;
             let is_needed = match limits.version {
                 _ if is_stalled => credit_count == 0,
@@ -202,19 +256,48 @@ impl LedgerState {
         let mut grants = vec![vec![0; self.shards.len()]; self.shards.len()];
         for destination in spec.iter_shards().filter(is_granting) {
             let sources = spec.iter_shards().filter(|&source| source != destination);
-            let demands: Vec<u16> =
-                sources.clone().map(|source| self.get_demand(source, destination)).collect();
-            let inbox_credits: u32 =
-                self.iter_inbox(destination).map(|entry| u32::from(entry.credit_count)).sum();
+            // A source that holds its grants still counts in the division, without a demand.
+            // Otherwise the few others would get all headroom, and could hold it in turn.
+            let get_demand = |source| {
+                if self.held_grants.contains_key(&source) {
+                    0
+                } else {
+                    self.get_demand(source, destination)
+                }
+            };
+            let demands: Vec<u16> = sources.clone().map(get_demand).collect();
+            let held_counts = self.held_grants.values().map(|held| held.0[destination.as_index()]);
+            let inbox_counts = self.iter_inbox(destination).map(|entry| entry.credit_count);
+            let reserved_credits: u32 = inbox_counts.chain(held_counts).map(u32::from).sum();
             let window_credits = limits.clamp_window(self.get_demand(destination, destination));
-            let free_credits = (2 * window_credits).saturating_sub(inbox_credits);
+            let free_credits = (2 * window_credits).saturating_sub(reserved_credits);
             let shares =
                 allocate_grants(limits, window_credits, free_credits, &demands, self.height().0);
             for (source, share) in sources.zip(shares) {
                 grants[source.as_index()][destination.as_index()] = share;
             }
         }
+        for (source, held) in &self.held_grants {
+            grants[source.as_index()].clone_from(&held.0);
+        }
         grants
+    }
+
+    /// Returns the grants that stay in force after the next block, which leads to `next`. A source
+    /// keeps them until its next chunk, or for [`STALL_BLOCKS`] heights, so that a shard without
+    /// chunks does not occupy inbox space for good.
+    fn collect_held_grants(
+        &self,
+        spec: &ChainSpec,
+        next: &Self,
+    ) -> BTreeMap<ShardId, CreditCounts> {
+        let is_holding = |source: &ShardId| {
+            let last_height = next.shards[source.as_index()].last_chunk.height;
+            self.rules().version >= ProtocolVersion::V3
+                && !next.height().count_blocks_since(last_height).is_multiple_of(STALL_BLOCKS)
+        };
+        let sources = spec.iter_shards().filter(is_holding);
+        sources.map(|source| (source, CreditCounts(self.get_grants(spec, source)))).collect()
     }
 
     pub(crate) fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
@@ -225,7 +308,7 @@ impl LedgerState {
     }
 
     /// Returns the ledger after the next block, which includes `headers` in ascending shard order.
-    /// The caller checks [`basalt_types::BlockBody::find_wrong_chunk_form`].
+    /// The caller checks [`Self::find_wrong_chunk_form`].
     pub fn apply_headers(
         &self,
         spec: &ChainSpec,
@@ -239,12 +322,14 @@ impl LedgerState {
         next.position.height = self.height().next();
         next.pending_chunks.extend(headers.iter().map(|header| PendingChunk {
             height: header.height,
+            delay_blocks: header.delay_blocks,
             source: header.shard,
             receipts_root: header.receipts_root,
             unapplied: CreditCounts(header.credit_counts.clone()),
         }));
         headers.iter().for_each(|header| next.record_header(header));
         next.pending_chunks.retain(|chunk| chunk.unapplied.0.iter().any(|&count| count > 0));
+        next.held_grants = self.collect_held_grants(spec, &next);
         Ok(next)
     }
 
@@ -253,8 +338,7 @@ impl LedgerState {
         self.shards[shard.as_index()] = header.compute_summary();
         self.demands[shard.as_index()].0.clone_from(&header.credit_demands);
         for chunk in &mut self.pending_chunks {
-            let id = BatchId { height: chunk.height, source: chunk.source, destination: shard };
-            if header.covers_batch(id) {
+            if header.covers_batch(chunk.get_batch_id(shard)) {
                 chunk.unapplied.0[shard.as_index()] = 0;
             }
         }

@@ -18,6 +18,7 @@ mod account;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;
 mod builder;
+mod chunk_forms;
 mod credit_limits;
 mod credit_witness;
 mod execution;

@@ -162,7 +162,8 @@ impl OutgoingReceipts {
     fn from_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> Self {
         let hashes =
             hash_transactions(spec, body.transactions.iter().map(|signed| &signed.transaction));
-        Self::new(spec, header.height, header.shard, &body.transactions, &body.outcomes, &hashes)
+        let height = header.get_execution_height();
+        Self::new(spec, height, header.shard, &body.transactions, &body.outcomes, &hashes)
     }
 
     /// The header's `receipts_root`.

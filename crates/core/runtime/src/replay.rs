@@ -84,7 +84,11 @@ impl SubtreeReplay {
             if let Some(sender) = position.and_then(|position| self.accounts.get_mut(position)) {
                 sender
                     .authority
-                    .apply_transaction(transaction, header.height, spec.parameters())
+                    .apply_transaction(
+                        transaction,
+                        header.get_last_inclusion_height(),
+                        spec.parameters(),
+                    )
                     .ok()?;
             }
             for posting in transaction.list_postings(outcome) {

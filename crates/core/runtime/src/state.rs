@@ -187,7 +187,8 @@ impl ShardState {
         Ok(self.execute_chunk(&input, partial_state, payments, &proof, chunk)?.0)
     }
 
-    /// Re-executes `chunk` on top of `context` and checks every rule, signatures included.
+    /// Re-executes `chunk` on top of `context`, that of its execution height, and checks every rule
+    /// of that height, signatures included.
     ///
     /// A chunk has no receipt proofs, so only the ids, order and credit counts of incoming batches
     /// are checked. The caller compares their contents with [`crate::derive_batches`].
@@ -208,7 +209,9 @@ impl ShardState {
         context: &ChunkContext,
         chunk: &Chunk,
     ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
-        context.ledger.validate_header(&context.spec, &chunk.header)?;
+        let mut header = chunk.header.clone();
+        header.remove_delay();
+        context.ledger.validate_header(&context.spec, &header)?;
         if chunk.header.same_block_credits.is_some() {
             let mut fallback = chunk.clone();
             fallback.drop_same_block_credits();
@@ -264,7 +267,8 @@ impl ShardState {
         validate_previous(header.previous, &self.summary())?;
         Ok(ChunkInput {
             spec,
-            height: header.height,
+            height: header.get_execution_height(),
+            delay_blocks: header.delay_blocks,
             shard: self.shard,
             parent_hash: header.parent_hash,
             parent_timestamp_ms: header.payments.timestamp_ms,

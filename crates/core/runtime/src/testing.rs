@@ -320,18 +320,21 @@ impl TestLedger {
         }
     }
 
-    /// Advances by one height that includes `built_chunks`, after validating their witnesses.
+    /// Advances by one height that includes `built_chunks`, after validating the witnesses of those
+    /// that are not late.
     /// Returns the form of each that took effect.
     pub fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) -> Vec<Chunk> {
         let (spec, mut body) = (self.spec().clone(), build_block_body(built_chunks));
-        body.choose_chunk_forms();
+        self.ledger().choose_chunk_forms(&mut body);
         let emitted = self.list_batches(built_chunks);
         self.batches.extend(emitted.into_iter().map(|batch| (batch.batch().id, batch)));
         let mut chunks = Vec::new();
         for (built, included) in built_chunks.iter().zip(&body.chunks) {
-            assert_eq!(self.validate_witnesses(built).as_ref(), Ok(&built.chunk));
-            let chunk = built.chunk.clone().into_form(included.header.compute_hash());
-            let chunk = chunks.push_mut(chunk.expect("a block holds one of the two forms"));
+            if included.header.delay_blocks == 0 {
+                assert_eq!(self.validate_witnesses(built).as_ref(), Ok(&built.chunk));
+            }
+            let chunk = built.chunk.clone().into_form(included.header.compute_pointer());
+            let chunk = chunks.push_mut(chunk.expect("a block holds a form of the chunk"));
             let state = &mut self.states[chunk.header.shard.as_index()];
             state.commit(state.execute_certified(&spec, chunk).expect("the chunk must execute"));
             for batch in &chunk.body.incoming {

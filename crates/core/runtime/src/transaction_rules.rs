@@ -29,7 +29,7 @@ pub enum TransactionError {
     UnusableKey { public_key: PublicKey },
     #[error("account {from} cannot open accounts; the registrar of its shard is {registrar}")]
     NotRegistrar { from: AccountId, registrar: AccountId },
-    #[error("expiry_height {expiry_height} is below the execution height {height}")]
+    #[error("expiry_height {expiry_height} is below the inclusion height {height}")]
     Expired { expiry_height: Height, height: Height },
     #[error("expiry_height {expiry_height} exceeds max_expiry_height {max_expiry_height}")]
     ExpiryTooFar { expiry_height: Height, max_expiry_height: Height },

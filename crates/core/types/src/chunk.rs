@@ -34,11 +34,13 @@ pub struct ChunkPointer {
 pub struct ChunkHeader {
     /// The version of the state after the parent block.
     pub version: ProtocolVersion,
-    /// The only height at which a block may include the chunk.
+    /// Height of the block that includes the chunk. An endorsed header has its execution height.
     pub height: Height,
+    /// Number of blocks from the execution height to `height`. Absent before version 3.
+    pub delay_blocks: u8,
     /// The shard that the chunk advances.
     pub shard: ShardId,
-    /// Hash of the block at `height - 1`.
+    /// Hash of the block before the execution height.
     pub parent_hash: Hash,
     /// The shard's preceding included chunk. These links authenticate a shard's history without
     /// the blocks.
@@ -60,7 +62,8 @@ pub struct ChunkHeader {
     /// Number of credits that the shard asks to send to each destination in its next chunk. Its
     /// own element is its credit window: the number of credits per block that it offers to receive.
     pub credit_demands: Vec<u16>,
-    /// For each source, the age in blocks of the newest inbox batch that this chunk applied, or 0.
+    /// For each source, the execution height minus that of the newest inbox batch that this chunk
+    /// applied, or 0.
     pub applied_ages: Vec<u64>,
     /// The payment set after the chunk. Absent in version 1.
     pub payments: PaymentSetSummary,
@@ -81,7 +84,8 @@ impl BorshSerialize for ChunkHeader {
         write_varints(&self.credit_demands, writer)?;
         write_varints(&self.applied_ages, writer)?;
         let added_fields = (self.payments, &self.same_block_credits);
-        self.version.write_field(ProtocolVersion::V2, &added_fields, writer)
+        self.version.write_field(ProtocolVersion::V2, &added_fields, writer)?;
+        self.version.write_field(ProtocolVersion::V3, &self.delay_blocks, writer)
     }
 }
 
@@ -118,6 +122,7 @@ impl BorshDeserialize for ChunkHeader {
             applied_ages: read_varints(reader)?,
             payments: version.read_field(ProtocolVersion::V2, reader)?,
             same_block_credits: version.read_field(ProtocolVersion::V2, reader)?,
+            delay_blocks: version.read_field(ProtocolVersion::V3, reader)?,
         })
     }
 }
@@ -151,7 +156,7 @@ impl ChunkHeader {
             |credits: &SameBlockCredits| credits.sources.shards.contains(batch.source.as_index());
         self.covers_inbox_batch(batch)
             || (self.shard == batch.destination
-                && self.height >= batch.height
+                && self.get_execution_height() >= batch.height
                 && self.same_block_credits.as_ref().is_some_and(has_source))
     }
 
@@ -160,14 +165,14 @@ impl ChunkHeader {
         let age = self.applied_ages.get(batch.source.as_index()).copied().unwrap_or(0);
         self.shard == batch.destination
             && age > 0
-            && self.height.saturating_sub(age) >= batch.height
+            && self.get_execution_height().saturating_sub(age) >= batch.height
     }
 }
 
 /// Everything that a replica needs to re-execute a chunk on the full state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkBody {
-    /// The applied receipt batches, in [`BatchId`] order. See [`Chunk::split_incoming`].
+    /// The applied receipt batches, in inbox order. See [`Chunk::split_incoming`].
     pub incoming: Vec<ReceiptBatch>,
     /// Transactions in execution order.
     pub transactions: Vec<SignedTransaction>,

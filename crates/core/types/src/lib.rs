@@ -14,6 +14,7 @@ mod chunk;
 pub mod encoding;
 mod genesis;
 mod ids;
+mod late;
 mod payment_id;
 mod placement;
 mod posting;
@@ -45,6 +46,7 @@ pub use genesis::{
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
+pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
 pub use posting::{AccountAccess, Effect, Posting};

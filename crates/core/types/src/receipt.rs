@@ -4,12 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AccountId, Amount, CurrencyId, Hash, HashDomain, Height, ShardId, Transaction};
 
-/// Identifies a receipt batch. The derived order, oldest first, is the order of an inbox.
+/// Identifies a receipt batch.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct BatchId {
-    /// Height of the chunk that debited the senders.
+    /// Execution height of the chunk that debited the senders.
     pub height: Height,
     /// Shard of the senders.
     pub source: ShardId,

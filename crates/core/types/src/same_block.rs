@@ -1,8 +1,8 @@
 //! Credits that land in the block of their debit, and the two forms of a chunk that has them.
 //!
 //! After its transactions, a chunk may apply batches that other shards emit at the same height.
-//! Its committee endorses this *credited form*. If the block lacks one of those source chunks, it
-//! holds the *fallback form* instead: an ordinary chunk without any of these batches, with its own
+//! Its committee endorses this *credited form*. If the chain lacks one of those source chunks, a
+//! block holds the *fallback form* instead: an ordinary chunk without any of these batches, with its own
 //! hash. Pointers, summaries, stored chunks and proofs therefore show only what took effect.
 //!
 //! Both forms have the same `receipts_root`, so the form of one chunk never affects another.
@@ -10,7 +10,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Bitmap, BlockBody, Chunk, ChunkHeader, Hash, HashDomain, IncludedChunk, ReceiptBatch, ShardId,
+    Bitmap, Chunk, ChunkHeader, ChunkPointer, Hash, HashDomain, IncludedChunk, ReceiptBatch,
+    ShardId,
 };
 
 /// The chunks whose batches a chunk of the same height applies.
@@ -31,6 +32,12 @@ impl CreditedSources {
             shards: Bitmap::from_indexes(shard_count.into(), indexes),
             roots_hash: hash_roots(&roots),
         }
+    }
+
+    /// Returns whether `find_root` gives the committed `receipts_root` for every source.
+    pub fn has_roots(&self, find_root: impl Fn(ShardId) -> Option<Hash>) -> bool {
+        let roots: Option<Vec<_>> = self.iter_shards().map(find_root).collect();
+        roots.is_some_and(|roots| hash_roots(&roots) == self.roots_hash)
     }
 
     /// Iterates over the sources in ascending order.
@@ -118,12 +125,13 @@ impl Chunk {
         self.header.drop_same_block_credits();
     }
 
-    /// Returns the form of this chunk that has `chunk_hash`, if any has.
-    pub fn into_form(mut self, chunk_hash: Hash) -> Option<Self> {
-        if self.header.compute_hash() != chunk_hash {
+    /// Returns the form of this chunk that `pointer` names, if it names any.
+    pub fn into_form(mut self, pointer: ChunkPointer) -> Option<Self> {
+        self.header.set_inclusion_height(pointer.height)?;
+        if self.header.compute_hash() != pointer.hash {
             self.drop_same_block_credits();
         }
-        (self.header.compute_hash() == chunk_hash).then_some(self)
+        (self.header.compute_hash() == pointer.hash).then_some(self)
     }
 }
 
@@ -131,6 +139,7 @@ impl IncludedChunk {
     /// Returns the header that the committee endorsed. After a fallback it proves no credit.
     pub fn to_endorsed_header(&self) -> ChunkHeader {
         let mut header = self.header.clone();
+        header.remove_delay();
         if let Some(credits) = self.dropped_credits.clone() {
             header.add_same_block_credits(credits);
         }
@@ -140,42 +149,5 @@ impl IncludedChunk {
     /// Returns the chunk hash that the certificate signs.
     pub fn compute_endorsed_hash(&self) -> Hash {
         self.to_endorsed_header().compute_hash()
-    }
-}
-
-impl BlockBody {
-    /// Returns whether the block has every chunk of `sources`, with the committed `receipts_root`.
-    fn includes_sources(&self, sources: &CreditedSources) -> bool {
-        let find_root = |shard| Some(self.find_chunk(shard)?.header.receipts_root);
-        let roots: Option<Vec<_>> = sources.iter_shards().map(find_root).collect();
-        roots.is_some_and(|roots| hash_roots(&roots) == sources.roots_hash)
-    }
-
-    /// Returns the first shard whose chunk differs from the result of [`Self::choose_chunk_forms`].
-    pub fn find_wrong_chunk_form(&self) -> Option<ShardId> {
-        let is_wrong = |chunk: &&IncludedChunk| match (
-            &chunk.header.same_block_credits,
-            &chunk.dropped_credits,
-        ) {
-            (None, None) => false,
-            (Some(kept), None) => !self.includes_sources(&kept.sources),
-            (None, Some(dropped)) => self.includes_sources(&dropped.sources),
-            (Some(_), Some(_)) => true,
-        };
-        self.chunks.iter().find(is_wrong).map(|chunk| chunk.header.shard)
-    }
-
-    /// Gives each chunk the only form that is valid among the block's other chunks.
-    pub fn choose_chunk_forms(&mut self) {
-        for index in 0..self.chunks.len() {
-            let mut header = self.chunks[index].to_endorsed_header();
-            self.chunks[index].dropped_credits = match &header.same_block_credits {
-                Some(credits) if !self.includes_sources(&credits.sources) => {
-                    header.drop_same_block_credits()
-                }
-                _ => None,
-            };
-            self.chunks[index].header = header;
-        }
     }
 }

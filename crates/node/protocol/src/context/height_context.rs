@@ -104,7 +104,8 @@ impl HeightContext {
             + Duration::from_millis(self.spec.parameters().endorsement_timeout_ms.into())
     }
 
-    /// Returns whether `peer` produces the chunk of `shard` at one of the next two heights.
+    /// Returns whether `peer` produces the chunk of `shard` at one of the next two heights,
+    /// or at an earlier one whose chunks are still includable.
     pub fn is_upcoming_producer(
         &self,
         peer: impl Into<PeerId>,
@@ -112,7 +113,8 @@ impl HeightContext {
         height: Height,
     ) -> bool {
         shard.0 < self.spec.shard_count()
-            && (self.height()..=self.height().next()).contains(&height)
+            && height <= self.height().next()
+            && self.head.is_includable_later(height)
             && PeerId::from(self.head.predict_chunk_producer(shard, height)) == peer.into()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, time::Duration};
 
-use basalt_types::{ChainSpec, Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, Height, PeerId, ShardId, ValidatorId, iter_inclusion_heights};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{pings::Pings, quota::Quotas};
@@ -145,10 +145,14 @@ impl Context {
         known_holder.into_iter().chain(guesses).map(PeerId::from).chain(other_source).collect()
     }
 
+    /// `height` is the chunk's execution height or that of its block.
     fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {
-        let recent =
-            self.chain.recent_blocks.iter().find(|recent| recent.duties.height() == height)?;
-        let chunk = recent.finalized.block.body.find_chunk(shard)?;
+        let find_recent = |height| {
+            self.chain.recent_blocks.iter().find(|recent| recent.duties.height() == height)
+        };
+        let mut blocks = iter_inclusion_heights(height).map_while(find_recent);
+        let chunk = blocks.find_map(|recent| recent.finalized.block.body.find_chunk(shard))?;
+        let recent = find_recent(chunk.header.get_execution_height())?;
         let committee = recent.duties.find_committee(shard, chunk.seat_count)?;
         Some(
             committee

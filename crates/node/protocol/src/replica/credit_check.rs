@@ -73,8 +73,10 @@ impl CreditChecker {
         find_verified: impl Fn(BatchId) -> Option<&'a VerifiedBatch>,
     ) -> Result<(), FalseCredit> {
         let (height, incoming) = (chunk.header.height, &chunk.body.incoming);
+        let mut ids = Vec::from_iter(incoming.iter().map(|batch| &batch.id));
+        ids.sort_unstable();
         if let Some(expected) = self.removed_batches.get(&height)
-            && !expected.keys().eq(incoming.iter().map(|batch| &batch.id))
+            && !expected.keys().eq(ids)
         {
             let reason = "the incoming batches differ from those that left the inbox".to_owned();
             return Err(FalseCredit { height, reason });

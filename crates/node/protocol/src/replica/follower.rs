@@ -49,8 +49,10 @@ pub(crate) struct Follower {
     /// Every chunk through this height is on disk.
     pub durable_height: Option<Height>,
     pub headers: HeaderChain,
-    /// Chunks whose bodies match their headers. Those above the head are not finalized yet.
+    /// Finalized chunks whose bodies match their headers.
     chunks: BTreeMap<Height, Arc<Chunk>>,
+    /// The same for chunks that are still includable, by execution height and sender.
+    unfinalized_chunks: BTreeMap<(Height, PeerId), Arc<Chunk>>,
     retry: Retry,
     state: FollowerState,
 }
@@ -78,6 +80,7 @@ impl Follower {
             durable_height: None,
             headers: HeaderChain::new(shard),
             chunks: BTreeMap::new(),
+            unfinalized_chunks: BTreeMap::new(),
             retry: Retry::default(),
             state: FollowerState::Idle,
         }
@@ -117,24 +120,43 @@ impl Follower {
 
     pub(super) fn observe_chunk(&mut self, chain: &HeightContext, header: Option<&ChunkHeader>) {
         self.headers.extend(chain, header);
-        self.chunks.retain(|&height, chunk| {
-            height > chain.head.height() || self.headers.convert_to_finalized(chunk)
-        });
+        self.chunks.retain(|height, _| self.headers.links.contains_key(height));
+        let last_height = self.headers.get_head_summary(chain).last_chunk.height;
+        let is_decided = |&(height, _): &_, _: &mut _| {
+            height <= last_height || !chain.head.is_includable_later(height)
+        };
+        for (_, mut chunk) in Vec::from_iter(self.unfinalized_chunks.extract_if(.., is_decided)) {
+            if self.headers.convert_to_finalized(&mut chunk) {
+                self.insert_chunk(chunk);
+            }
+        }
     }
 
-    /// Keeps a finalized chunk, or one that its producer offers for the next two heights.
+    /// Keeps a finalized chunk, or an includable one from its producer.
     pub fn handle_chunk(&mut self, context: &mut Context, from: PeerId, mut chunk: Arc<Chunk>) {
+        let is_finalized = self.headers.convert_to_finalized(&mut chunk);
         let height = chunk.header.height;
-        if self.chunks.contains_key(&height)
-            || !(self.headers.convert_to_finalized(&mut chunk)
-                || context.chain.is_upcoming_producer(from, self.shard, height))
-        {
+        let is_needed = if is_finalized {
+            !self.chunks.contains_key(&height)
+        } else {
+            context.chain.is_upcoming_producer(from, self.shard, height)
+                && !self.unfinalized_chunks.contains_key(&(height, from))
+        };
+        if !is_needed {
             return;
         }
         if chunk.body.compute_hash() != chunk.header.body_hash {
             return context.ban_peer(from, "chunk body does not match body_hash");
         }
-        self.chunks.insert(height, chunk);
+        if is_finalized {
+            self.insert_chunk(chunk);
+        } else {
+            self.unfinalized_chunks.insert((height, from), chunk);
+        }
+    }
+
+    fn insert_chunk(&mut self, chunk: Arc<Chunk>) {
+        self.chunks.insert(chunk.header.height, chunk);
         if self.chunks.len() > MAX_REQUEST_ITEMS {
             self.chunks.pop_last();
         }

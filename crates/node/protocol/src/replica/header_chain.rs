@@ -69,15 +69,15 @@ impl HeaderChain {
 
     /// Returns whether a form of `chunk` is in the chain, and if so converts it to that form.
     pub(super) fn convert_to_finalized(&self, chunk: &mut Arc<Chunk>) -> bool {
-        let Some(link) = self.links.get(&chunk.header.height) else { return false };
-        let finalized_hash = link.summary.last_chunk.hash;
-        if chunk.header.compute_hash() == finalized_hash {
+        let Some((_, link)) = self.links.range(chunk.header.height..).next() else { return false };
+        let pointer = link.summary.last_chunk;
+        if chunk.header.compute_hash() == pointer.hash {
             return true;
         }
         // A faulty producer can derive a credited form with any body from the finalized header.
-        let fallback = Chunk::clone(chunk).into_form(finalized_hash);
-        let fallback = fallback.filter(|chunk| chunk.body.compute_hash() == chunk.header.body_hash);
-        fallback.map(|fallback| *chunk = Arc::new(fallback)).is_some()
+        let form = Chunk::clone(chunk).into_form(pointer);
+        let form = form.filter(|chunk| chunk.body.compute_hash() == chunk.header.body_hash);
+        form.map(|form| *chunk = Arc::new(form)).is_some()
     }
 
     /// Drops the chunks at or below `height`.

@@ -44,18 +44,27 @@ pub(super) fn request_batches(
     }
 }
 
+/// Returns whether no later block can include the chunk that emits the batch with `id`.
+fn is_decided(chain: &HeightContext, id: BatchId) -> bool {
+    id.height <= chain.head.ledger().shards()[id.source.as_index()].last_chunk.height
+        || !chain.head.is_includable_later(id.height)
+}
+
+/// Returns the same-block credits of the head's chunk of `destination`. Those from earlier blocks
+/// are in `previous_inbox`.
 fn list_same_block_roots(
     chain: &HeightContext,
     destination: ShardId,
+    previous_inbox: &BTreeMap<BatchId, Hash>,
 ) -> Option<BTreeMap<BatchId, Hash>> {
-    let (height, body) = (chain.head.height(), &chain.recent_blocks.back()?.finalized.block.body);
+    let body = &chain.recent_blocks.back()?.finalized.block.body;
+    let header = &body.find_chunk(destination)?.header;
     let find_root = |source| {
-        Some((
-            BatchId { height, source, destination },
-            body.find_chunk(source)?.header.receipts_root,
-        ))
+        let id = BatchId { height: header.get_execution_height(), source, destination };
+        let root = previous_inbox.get(&id).copied();
+        Some((id, root.or_else(|| Some(body.find_chunk(source)?.header.receipts_root))?))
     };
-    body.find_chunk(destination)?.header.iter_credited_sources().map(find_root).collect()
+    header.iter_credited_sources().map(find_root).collect()
 }
 
 impl ReceiptPool {
@@ -97,6 +106,7 @@ impl ReceiptPool {
         let id = delivery.id;
         let is_producer = |shard| chain.is_upcoming_producer(from, shard, id.height);
         if id.source.0 >= chain.spec.shard_count()
+            || is_decided(chain, id)
             || !(is_producer(id.source) || is_producer(self.shard))
         {
             self.verify_delivery(chain, delivery);
@@ -107,6 +117,8 @@ impl ReceiptPool {
 
     pub(super) fn observe_head(&mut self, chain: &HeightContext) {
         let head_height = chain.head.height();
+        self.same_block_roots =
+            list_same_block_roots(chain, self.shard, &self.inbox).unwrap_or_default();
         self.inbox = chain
             .head
             .ledger()
@@ -114,13 +126,12 @@ impl ReceiptPool {
             .iter()
             .map(|entry| (entry.id, entry.receipts_root))
             .collect();
-        self.same_block_roots = list_same_block_roots(chain, self.shard).unwrap_or_default();
         self.verified.retain(|id, _| {
             self.inbox.contains_key(id)
                 || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
         });
         let finalized: Vec<_> =
-            self.unverified.extract_if(.., |(id, _), _| id.height <= head_height).collect();
+            self.unverified.extract_if(.., |&(id, _), _| is_decided(chain, id)).collect();
         finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(chain, delivery));
         let is_producer = |offset| {
             Some(chain.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError};
-use basalt_types::Height;
+use basalt_types::{Height, iter_inclusion_heights};
 
 use crate::context::job::JobResult;
 use crate::{Lane, ProtocolConfig, context::Context};
@@ -51,9 +51,13 @@ fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Resu
         // The last chunks of a stopped shard stay for as long as it is stopped.
         let safe_height = durable_heights[shard.as_index()]
             .min(last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS));
-        pointer.height > head.height()
-            || (pointer.height > safe_height && pointer.height <= last_chunk_height)
-            || pending_chunks.contains(&(pointer.height, shard))
+        // The key has the execution height, and the chunk may have become final later.
+        let mut heights = iter_inclusion_heights(pointer.height);
+        head.is_includable_later(pointer.height)
+            || heights.any(|height| {
+                (height > safe_height && height <= last_chunk_height)
+                    || pending_chunks.contains(&(height, shard))
+            })
     })?;
 
     // The marker keeps one start without the setting from deleting the only copy of the history.

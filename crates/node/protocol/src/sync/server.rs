@@ -1,13 +1,14 @@
 //! Answers peers' requests for stored data, on a lane that cannot delay the current height.
 
+use std::ops::RangeInclusive;
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::derive_deliveries;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Hash, Height, PeerId, ReceiptDelivery,
-    ShardId,
+    BatchId, ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Hash, Height,
+    MAX_INCLUSION_DELAY_BLOCKS, PeerId, ReceiptDelivery, ShardId, iter_inclusion_heights,
 };
 use borsh::BorshSerialize;
 
@@ -198,21 +199,27 @@ fn read_blocks(store: &Store, first_height: Height, min_skipped_blocks: u64) -> 
     )
 }
 
-/// Returns the finalized chunk if this node is a replica, or else the chunks that it endorsed.
-fn read_chunks_at(store: &Store, shard: ShardId, height: Height) -> Result<Vec<Chunk>, StoreError> {
-    if let Some(stored) = store.get_shard(shard)
-        && let Some(chunk) = stored.chunks().get(&height)?
-    {
-        return Ok(vec![chunk]);
-    }
-    let [first, last] =
-        [0, u8::MAX].map(|byte| (shard, ChunkPointer { height, hash: Hash([byte; 32]) }));
+/// Returns the shard's finalized chunk at the first of `heights` that has one, if this node stores it.
+fn read_finalized_chunk(
+    store: &Store,
+    shard: ShardId,
+    heights: impl IntoIterator<Item = Height>,
+) -> Result<Option<Chunk>, StoreError> {
+    let Some(stored) = store.get_shard(shard) else { return Ok(None) };
+    heights.into_iter().find_map(|height| stored.chunks().get(&height).transpose()).transpose()
+}
+
+/// Iterates over the chunks that this node endorsed at `execution_heights`, newest first.
+fn iter_endorsed_chunks(
+    store: &Store,
+    shard: ShardId,
+    execution_heights: RangeInclusive<Height>,
+) -> impl Iterator<Item = Result<Chunk, StoreError>> {
+    let build_key = |&height, byte| (shard, ChunkPointer { height, hash: Hash([byte; 32]) });
+    let keys =
+        build_key(execution_heights.start(), 0)..=build_key(execution_heights.end(), u8::MAX);
     let endorsed = store.endorsed_chunks();
-    endorsed
-        .list_keys(first..=last)
-        .iter()
-        .filter_map(|key| endorsed.get(key).transpose())
-        .collect()
+    endorsed.list_keys(keys).into_iter().rev().filter_map(|key| endorsed.get(&key).transpose())
 }
 
 fn read_chunk(
@@ -220,8 +227,13 @@ fn read_chunk(
     shard: ShardId,
     pointer: ChunkPointer,
 ) -> Result<Option<Chunk>, StoreError> {
-    let chunks = read_chunks_at(store, shard, pointer.height)?;
-    Ok(chunks.into_iter().find_map(|chunk| chunk.into_form(pointer.hash)))
+    if let Some(chunk) = read_finalized_chunk(store, shard, [pointer.height])? {
+        return Ok(chunk.into_form(pointer));
+    }
+    let min_execution_height = pointer.height.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into());
+    iter_endorsed_chunks(store, shard, min_execution_height..=pointer.height)
+        .find_map(|result| result.map(|chunk| chunk.into_form(pointer)).transpose())
+        .transpose()
 }
 
 fn read_outgoing_receipts(
@@ -229,7 +241,12 @@ fn read_outgoing_receipts(
     store: &Store,
     id: BatchId,
 ) -> Result<Vec<ReceiptDelivery>, StoreError> {
-    let chunks = read_chunks_at(store, id.source, id.height)?;
+    let finalized = read_finalized_chunk(store, id.source, iter_inclusion_heights(id.height))?;
+    let chunks = match finalized.filter(|chunk| chunk.header.get_execution_height() == id.height) {
+        Some(chunk) => vec![chunk],
+        None => iter_endorsed_chunks(store, id.source, id.height..=id.height)
+            .collect::<Result<_, _>>()?,
+    };
     let deliveries = chunks.iter().flat_map(|chunk| derive_deliveries(spec, chunk));
     Ok(deliveries.filter(|delivery| delivery.id == id).collect())
 }

@@ -11,7 +11,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig, TestLedger, build_block_body};
-use basalt_runtime::{BuiltChunk, OVERDUE_AGE_BLOCKS, STALL_BLOCKS, build_chunk, derive_batches};
+use basalt_runtime::{
+    BuiltChunk, LedgerState, OVERDUE_AGE_BLOCKS, STALL_BLOCKS, build_chunk, derive_batches,
+};
 use basalt_types::{AccountId, BlockBody, ShardId};
 use stateright::{Checker, Model, Property};
 
@@ -140,20 +142,25 @@ fn build_chunks(ledger: &TestLedger, step: Step) -> [BuiltChunk; 3] {
     chunks
 }
 
-fn propose_subset(mut body: BlockBody, included_shards: u8) -> BlockBody {
+fn propose_subset(ledger: &LedgerState, mut body: BlockBody, included_shards: u8) -> BlockBody {
     body.chunks.retain(|chunk| included_shards >> chunk.header.shard.0 & 1 == 1);
-    body.choose_chunk_forms();
+    ledger.choose_chunk_forms(&mut body);
     body
 }
 
 /// Returns whether every proposer of the chunks of `chosen` picks its forms, and no other.
-fn is_only_choice(certified: &BlockBody, chosen: &BlockBody, included_shards: u8) -> bool {
+fn is_only_choice(
+    ledger: &LedgerState,
+    certified: &BlockBody,
+    chosen: &BlockBody,
+    included_shards: u8,
+) -> bool {
     let is_repeatable = (0..1 << SHARD_COUNT).all(|earlier_shards| {
         let mut body = certified.clone();
-        for chunk in propose_subset(certified.clone(), earlier_shards).chunks {
+        for chunk in propose_subset(ledger, certified.clone(), earlier_shards).chunks {
             body.chunks[chunk.header.shard.as_index()] = chunk.clone();
         }
-        propose_subset(body, included_shards) == *chosen
+        propose_subset(ledger, body, included_shards) == *chosen
     });
     let rejects_other_form = |index: usize| {
         let mut body = chosen.clone();
@@ -162,10 +169,10 @@ fn is_only_choice(certified: &BlockBody, chosen: &BlockBody, included_shards: u8
             Some(credits) => chunk.header.add_same_block_credits(credits),
             None => chunk.dropped_credits = chunk.header.drop_same_block_credits(),
         }
-        body == *chosen || body.find_wrong_chunk_form().is_some()
+        body == *chosen || ledger.find_wrong_chunk_form(&body).is_some()
     };
     is_repeatable
-        && chosen.find_wrong_chunk_form().is_none()
+        && ledger.find_wrong_chunk_form(chosen).is_none()
         && (0..chosen.chunks.len()).all(rejects_other_form)
 }
 

@@ -144,7 +144,7 @@ impl Checker {
             let endorsed = self.pending_chunks.remove(&chunk.compute_endorsed_hash());
             let body = endorsed
                 .and_then(|endorsed| {
-                    Arc::unwrap_or_clone(endorsed).into_form(chunk.header.compute_hash())
+                    Arc::unwrap_or_clone(endorsed).into_form(chunk.header.compute_pointer())
                 })
                 .map(Arc::new);
             chunks.push(
