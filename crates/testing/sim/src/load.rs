@@ -7,8 +7,8 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use basalt_types::{
-    AccountId, Amount, BatchId, CurrencyId, Hash, Nonce, Operation, PeerId, Reference, ShardId,
-    Transaction,
+    AccountId, Amount, BatchId, CurrencyId, Hash, Height, Nonce, Operation, PeerId, Reference,
+    ShardId, Transaction,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -76,7 +76,7 @@ pub struct LoadGenerator {
     next_nonces: BTreeMap<AccountId, u64>,
     pending: Vec<PendingTransfer>,
     /// The batch and the scheduled time of each transfer that is only debited.
-    uncredited: Vec<(BatchId, Duration)>,
+    uncredited: Vec<(Height, BatchId, Duration)>,
 }
 
 /// The measurements of one interval.
@@ -196,9 +196,9 @@ impl LoadGenerator {
     }
 
     fn poll_credits(&mut self, credit_latencies: &mut Vec<Duration>) {
-        self.uncredited.retain(|&(batch, scheduled_at)| {
+        self.uncredited.retain(|&(debit_height, batch, scheduled_at)| {
             let record =
-                self.simulation.blocks()[batch.height.0 as usize - 1..].iter().find(|record| {
+                self.simulation.blocks()[debit_height.0 as usize - 1..].iter().find(|record| {
                     batch.source == batch.destination
                         || record.chunks.iter().any(|chunk| chunk.header.covers_batch(batch))
                 });
@@ -216,8 +216,10 @@ impl LoadGenerator {
                 let to = transaction.operation.get_credit().expect("it is a transfer").account;
                 let [source, destination] =
                     [transaction.from, to].map(|id| record.head.spec().get_shard(id));
-                self.uncredited
-                    .push((BatchId { height, source, destination }, transfer.scheduled_at));
+                let chunk =
+                    record.finalized.block.body.find_chunk(source).expect("it has the debit");
+                let batch = chunk.header.get_batch_id(destination);
+                self.uncredited.push((height, batch, transfer.scheduled_at));
                 continue;
             }
             let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();

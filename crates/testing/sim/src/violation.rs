@@ -11,6 +11,8 @@ use basalt_types::{
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Violation {
+    #[error("block {height} has a chunk of shard {shard} with execution_height {execution_height}")]
+    StaleChunk { shard: ShardId, height: Height, execution_height: Height },
     #[error("P1: node {node} finalized block {hash} at height {height}, which is off the chain")]
     ConflictingBlock { node: PeerId, height: Height, hash: Hash },
     #[error("P1: block {height} has signed_stake {signed_stake} of total_stake {total_stake}")]

@@ -126,7 +126,7 @@ impl Wallets {
     /// Most ids are new. Others are scattered over the window, or near either of its ends.
     fn draw_payment_id(&mut self, model: &Model) -> PaymentId {
         let (now_ms, window_ms) =
-            (model.timestamp_ms, self.spec.parameters().get_payment_id_window_ms());
+            (model.timestamp_ms(), self.spec.parameters().get_payment_id_window_ms());
         let created_ms = match self.rng.random_range(0..40) {
             0 => now_ms.saturating_sub(self.rng.random_range(0..window_ms)),
             1 => now_ms.saturating_sub(window_ms) + self.rng.random_range(0..3000),

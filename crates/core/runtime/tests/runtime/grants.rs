@@ -163,7 +163,8 @@ fn one_shard_receives_10000_credits_per_block_from_one_source_or_from_all() {
 fn the_credit_window_follows_the_byte_budget_of_the_destination() {
     let mut fixture = TestLedger::new(&TestConfig { shard_count: 2, ..TestConfig::default() });
     for (byte_budget, expected) in [(4 << 20, 12_288), (384_000, 9000), (1000, 6144)] {
-        fixture.include_chunks(&[fixture.build_chunk(ShardId(0), &[], byte_budget)]);
+        let chunks = [0, 1].map(|shard| fixture.build_chunk(ShardId(shard), &[], byte_budget));
+        fixture.include_chunks(&chunks);
         assert_eq!(fixture.ledger().get_grants(fixture.spec(), ShardId(1))[0], expected);
     }
 }

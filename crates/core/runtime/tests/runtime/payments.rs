@@ -83,7 +83,8 @@ fn committee_rejects_a_repeat_within_a_chunk_or_across_chunks() {
 #[test]
 fn accepts_ids_only_inside_the_window_of_the_parent_timestamp() {
     let ledger = create_ledger();
-    let (oldest_ms, newest_ms) = (START_MS - WINDOW_MS, START_MS + MAX_PAYMENT_ID_LEAD_MS);
+    // The chunk may become final five block intervals later.
+    let (oldest_ms, newest_ms) = (START_MS + 5000 - WINDOW_MS, START_MS + MAX_PAYMENT_ID_LEAD_MS);
     let candidates = [oldest_ms, newest_ms, oldest_ms - 1, newest_ms + 1]
         .map(|created_ms| sign_payment(&ledger, build_id(created_ms, 0), 1));
     let built = ledger.build_chunk(SHARD, &candidates, usize::MAX);

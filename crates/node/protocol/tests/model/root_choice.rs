@@ -204,7 +204,8 @@ impl Model for Variant {
         }
         let mut chunks = build_chunks(&state.ledger, step).to_vec();
         let certified = build_block_body(&chunks);
-        let body = propose_subset(certified.clone(), step.included_shards);
+        let ledger = state.ledger.ledger();
+        let body = propose_subset(ledger, certified.clone(), step.included_shards);
         chunks.retain(|built| body.find_chunk(built.chunk.header.shard).is_some());
 
         let mut next = state.clone();
@@ -224,7 +225,9 @@ impl Model for Variant {
             chunk.is_some_and(|chunk| chunk.header.iter_credited_sources().any(|id| id.0 == source))
         };
         next.event = match (has_credited(0, 2), has_credited(2, 0)) {
-            _ if !is_only_choice(&certified, &body, step.included_shards) => Event::AmbiguousChoice,
+            _ if !is_only_choice(ledger, &certified, &body, step.included_shards) => {
+                Event::AmbiguousChoice
+            }
             (true, true) => Event::CycleKept,
             (false, true) if body.chunks[0].dropped_credits.is_some() => Event::IsolatedFallback,
             _ => Event::Ordinary,

@@ -11,8 +11,8 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Chunk, CurrencyId, Operation, Reference, SecretKey, ShardSummary,
-    SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Chunk, CurrencyId, Height, Operation, Reference, SecretKey,
+    ShardSummary, SignedTransaction, Transaction,
 };
 
 use super::Behavior;
@@ -64,7 +64,7 @@ impl Forger<'_> {
         if summary.payments.unpruned_chunk_count >= count_retention_chunks(&spec) {
             return None;
         }
-        let expiry_height = self.context.ledger.height().next();
+        let expiry_height = self.get_min_expiry_height();
         let is_recorded = self.context.parent_hash.0[0].is_multiple_of(2);
         let originals = match is_recorded {
             true => {
@@ -125,11 +125,16 @@ impl Forger<'_> {
         Some(BuiltChunk { chunk, ..built })
     }
 
+    fn get_min_expiry_height(&self) -> Height {
+        let ledger = &self.context.ledger;
+        ledger.rules().version.get_last_inclusion_height(ledger.height().next())
+    }
+
     fn list_batches(&self, ledger: &LedgerState) -> Vec<Arc<VerifiedBatch>> {
         let spec = &self.context.spec;
         let inbox = ledger.get_inbox(self.state.shard());
         let batches = inbox.iter().filter_map(|entry| {
-            let source = self.chain.find_chunk(entry.id.source, entry.id.height)?;
+            let source = self.chain.find_chunk(entry.id.source, entry.debit_height)?;
             let mut deliveries = derive_deliveries(spec, source).into_iter();
             let delivery = deliveries.find(|delivery| delivery.id == entry.id)?;
             VerifiedBatch::new(spec, delivery, &entry.receipts_root).ok().map(Arc::new)
@@ -157,7 +162,7 @@ impl Forger<'_> {
         let transaction = Transaction {
             from,
             replay_key: sender.authority.nonces.get_next_nonce().into(),
-            expiry_height: self.context.ledger.height().next(),
+            expiry_height: self.get_min_expiry_height(),
             operation: Operation::Transfer { to, currency, amount, reference },
         };
         self.transactions = vec![transaction.sign(spec.chain_id(), key)];

@@ -17,7 +17,7 @@ use basalt_types::{
     MAX_INDEPENDENT_SEATS, PeerId, ShardId, SigningPayload,
 };
 
-use self::capture_risk::CaptureRisk;
+use self::capture_risk::{CaptureRisk, is_within_risk};
 pub(crate) use self::model::Model;
 use self::signatures::SignatureLog;
 use crate::Violation;
@@ -96,7 +96,7 @@ impl Checker {
     }
 
     pub fn record_chunk(&mut self, chunk: Arc<Chunk>) {
-        if chunk.header.height > self.head().height()
+        if self.head().is_includable_later(chunk.header.height)
             && chunk.body.compute_hash() == chunk.header.body_hash
         {
             self.pending_chunks.insert(chunk.header.compute_hash(), chunk);
@@ -159,7 +159,9 @@ impl Checker {
 
     fn check_endorsements(&self, chunk: &IncludedChunk) -> Result<(), Violation> {
         let (spec, shard, seat_count) = (self.head().spec(), chunk.header.shard, chunk.seat_count);
-        let committee = self.head().duties().find_committee(shard, seat_count);
+        let execution_height = chunk.header.get_execution_height();
+        let parent = self.find_head(execution_height.saturating_sub(1));
+        let committee = parent.and_then(|head| head.duties().find_committee(shard, seat_count));
         let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
         let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
@@ -182,8 +184,8 @@ impl Checker {
                 seat_count,
             });
         }
-        if !self.capture_risk.accepts_certificate(spec.genesis(), seat_count, endorsed_seats) {
-            let bias_level = self.capture_risk.bias_level();
+        let bias_level = self.capture_risk.get_bias_level(execution_height);
+        if !is_within_risk(spec.genesis(), bias_level, seat_count, endorsed_seats) {
             return Err(Violation::CaptureRisk {
                 shard,
                 height,

@@ -15,6 +15,8 @@ use crate::{Counters, Violation};
 
 const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
 const STALL_BLOCKS: u64 = 4;
+const MAX_INCLUSION_DELAY_BLOCKS: u8 = 2;
+const MAX_INCLUSION_DELAY_INTERVALS: u64 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct AccountValue {
@@ -45,16 +47,16 @@ pub(crate) struct Model {
     spec: Arc<ChainSpec>,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
-    /// The height at which each nonce was used.
+    /// The execution height at which each nonce was used.
     used_nonces: BTreeMap<(AccountId, Nonce), Height>,
     /// Indexed by shard.
     payments: Vec<PaymentModel>,
-    /// The timestamp of the latest block.
-    pub timestamp_ms: u64,
+    /// Indexed by height.
+    timestamps_ms: Vec<u64>,
     rotation_heights: BTreeMap<AccountId, Height>,
     outcomes: BTreeMap<Hash, (Height, Outcome)>,
-    /// Transfers that are debited and not yet credited.
-    pending_batches: BTreeMap<BatchId, Vec<Transaction>>,
+    /// Transfers that are debited and not yet credited, with the height of the debits' block.
+    pending_batches: BTreeMap<BatchId, (Height, Vec<Transaction>)>,
     credit_details: BTreeMap<(ShardId, Height), CreditDetails>,
     last_chunk_heights: Vec<Height>,
     last_stall_heights: Vec<Height>,
@@ -69,7 +71,7 @@ impl Model {
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
             payments: vec![PaymentModel::default(); chain.opening_states.len()],
-            timestamp_ms: 0,
+            timestamps_ms: vec![0],
             rotation_heights: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
@@ -81,6 +83,15 @@ impl Model {
 
     pub fn height(&self) -> Height {
         Height(self.history.len() as u64 - 1)
+    }
+
+    /// The timestamp of the latest block.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.timestamps_ms[self.height().0 as usize]
+    }
+
+    fn get_parent_timestamp_ms(&self, height: Height) -> u64 {
+        self.timestamps_ms[height.0 as usize - 1]
     }
 
     pub(super) fn get_accounts(&self, shard: ShardId, height: Height) -> &[AccountValue] {
@@ -115,7 +126,8 @@ impl Model {
     /// used or outside its window, or its sender's key changed above `key_height`.
     pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
         let Transaction { from, replay_key, .. } = *transaction;
-        let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
+        let parameters = self.spec.parameters();
+        let max_expiry_blocks = parameters.max_expiry_blocks.into();
         let closed_height = self.height().saturating_sub(max_expiry_blocks);
         let is_unusable = match replay_key {
             ReplayKey::Nonce(nonce) => {
@@ -125,7 +137,11 @@ impl Model {
             }
             ReplayKey::Payment(id) => {
                 self.payments[self.spec.get_shard(from).as_index()].used_ids.contains(&(id, from))
-                    || !is_in_window(self.spec.parameters(), id, self.timestamp_ms)
+                    || [0, MAX_INCLUSION_DELAY_INTERVALS].into_iter().any(|interval_count| {
+                        let delay_ms = interval_count * u64::from(parameters.block_interval_ms);
+                        let delay_ms = delay_ms.min(parameters.get_payment_id_window_ms() / 2);
+                        !is_in_window(parameters, id, self.timestamp_ms() + delay_ms)
+                    })
             }
         };
         is_unusable || self.rotation_heights.get(&from).is_some_and(|&height| height > key_height)
@@ -143,6 +159,17 @@ impl Model {
         self.payments.iter().for_each(|payments| payments.count_ids(counters));
     }
 
+    /// Returns whether a client could have concluded from the parent block that `nonce` lies in a
+    /// closed gap. A gap opens at the last block that could have included the higher nonce.
+    fn is_gap_closed(&self, from: AccountId, nonce: Nonce) -> bool {
+        let open_blocks =
+            self.spec.parameters().max_expiry_blocks + u32::from(MAX_INCLUSION_DELAY_BLOCKS);
+        let mut higher_nonces = self.used_nonces.range((from, nonce)..=(from, Nonce(u64::MAX)));
+        higher_nonces.any(|(&(_, used), &height)| {
+            used > nonce && height.saturating_add(open_blocks.into()) < self.height()
+        })
+    }
+
     /// Applies the `chunks` of the next block, which has `timestamp_ms`.
     pub(super) fn apply_block(
         &mut self,
@@ -150,25 +177,33 @@ impl Model {
         timestamp_ms: u64,
     ) -> Result<(), Violation> {
         self.history.extend_from_within(self.history.len() - 1..);
-        let parent_timestamp_ms = std::mem::replace(&mut self.timestamp_ms, timestamp_ms);
+        self.timestamps_ms.push(timestamp_ms);
         // Credits apply as the chunks state them, so that a minting chunk changes the supply.
         let mut credit_result = Ok(());
         for chunk in chunks {
-            self.last_chunk_heights[chunk.header.shard.as_index()] = self.height();
+            let (shard, height, delay_blocks) =
+                (chunk.header.shard, self.height(), chunk.header.delay_blocks);
+            let execution_height = height.saturating_sub(delay_blocks.into());
+            let previous_height =
+                std::mem::replace(&mut self.last_chunk_heights[shard.as_index()], height);
+            if delay_blocks > MAX_INCLUSION_DELAY_BLOCKS || execution_height <= previous_height {
+                return Err(Violation::StaleChunk { shard, height, execution_height });
+            }
             credit_result = credit_result.and(self.apply_credits(chunk, false));
             for (index, signed) in chunk.body.transactions.iter().enumerate() {
-                let hash = self.authorize_transaction(signed, parent_timestamp_ms)?;
-                let expected = self.execute_transaction(&signed.transaction);
+                let hash = self.authorize_transaction(signed, execution_height)?;
+                let expected = self.execute_transaction(&signed.transaction, execution_height);
                 let actual = chunk.body.outcomes.get(index).copied();
                 if actual != Some(expected) {
                     return Err(Violation::WrongOutcome { hash, actual, expected });
                 }
                 self.outcomes.insert(hash, (self.height(), expected));
             }
+            let parent_timestamp_ms = self.get_parent_timestamp_ms(execution_height);
             let payments = &mut self.payments[chunk.header.shard.as_index()];
             payments.check_header(self.spec.parameters(), &chunk.header, parent_timestamp_ms)?;
         }
-        // A batch of this height funds no transaction of it, and must match debits of this block.
+        // A batch of a chunk's own height funds none of its transactions, and must match final debits.
         for chunk in chunks {
             credit_result = credit_result.and(self.apply_credits(chunk, true));
         }
@@ -193,8 +228,9 @@ impl Model {
         let (shard, height) = (chunk.header.shard, self.height());
         // The batches after a false one apply too, so that later checks see the stated balances.
         let mut result = Ok(());
-        for batch in
-            chunk.body.incoming.iter().filter(|batch| (batch.id.height == height) == is_same_block)
+        let execution_height = height.saturating_sub(chunk.header.delay_blocks.into());
+        let batches = chunk.body.incoming.iter();
+        for batch in batches.filter(|batch| (batch.id.height == execution_height) == is_same_block)
         {
             let mut sums = CreditSums::new();
             for credit in &batch.credits {
@@ -202,7 +238,7 @@ impl Model {
                 balances[credit.currency.as_index()] += credit.amount.0;
                 *sums.entry((credit.account, credit.currency)).or_default() += credit.amount.0;
             }
-            let transfers = self.pending_batches.remove(&batch.id).unwrap_or_default();
+            let (_, transfers) = self.pending_batches.remove(&batch.id).unwrap_or_default();
             if batch.id.destination != shard || sum_transfers(&transfers) != sums {
                 result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
             }
@@ -211,28 +247,33 @@ impl Model {
         result
     }
 
-    /// Checks the signature and the expiry, uses the replay key, and returns the hash.
+    /// Checks the signature, and the expiry at both of the chunk's heights, uses the replay key, and returns the hash.
     fn authorize_transaction(
         &mut self,
         signed: &SignedTransaction,
-        parent_timestamp_ms: u64,
+        execution_height: Height,
     ) -> Result<Hash, Violation> {
         let Transaction { from, replay_key, expiry_height, .. } = signed.transaction;
         let (hash, height) = (signed.transaction.compute_hash(self.spec.chain_id()), self.height());
         let max_expiry_height =
-            height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
+            execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let sender = self.find_account(from, height);
         if !sender.is_some_and(|sender| sender.public_key.verify(&hash, &signed.signature))
             || !(height..=max_expiry_height).contains(&expiry_height)
-            || replay_key
-                .get_payment_id()
-                .is_some_and(|id| !is_in_window(self.spec.parameters(), id, parent_timestamp_ms))
+            || replay_key.get_payment_id().is_some_and(|id| {
+                [execution_height, height].into_iter().any(|height| {
+                    !is_in_window(self.spec.parameters(), id, self.get_parent_timestamp_ms(height))
+                })
+            })
+            || replay_key.get_nonce().is_some_and(|nonce| self.is_gap_closed(from, nonce))
         {
             return Err(Violation::InvalidTransaction { hash, height });
         }
         let used_ids = &mut self.payments[self.spec.get_shard(from).as_index()].used_ids;
         match replay_key {
-            ReplayKey::Nonce(nonce) if self.used_nonces.insert((from, nonce), height).is_some() => {
+            ReplayKey::Nonce(nonce)
+                if self.used_nonces.insert((from, nonce), execution_height).is_some() =>
+            {
                 Err(Violation::ReusedNonce { account: from, nonce, height })
             }
             ReplayKey::Payment(payment_id) if !used_ids.insert((payment_id, from)) => {
@@ -242,12 +283,16 @@ impl Model {
         }
     }
 
-    fn execute_transaction(&mut self, transaction: &Transaction) -> Outcome {
+    fn execute_transaction(
+        &mut self,
+        transaction: &Transaction,
+        execution_height: Height,
+    ) -> Outcome {
         let (from, height) = (transaction.from, self.height());
         let source = self.spec.get_shard(from);
         match transaction.operation {
             Operation::Transfer { to, currency, amount, .. } => {
-                if self.find_account(to, height.saturating_sub(1)).is_none() {
+                if self.find_account(to, execution_height.saturating_sub(1)).is_none() {
                     return Outcome::Declined(DeclineReason::UnknownRecipient);
                 }
                 if self.get_balance(from, currency) < amount.0 {
@@ -258,8 +303,9 @@ impl Model {
                 if destination == source {
                     self.get_account_mut(to).balances[currency.as_index()] += amount.0;
                 } else {
-                    let batch = BatchId { height, source, destination };
-                    self.pending_batches.entry(batch).or_default().push(transaction.clone());
+                    let batch = BatchId { height: execution_height, source, destination };
+                    let pending = self.pending_batches.entry(batch).or_insert((height, Vec::new()));
+                    pending.1.push(transaction.clone());
                 }
             }
             Operation::OpenAccount { public_key } => {
@@ -288,7 +334,7 @@ impl Model {
                 *total += u128::from(balance);
             }
         }
-        for transfers in self.pending_batches.values() {
+        for (_, transfers) in self.pending_batches.values() {
             for ((_, currency), amount) in sum_transfers(transfers) {
                 totals[currency.as_index()] += u128::from(amount);
             }
@@ -313,10 +359,10 @@ impl Model {
                 *stall_height = height;
             }
         }
-        let late_batch = self.pending_batches.keys().find(|batch| {
-            height.count_blocks_since(batch.height) >= MAX_CREDIT_DELAY_BLOCKS
-                && self.last_stall_heights[batch.destination.as_index()] < batch.height
+        let late_batch = self.pending_batches.iter().find(|&(batch, &(debit_height, _))| {
+            height.count_blocks_since(debit_height) >= MAX_CREDIT_DELAY_BLOCKS
+                && self.last_stall_heights[batch.destination.as_index()] < debit_height
         });
-        late_batch.map_or(Ok(()), |&batch| Err(Violation::LateCredit { batch, height }))
+        late_batch.map_or(Ok(()), |(&batch, _)| Err(Violation::LateCredit { batch, height }))
     }
 }
