@@ -180,11 +180,20 @@ impl ShardState {
         spec: &ChainSpec,
         chunk: &Chunk,
     ) -> Result<StateUpdate, ExecutionError> {
+        self.replay_execution(spec, chunk).map(|(update, _)| update)
+    }
+
+    /// Like [`Self::execute_certified`], and also returns the unverified signatures.
+    pub fn replay_execution(
+        &self,
+        spec: &ChainSpec,
+        chunk: &Chunk,
+    ) -> Result<(StateUpdate, Vec<SignatureClaim>), ExecutionError> {
         let input = self.build_certified_input(spec, chunk)?;
         let partial_state = self.extract_partial_state(&input);
         let proof = self.trie.prove(&partial_state.list_indexes());
         let payments = ChunkPayments::new(&input, self.payments.create_view());
-        Ok(self.execute_chunk(&input, partial_state, payments, &proof, chunk)?.0)
+        self.execute_chunk(&input, partial_state, payments, &proof, chunk)
     }
 
     /// Re-executes `chunk` on top of `context`, that of its execution height, and checks every rule

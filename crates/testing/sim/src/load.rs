@@ -137,7 +137,7 @@ impl LoadGenerator {
         debit_latencies.extend(self.pending.iter().map(|transfer| now - transfer.scheduled_at));
         credit_latencies.extend(&debit_latencies[finalized_count as usize..]);
         credit_latencies
-            .extend(self.uncredited.iter().map(|&(_, scheduled_at)| now - scheduled_at));
+            .extend(self.uncredited.iter().map(|&(_, _, scheduled_at)| now - scheduled_at));
         credit_latencies.sort();
         debit_latencies.sort();
         let factor = ratio / f64::from(second_count);

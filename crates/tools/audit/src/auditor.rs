@@ -4,13 +4,14 @@
 //! all cores: each shard executes its chunks in order, and signatures and certificates are
 //! verified beside that.
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::sync::Arc;
 
 use basalt_api::HeightRange;
 use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
-use basalt_runtime::{ExecutionError, ShardState, VerifiedBatch, derive_batches};
+use basalt_runtime::{ChunkContext, ExecutionError, ShardState, VerifiedBatch, derive_batches};
 use basalt_types::ed25519::{SignatureClaim, verify_batch};
 use basalt_types::{Chunk, Height, ShardId};
 use futures::{StreamExt, future::try_join_all};
@@ -100,6 +101,8 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
 struct Auditor {
     base_height: Height,
     head: Arc<ChainHead>,
+    /// The contexts of the audited heights whose chunks later blocks may include, by height.
+    contexts: BTreeMap<Height, ChunkContext>,
     shards: Vec<ShardId>,
     /// The state of each of `shards` at `head`.
     states: Vec<ShardState>,
@@ -121,6 +124,7 @@ impl Auditor {
         let auditor = Self {
             base_height,
             head,
+            contexts: BTreeMap::new(),
             shards,
             states,
             credits,
@@ -177,11 +181,15 @@ impl Auditor {
     }
 
     fn check_window(&mut self, window: &[HeightRecord]) -> Result<()> {
+        self.contexts.retain(|&height, _| self.head.is_includable_later(height));
+        let contexts =
+            window.iter().map(|record| (record.head.height(), record.parent.get_chunk_context()));
+        self.contexts.extend(contexts);
         let (executions, certificates) = rayon::join(
             || {
                 self.states
                     .par_iter_mut()
-                    .map(|state| execute_chunks(state, window))
+                    .map(|state| execute_chunks(state, &self.contexts, window))
                     .collect::<Result<Vec<_>>>()
             },
             || window.par_iter().try_for_each(verify_certificates),
@@ -192,11 +200,10 @@ impl Auditor {
             if !claims.is_empty() && !verify_batch(&claims) {
                 return Err(build_chunk_error(chunk, ExecutionError::InvalidSignature));
             }
-            Ok(derive_batches(spec, chunk))
+            Ok((chunk.header.height, derive_batches(spec, chunk)))
         });
-        // Execution has checked that no credit is at a lower height than its debit.
-        for batch in outgoing.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
-            self.credits.record_debit(batch);
+        for (height, batches) in outgoing.collect::<Result<Vec<_>>>()? {
+            batches.into_iter().for_each(|batch| self.credits.record_debit(height, batch));
         }
         for record in window {
             self.head = record.head.clone();
@@ -256,6 +263,7 @@ fn build_chunk_error(Chunk { header, .. }: &Chunk, error: ExecutionError) -> Aud
 /// Applies the shard's chunks in `window` to `state`. Returns each with its unverified signatures.
 fn execute_chunks<'a>(
     state: &mut ShardState,
+    contexts: &BTreeMap<Height, ChunkContext>,
     window: &'a [HeightRecord],
 ) -> Result<Vec<(&'a Chunk, Vec<SignatureClaim>)>> {
     let mut executed = Vec::new();
@@ -265,7 +273,11 @@ fn execute_chunks<'a>(
             continue;
         };
         let chunk = &chunks[index];
-        let result = state.audit_execution(&parent.get_chunk_context(), chunk);
+        let result = match contexts.get(&chunk.header.get_execution_height()) {
+            Some(context) => state.audit_execution(context, chunk),
+            // The chunk executed at or below the base, so the recipients of that time are unknown.
+            None => state.replay_execution(parent.spec(), chunk),
+        };
         let (update, claims) = result.map_err(|error| build_chunk_error(chunk, error))?;
         state.commit(update);
         executed.push((chunk, claims));

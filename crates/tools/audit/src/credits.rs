@@ -18,7 +18,8 @@ pub(crate) fn list_inbox_entries(ledger: &LedgerState, shards: &[ShardId]) -> Ve
 /// The batches in flight between the audited shards.
 pub(crate) struct CreditTracker {
     shards: Vec<ShardId>,
-    in_flight: BTreeMap<BatchId, ReceiptBatch>,
+    /// Each with the height of its debits' block.
+    in_flight: BTreeMap<BatchId, (Height, ReceiptBatch)>,
     /// For each shard, the last height at which it was stalled. Stalls before the audit are
     /// unknown, so this starts at the audit's base height.
     last_stall_heights: Vec<Height>,
@@ -32,9 +33,15 @@ impl CreditTracker {
         shards: &[ShardId],
         in_flight: Vec<ReceiptBatch>,
     ) -> Result<Self> {
+        let entries = list_inbox_entries(ledger, shards);
+        let debit_heights =
+            BTreeMap::from_iter(entries.iter().map(|entry| (entry.id, entry.debit_height)));
+        let add_height = |batch: ReceiptBatch| {
+            (batch.id, (debit_heights.get(&batch.id).copied().unwrap_or_default(), batch))
+        };
         let tracker = Self {
             shards: shards.to_vec(),
-            in_flight: in_flight.into_iter().map(|batch| (batch.id, batch)).collect(),
+            in_flight: in_flight.into_iter().map(add_height).collect(),
             last_stall_heights: vec![ledger.height(); ledger.shards().len()],
             totals: CreditTotals::default(),
         };
@@ -42,9 +49,9 @@ impl CreditTracker {
         Ok(tracker)
     }
 
-    pub fn record_debit(&mut self, batch: ReceiptBatch) {
+    pub fn record_debit(&mut self, height: Height, batch: ReceiptBatch) {
         if self.shards.binary_search(&batch.id.destination).is_ok() {
-            self.in_flight.insert(batch.id, batch);
+            self.in_flight.insert(batch.id, (height, batch));
         }
     }
 
@@ -54,10 +61,12 @@ impl CreditTracker {
         if self.shards.binary_search(&id.source).is_err() {
             return Ok(());
         }
-        if self.in_flight.remove(&id).ok_or(AuditError::UnknownBatch { height, id })? != *batch {
+        let debit = self.in_flight.remove(&id).filter(|&(debit_height, _)| debit_height <= height);
+        let (debit_height, debited) = debit.ok_or(AuditError::UnknownBatch { height, id })?;
+        if debited != *batch {
             return Err(AuditError::AlteredBatch { height, id });
         }
-        let (delay_blocks, totals) = (height.count_blocks_since(id.height), &mut self.totals);
+        let (delay_blocks, totals) = (height.count_blocks_since(debit_height), &mut self.totals);
         totals.applied_count += batch.credits.len() as u64;
         totals.max_delay_blocks = totals.max_delay_blocks.max(delay_blocks);
         if delay_blocks > MAX_CREDIT_DELAY_BLOCKS {
@@ -74,10 +83,15 @@ impl CreditTracker {
             self.last_stall_heights[shard.as_index()] = height;
         }
         let is_due =
-            |id: &&BatchId| height.count_blocks_since(id.height) >= MAX_CREDIT_DELAY_BLOCKS;
-        let mut due_ids = self.in_flight.keys().take_while(is_due);
-        match due_ids.find(|id| self.last_stall_heights[id.destination.as_index()] < id.height) {
-            Some(&id) => Err(AuditError::LateBatch { id }),
+            |debit_height| height.count_blocks_since(debit_height) >= MAX_CREDIT_DELAY_BLOCKS;
+        // No debit is final before its execution height, by which the batches are sorted.
+        let mut old_batches = self.in_flight.iter().take_while(|(id, _)| is_due(id.height));
+        let is_late = |&(id, &(debit_height, _)): &(&BatchId, &(Height, _))| {
+            is_due(debit_height)
+                && self.last_stall_heights[id.destination.as_index()] < debit_height
+        };
+        match old_batches.find(is_late) {
+            Some((&id, _)) => Err(AuditError::LateBatch { id }),
             None => Ok(()),
         }
     }
@@ -90,7 +104,7 @@ impl CreditTracker {
     }
 
     pub fn iter_in_flight(&self) -> impl Iterator<Item = &Credit> {
-        self.in_flight.values().flat_map(|batch| &batch.credits)
+        self.in_flight.values().flat_map(|(_, batch)| &batch.credits)
     }
 }
 
@@ -108,7 +122,7 @@ mod tests {
     fn create_tracker(ledger: &TestLedger) -> CreditTracker {
         let mut tracker =
             CreditTracker::new(ledger.ledger(), &[ID.source, ID.destination], Vec::new()).unwrap();
-        tracker.record_debit(BATCH);
+        tracker.record_debit(ID.height, BATCH);
         tracker
     }
 

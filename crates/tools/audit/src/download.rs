@@ -227,6 +227,8 @@ async fn download_deliveries(
         };
         entries.iter().map(verify_entry).collect()
     };
-    let id = entries[0].id;
-    Source::Network(pool.clone()).fetch_chunk_with(id.source, id.height, extract_deliveries).await
+    let InboxEntry { id, debit_height, .. } = entries[0];
+    Source::Network(pool.clone())
+        .fetch_chunk_with(id.source, debit_height, extract_deliveries)
+        .await
 }
