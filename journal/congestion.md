@@ -17,7 +17,27 @@ in speed by up to a factor of 2. "Simulated" figures come from the tests in `net
   3 + n/5 losses among n packets therefore counts as an overflow, as does an ECN mark. A router that drops early and
   without ECN is seen only by the per-connection window.
 - A host that caused a slowdown counts again only after a third of its region's hosts have. Faulty peers on more hosts
-  than that can hold a region's rate at its minimum. Consensus messages do not wait for that rate.
+  than that could hold a region's rate at its minimum, which the next section corrects.
+
+## Reports of faulty peers
+
+Six of 15 receivers that discarded 30% of their packets delayed the parts of the others from 68 ms to over 4 s.
+
+| Option | Verdict |
+|---|---|
+| Count stake instead of hosts | A third of one region is 8% of all stake, and could still throttle the rest of it |
+| A vote among recent recipients | Faulty peers can request traffic until they are the whole sample |
+| Slow only the peers that reported an overflow themselves (built) | Holds for any coalition. The last receiver's parts take at most 80 ms with 14 faulty ones |
+
+At first, the overflow with which a peer joined the slowed group also lowered the group's rate. That counted losses of
+traffic that the group had not sent, and only 0.51 of a saturated link carried payload. Without it, five variants of each
+saturated link below gave 1.1 to 1.7% loss with a share of 0.69 to 0.78, and 3.1 to 5.5% with 0.69 to 0.72.
+
+The cost is that each peer must lose one burst before it is slowed. A node that sends a region under one part a second
+thus rarely slows down, but its average is then below the minimum rate anyway.
+
+The loss rate for repair packets was an average over packets, so one peer that downloaded a snapshot decided it. It is
+now an average over peers, weighted by stake, with each peer's rate capped at 8%.
 
 ## The rate without loss
 

@@ -76,6 +76,8 @@ pub struct NetworkConfig {
     pub listen_address: SocketAddr,
     /// The protocol with which this node dials. It accepts TCP in either case.
     pub transport: PeerTransport,
+    /// Whether QUIC traffic to other regions includes packets that replace lost ones.
+    pub repair_packets: bool,
     /// TCP congestion control of peer connections. Empty selects the system default.
     pub congestion_control: String,
     /// Network keys of the observers that may connect. Entry `i` has peer id `32768 + i`.
@@ -89,6 +91,7 @@ impl Default for NetworkConfig {
         Self {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             transport: PeerTransport::default(),
+            repair_packets: true,
             congestion_control: "bbr".into(),
             allowed_observers: Vec::new(),
             validator_addresses: Vec::new(),

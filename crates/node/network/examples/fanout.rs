@@ -55,10 +55,12 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
             public_key: derive_key(0),
             address,
             region: String::new(),
+            stake: 1,
         }],
         observers: (1..=observer_count).map(derive_key).collect(),
         max_message_bytes: 1 << 20,
         transport: if arguments.quic { Transport::Quic } else { Transport::Tcp },
+        sends_repair_packets: true,
         congestion_control: Some("bbr".into()),
     }
 }

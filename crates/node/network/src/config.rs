@@ -46,10 +46,12 @@ pub enum Transport {
 pub struct ValidatorEndpoint {
     /// The network key from the genesis.
     pub public_key: PublicKey,
-    /// `host:port`, resolved at each dial.
+    /// `host:port`, resolved again while dials fail.
     pub address: String,
     /// The region label from the genesis. Traffic is paced per region, and repaired between regions.
     pub region: String,
+    /// The weight of what the validator reports about its packet loss.
+    pub stake: u64,
 }
 
 /// The members of a mesh and the local node's identity in it.
@@ -69,6 +71,8 @@ pub struct NetworkConfig {
     pub max_message_bytes: u32,
     /// The protocol of outbound connections.
     pub transport: Transport,
+    /// Whether QUIC traffic to other regions includes repair packets.
+    pub sends_repair_packets: bool,
     /// TCP congestion control algorithm. The system default applies if the kernel refuses it.
     pub congestion_control: Option<String>,
 }

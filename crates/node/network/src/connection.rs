@@ -44,7 +44,7 @@ pub(crate) enum ConnectionError {
     Closed,
     #[error("replaced by a newer connection")]
     Replaced,
-    #[error("the peer held the largest share of the exhausted reassembly budget")]
+    #[error("the peer held too much of an exhausted memory budget")]
     Evicted,
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -10,6 +10,7 @@
 
 mod config;
 mod connection;
+mod dial;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -28,6 +29,7 @@ mod socket;
 mod tests;
 mod tls;
 mod transport;
+mod warnings;
 
 pub use config::{NetworkConfig, Priority, Transport, ValidatorEndpoint};
 pub use inbound::InboundMessage;

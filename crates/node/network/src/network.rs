@@ -5,7 +5,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use basalt_types::{PeerId, PublicKey, SecretKey};
@@ -16,23 +16,23 @@ use tokio::{sync::Notify, task::JoinSet};
 
 use crate::{
     config::{NetworkConfig, Priority, Transport},
+    dial::{DialLimits, DialTarget},
     frame::{FrameDecoder, FrameError, FrameKind, Header},
     inbound::{InboundMessage, InboundQueue},
     listener::run_listener,
     metrics::NetworkMetrics,
     outbound::OutboundBudget,
-    peer::{DialTarget, Peer, PeerRegion, is_primary_dialer, run_peer},
+    peer::{Peer, PeerRegion, is_primary_dialer, run_peer},
     peer_map::PeerMap,
     quic::{self, QuicEndpoint},
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
     socket,
     tls::{Authenticator, is_rejection},
+    warnings::WarningLimit,
 };
 
 const MAX_PEER_COUNT: usize = PeerId::FIRST_OBSERVER.0 as usize;
-/// Minimum time between two warnings about failed handshakes.
-const HANDSHAKE_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A mesh that cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -56,16 +56,20 @@ pub(crate) struct Mesh {
     pub max_message_bytes: u32,
     pub authenticator: Authenticator,
     pub transport: Transport,
+    pub sends_repair_packets: bool,
     pub quic_endpoint: Option<QuicEndpoint>,
     pub inbound: Mutex<InboundQueue>,
     pub reassembly_budget: Mutex<ReassemblyBudget>,
     pub pending_requests: PendingRequests,
     pub request_inbox: RequestInbox,
     pub metrics: NetworkMetrics,
+    pub dial_limits: DialLimits,
+    pub unreachable_warnings: WarningLimit,
+    pub fallback_warnings: WarningLimit,
     local_id: Option<PeerId>,
     outbound_budget: OutboundBudget,
     message_arrived: Notify,
-    last_handshake_warning: Mutex<Option<Instant>>,
+    handshake_warnings: WarningLimit,
 }
 
 impl Mesh {
@@ -90,16 +94,20 @@ impl Mesh {
             max_message_bytes: config.max_message_bytes,
             authenticator,
             transport: config.transport,
+            sends_repair_packets: config.sends_repair_packets,
             quic_endpoint,
             inbound: Mutex::new(InboundQueue::new(&peer_ids)),
             reassembly_budget: Mutex::new(ReassemblyBudget::new(&peer_ids)),
             pending_requests: PendingRequests::new(),
             request_inbox: RequestInbox::new(mesh.clone(), &peer_ids),
             metrics: NetworkMetrics::default(),
+            dial_limits: DialLimits::new(regions.len()),
+            unreachable_warnings: WarningLimit::default(),
+            fallback_warnings: WarningLimit::default(),
             local_id,
             outbound_budget: OutboundBudget::default(),
             message_arrived: Notify::new(),
-            last_handshake_warning: Mutex::default(),
+            handshake_warnings: WarningLimit::default(),
         });
         Ok((mesh, quic_driver))
     }
@@ -117,6 +125,9 @@ impl Mesh {
         if let Some(local_id) = self.local_id.filter(|id| recipients.contains(id)) {
             self.dispatch_frame(local_id, header, payload.clone());
         }
+        if self.outbound_budget.is_exhausted(header.priority) {
+            self.discard_largest_backlogs(header.priority);
+        }
         let Some(message) = self.outbound_budget.allocate_message(header, payload, expires_at)
         else {
             return self.metrics.record_drop(header.priority, "total_queue_full");
@@ -130,6 +141,22 @@ impl Mesh {
             let writer = peer.outbound.lock().push(message.clone(), now, &self.metrics);
             if let Some(writer) = writer {
                 writer.wake();
+            }
+        }
+    }
+
+    /// Frees a part of the outbound budget at the expense of the peers that hold the most of it for
+    /// their stake. Peers that stop reading can therefore cause no loss of messages to others.
+    fn discard_largest_backlogs(&self, priority: Priority) {
+        let compute_share = |peer: &Peer| {
+            peer.outbound.lock().count_bytes(priority) as f64 / peer.weight.max(1) as f64
+        };
+        let mut shares =
+            Vec::from_iter(self.peers.iter().map(|(_, peer)| (compute_share(peer), peer)));
+        shares.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        for (_, peer) in shares.iter().take_while(|_| !self.outbound_budget.has_slack(priority)) {
+            if peer.outbound.lock().discard_backlog(priority, Instant::now(), &self.metrics) {
+                peer.eviction.notify_waiters();
             }
         }
     }
@@ -158,9 +185,9 @@ impl Mesh {
         if std::mem::replace(reported_bytes, byte_count) == byte_count {
             return;
         }
-        let mut budget = self.reassembly_budget.lock();
-        budget.set_usage(peer, byte_count);
-        if let Some(peer) = budget.find_peer_to_evict() {
+        let (mut budget, now) = (self.reassembly_budget.lock(), Instant::now());
+        budget.set_usage(peer, byte_count, now);
+        if let Some(peer) = budget.find_peer_to_evict(now) {
             self.peers[peer].eviction.notify_waiters();
         }
     }
@@ -184,11 +211,7 @@ impl Mesh {
     /// Counts a failed outbound handshake, and warns if it indicates a wrong configuration.
     pub fn report_handshake_failure(&self, peer: PeerId, address: &str, error: &io::Error) {
         self.metrics.handshake_failures.inc();
-        let mut last_warning = self.last_handshake_warning.lock();
-        if is_rejection(error)
-            && last_warning.is_none_or(|time| time.elapsed() > HANDSHAKE_WARNING_INTERVAL)
-        {
-            *last_warning = Some(Instant::now());
+        if is_rejection(error) && self.handshake_warnings.admit_warning() {
             tracing::warn!(
                 %peer, address, %error,
                 "handshake rejected: compare the genesis, version and allowed keys of both nodes"
@@ -226,6 +249,11 @@ pub struct Network {
 impl Network {
     /// Starts listening and dialing on the current tokio runtime.
     pub fn start(config: &NetworkConfig) -> Result<(Self, NetworkDriver), NetworkError> {
+        let listen_address = config.listen_address.map(|address| {
+            let peer_addresses = config.validators.iter().map(|validator| &*validator.address);
+            socket::choose_listen_address(address, peer_addresses)
+        });
+        let config = &NetworkConfig { listen_address, ..config.clone() };
         let (mesh, quic_driver) = Mesh::new(config)?;
         socket::raise_file_limit(mesh.peers.iter().count());
         let mut tasks = JoinSet::new();
@@ -320,15 +348,16 @@ fn build_peer(
     id: PeerId,
 ) -> Peer {
     let local_validator = local_id.filter(|local| local.as_index() < config.validators.len());
-    let dial_target = config.validators.get(id.as_index()).map(|validator| DialTarget {
-        address: validator.address.clone(),
-        is_primary: local_validator.is_none_or(|local| is_primary_dialer(local, id)),
-    });
     let get_label = |id: PeerId| Some(&*config.validators.get(id.as_index())?.region);
     let (label, local_label) = (get_label(id), local_id.and_then(get_label));
     let region = PeerRegion {
         index: regions.iter().take_while(|&&other| Some(other) != label).count(),
         is_remote: label.zip(local_label).is_some_and(|(label, local_label)| label != local_label),
     };
-    Peer::new(id, region, dial_target)
+    let dial_target = config.validators.get(id.as_index()).map(|validator| {
+        let is_primary = local_validator.is_none_or(|local| is_primary_dialer(local, id));
+        DialTarget::new(validator.address.clone(), is_primary, region.index)
+    });
+    let weight = config.validators.get(id.as_index()).map_or(1, |validator| validator.stake);
+    Peer::new(id, region, weight, dial_target)
 }

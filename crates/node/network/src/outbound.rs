@@ -21,11 +21,10 @@ use crate::{
 
 /// Backlog of one peer at one priority. Above it, a new message displaces the oldest ones.
 const MAX_PEER_BACKLOG_BYTES: usize = 8 << 20;
-/// Replaces `MAX_PEER_BACKLOG_BYTES` while half of `MAX_TOTAL_BYTES` is in use, so that slow peers
-/// lose messages before the others do.
-const REDUCED_PEER_BACKLOG_BYTES: usize = 128 << 10;
-/// Memory of all queued messages of one priority. At the limit, new messages are dropped.
+/// Memory of all queued messages of one priority. At the limit, the largest backlogs are discarded.
 const MAX_TOTAL_BYTES: usize = 96 << 20;
+/// Discarding continues down to this usage, so that it is rare.
+const TARGET_TOTAL_BYTES: usize = MAX_TOTAL_BYTES / 8 * 7;
 /// Size at which a write takes no further fragment, by priority. Nothing overtakes encrypted data,
 /// so bulk traffic uses short writes.
 const WRITE_THRESHOLD_BYTES: [usize; PRIORITY_COUNT] = [112 << 10, 112 << 10, 40 << 10, 40 << 10];
@@ -37,6 +36,14 @@ pub(crate) struct OutboundBudget {
 }
 
 impl OutboundBudget {
+    pub fn is_exhausted(&self, priority: Priority) -> bool {
+        self.used_bytes[priority as usize].load(Ordering::Relaxed) >= MAX_TOTAL_BYTES
+    }
+
+    pub fn has_slack(&self, priority: Priority) -> bool {
+        self.used_bytes[priority as usize].load(Ordering::Relaxed) <= TARGET_TOTAL_BYTES
+    }
+
     /// Returns `None` if the messages of this priority already occupy `MAX_TOTAL_BYTES`.
     pub fn allocate_message(
         &self,
@@ -45,7 +52,7 @@ impl OutboundBudget {
         expires_at: Instant,
     ) -> Option<Arc<OutboundMessage>> {
         let used_bytes = &self.used_bytes[header.priority as usize];
-        if used_bytes.load(Ordering::Relaxed) >= MAX_TOTAL_BYTES {
+        if self.is_exhausted(header.priority) {
             return None;
         }
         let message = OutboundMessage {
@@ -157,10 +164,7 @@ impl OutboundQueue {
     ) -> Option<Waker> {
         let backlog = &mut self.backlogs[message.priority as usize];
         backlog.drop_expired_prefix(now, metrics);
-        let is_reduced = message.budget_used_bytes.load(Ordering::Relaxed) > MAX_TOTAL_BYTES / 2;
-        let max_bytes =
-            if is_reduced { REDUCED_PEER_BACKLOG_BYTES } else { MAX_PEER_BACKLOG_BYTES };
-        while backlog.byte_count > max_bytes {
+        while backlog.byte_count > MAX_PEER_BACKLOG_BYTES {
             backlog.pop_message();
             metrics.record_drop(message.priority, "peer_queue_full");
         }
@@ -205,6 +209,28 @@ impl OutboundQueue {
             backlog.register_writer(writer);
         }
         !is_empty
+    }
+
+    /// Returns the memory that the messages of `priority` hold, including a partly sent one.
+    pub fn count_bytes(&self, priority: Priority) -> usize {
+        let backlog = &self.backlogs[priority as usize];
+        let partial = backlog.continuation.as_ref();
+        backlog.byte_count + partial.map_or(0, |fragment| fragment.message.count_charged_bytes())
+    }
+
+    /// Drops the unsent messages of `priority`. Returns whether a partly sent message has expired,
+    /// which only the end of the connection can release.
+    pub fn discard_backlog(
+        &mut self,
+        priority: Priority,
+        now: Instant,
+        metrics: &NetworkMetrics,
+    ) -> bool {
+        let backlog = &mut self.backlogs[priority as usize];
+        while backlog.pop_message().is_some() {
+            metrics.record_drop(priority, "total_queue_full");
+        }
+        backlog.continuation.as_ref().is_some_and(|fragment| fragment.message.expires_at <= now)
     }
 
     /// Drops expired and partly sent messages. Call it only while the peer has no connection.
@@ -295,11 +321,15 @@ mod tests {
     }
 
     #[test]
-    fn reduces_peer_limit_at_half_of_total_limit() {
+    fn discards_backlog_and_reports_partly_sent_message_once_it_expires() {
         let mut fixture = Fixture::new();
-        let _queued_elsewhere = fixture.allocate(Priority::Sync, vec![0; MAX_TOTAL_BYTES / 2]);
-        (1..=2).for_each(|tag| fixture.push(Priority::Sync, tag, REDUCED_PEER_BACKLOG_BYTES));
-        assert_eq!(fixture.take_tags(), [2, 2, 2]);
+        (1..=2).for_each(|tag| fixture.push(Priority::Sync, tag, 4 * FRAGMENT_BYTES));
+        fixture.take_tags();
+        let Fixture { queue, metrics, now, .. } = &mut fixture;
+        let results =
+            [*now, *now + LIFETIME].map(|now| queue.discard_backlog(Priority::Sync, now, metrics));
+        assert_eq!(results, [false, true]);
+        assert_eq!(fixture.take_tags(), [1]);
     }
 
     #[test]

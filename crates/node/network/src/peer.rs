@@ -8,8 +8,6 @@
 //!   dialer sends nothing before the acceptor confirms, so the losing connection holds no message.
 //! - A starting node spreads its dials over up to about a second, those as the primary first. Nodes
 //!   that start together therefore rarely dial each other at once.
-//! - Once the primary must have noticed the failure too, the secondary dials rarely. That halves
-//!   the dials to dead peers.
 
 use std::{
     sync::{
@@ -23,23 +21,18 @@ use basalt_types::PeerId;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 use crate::{
-    connection::ConnectionError,
-    network::Mesh,
-    outbound::OutboundQueue,
-    socket,
-    tls::is_rejection,
-    transport::{Dialed, Session},
+    connection::ConnectionError, dial::DialTarget, network::Mesh, outbound::OutboundQueue,
+    tls::is_rejection, transport::Session,
 };
 
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(2);
-/// Dial interval of the secondary after `FAILURE_DETECTION_TIME`. It matters only if the primary
-/// cannot dial, for example because it has a wrong address.
-const FALLBACK_DIAL_INTERVAL: Duration = Duration::from_secs(20);
+/// A peer that has been unreachable for this long causes a warning.
+const UNREACHABLE_WARNING_DELAY: Duration = Duration::from_secs(10);
 /// A starting node with at most this many peers dials all of them at once.
 const MAX_SIMULTANEOUS_DIALS: usize = 32;
 /// Each further peer lengthens the period of the first dials by this time.
@@ -54,12 +47,6 @@ pub(crate) struct PeerRegion {
     pub is_remote: bool,
 }
 
-/// Where to dial a peer, and which end's connection wins.
-pub(crate) struct DialTarget {
-    pub address: String,
-    pub is_primary: bool,
-}
-
 /// Returns whether `local` is the primary dialer. Each validator is primary for half of its peers.
 pub(crate) fn is_primary_dialer(local: PeerId, remote: PeerId) -> bool {
     (local < remote) == (local.0 % 2 == remote.0 % 2)
@@ -68,6 +55,8 @@ pub(crate) fn is_primary_dialer(local: PeerId, remote: PeerId) -> bool {
 pub(crate) struct Peer {
     pub id: PeerId,
     pub region: PeerRegion,
+    /// The stake, or 1 for an observer.
+    pub weight: u64,
     pub outbound: Mutex<OutboundQueue>,
     pub is_connected: AtomicBool,
     /// Ends the current connection.
@@ -80,10 +69,16 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(id: PeerId, region: PeerRegion, dial_target: Option<DialTarget>) -> Self {
+    pub fn new(
+        id: PeerId,
+        region: PeerRegion,
+        weight: u64,
+        dial_target: Option<DialTarget>,
+    ) -> Self {
         Self {
             id,
             region,
+            weight,
             outbound: Mutex::default(),
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
@@ -114,21 +109,17 @@ impl Peer {
         }
     }
 
-    /// Dials once at `dial_time`, unless an inbound session arrives first.
-    async fn obtain_session(&self, mesh: &Mesh, dial_time: Instant) -> Option<Session> {
+    /// Dials once, unless an inbound session arrives first.
+    async fn obtain_session(&self, mesh: &Mesh, schedule: &DialSchedule) -> Option<Session> {
         let connect = async {
-            sleep_until(dial_time).await;
-            let target = self.dial_target.as_ref()?;
-            mesh.metrics.dials.inc();
-            let result = Dialed::connect(mesh, &target.address).await;
-            let log_error = |error: &_| {
-                if is_rejection(error) {
-                    mesh.report_handshake_failure(self.id, &target.address, error);
-                } else {
-                    tracing::trace!(peer = %self.id, %error, "dial failed");
-                }
+            let Some(target) = &self.dial_target else {
+                sleep(MAX_DIAL_INTERVAL).await;
+                return None;
             };
-            Some((target, result.inspect_err(log_error).ok()?))
+            // Boxing keeps the state of the dial out of the task while the peer is connected.
+            let dial = Box::pin(target.dial_peer(mesh, schedule.dial_time, schedule.is_retry));
+            let report_error = |error: &_| self.report_dial_failure(mesh, target, schedule, error);
+            Some((target, dial.await.inspect_err(report_error).ok()?))
         };
         let (target, dialed) = tokio::select! {
             biased;
@@ -144,6 +135,25 @@ impl Peer {
             mesh.report_handshake_failure(self.id, &target.address, error);
         }
         result.ok()
+    }
+
+    fn report_dial_failure(
+        &self,
+        mesh: &Mesh,
+        DialTarget { address, .. }: &DialTarget,
+        schedule: &DialSchedule,
+        error: &std::io::Error,
+    ) {
+        if is_rejection(error) {
+            mesh.report_handshake_failure(self.id, address, error);
+        } else if schedule.disconnected_at.elapsed() > UNREACHABLE_WARNING_DELAY
+            && mesh.unreachable_warnings.admit_warning()
+        {
+            let connected_peers = mesh.metrics.connected_peers.get();
+            tracing::warn!(peer = %self.id, address, %error, connected_peers, "peer is unreachable");
+        } else {
+            tracing::trace!(peer = %self.id, %error, "dial failed");
+        }
     }
 
     /// Runs one connection to its end. Returns the session that replaced it, if any.
@@ -163,7 +173,7 @@ impl Peer {
             () = self.eviction.notified() => (ConnectionError::Evicted, None),
         };
         self.is_connected.store(false, Ordering::SeqCst);
-        mesh.reassembly_budget.lock().set_usage(self.id, 0);
+        mesh.reassembly_budget.lock().set_usage(self.id, 0, Instant::now().into_std());
         mesh.pending_requests.fail_requests(self.id);
         mesh.metrics.connected_peers.dec();
         mesh.metrics.disconnections.get_or_create(&[("cause", cause.as_label())]).inc();
@@ -177,18 +187,17 @@ struct DialSchedule {
     disconnected_at: Instant,
     interval: Duration,
     dial_time: Instant,
+    is_retry: bool,
 }
 
 impl DialSchedule {
     fn new(now: Instant) -> Self {
-        Self { disconnected_at: now, interval: MIN_DIAL_INTERVAL, dial_time: now }
+        Self { disconnected_at: now, interval: MIN_DIAL_INTERVAL, dial_time: now, is_retry: false }
     }
 
-    fn record_failure(&mut self, now: Instant, is_primary: bool) {
-        let is_fallback =
-            !is_primary && now > self.disconnected_at + socket::FAILURE_DETECTION_TIME;
-        let interval = if is_fallback { FALLBACK_DIAL_INTERVAL } else { self.interval };
-        let delay = interval.mul_f64(rand::random_range(0.75..=1.0));
+    fn record_failure(&mut self, now: Instant) {
+        let delay = self.interval.mul_f64(rand::random_range(0.75..=1.0));
+        self.is_retry = true;
         self.dial_time = now.max(self.dial_time.min(now) + delay);
         self.interval = MAX_DIAL_INTERVAL.min(2 * self.interval);
     }
@@ -207,7 +216,7 @@ pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
     let first_dial_delay = choose_first_dial_delay(mesh.peers.iter().count(), is_primary);
     let mut schedule = DialSchedule::new(Instant::now() + first_dial_delay);
     loop {
-        let mut next_session = peer.obtain_session(&mesh, schedule.dial_time).await;
+        let mut next_session = peer.obtain_session(&mesh, &schedule).await;
         let connected_at = Instant::now();
         drop_unsendable();
         while let Some(session) = next_session {
@@ -218,7 +227,7 @@ pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
         if connected_at.elapsed() > MAX_DIAL_INTERVAL {
             schedule = DialSchedule::new(Instant::now());
         } else {
-            schedule.record_failure(Instant::now(), is_primary);
+            schedule.record_failure(Instant::now());
         }
     }
 }
@@ -226,16 +235,6 @@ pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn compute_steady_dial_interval(is_primary: bool) -> Duration {
-        let mut schedule = DialSchedule::new(Instant::now());
-        let mut previous_time = schedule.dial_time;
-        for _ in 0..100 {
-            previous_time = schedule.dial_time;
-            schedule.record_failure(previous_time, is_primary);
-        }
-        schedule.dial_time - previous_time
-    }
 
     #[test]
     fn assigns_one_primary_per_pair_evenly() {
@@ -256,9 +255,12 @@ mod tests {
     }
 
     #[test]
-    fn keeps_only_primary_dialing_frequently() {
-        let interval = compute_steady_dial_interval(true);
+    fn backs_off_to_the_maximum_dial_interval() {
+        let mut schedule = DialSchedule::new(Instant::now());
+        (0..100).for_each(|_| schedule.record_failure(schedule.dial_time));
+        let previous_time = schedule.dial_time;
+        schedule.record_failure(previous_time);
+        let interval = schedule.dial_time - previous_time;
         assert!((MAX_DIAL_INTERVAL / 2..=MAX_DIAL_INTERVAL).contains(&interval), "{interval:?}");
-        assert!(compute_steady_dial_interval(false) > FALLBACK_DIAL_INTERVAL / 2);
     }
 }

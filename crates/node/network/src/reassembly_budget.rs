@@ -1,8 +1,11 @@
 //! The bound on the memory of incomplete inbound messages.
 //!
 //! Backpressure cannot enforce it, because only further reads complete a message. Refusing new
-//! messages would let a few peers occupy the budget indefinitely. So the peer that holds the most
-//! is disconnected.
+//! messages would let a few peers occupy the budget indefinitely. So a peer is disconnected: the
+//! one with the largest product of bytes and time. By bytes alone, many peers that each hold
+//! slightly less than an honest message would have its sender evicted.
+
+use std::time::Instant;
 
 use basalt_types::PeerId;
 
@@ -10,42 +13,74 @@ use crate::peer_map::PeerMap;
 
 const MAX_REASSEMBLY_BYTES: usize = 128 << 20;
 
+#[derive(Clone, Copy)]
+struct Usage {
+    byte_count: usize,
+    /// When the peer last had no usage, or released half of it at once.
+    released_at: Instant,
+}
+
 pub(crate) struct ReassemblyBudget {
-    bytes_by_peer: PeerMap<usize>,
+    usage_by_peer: PeerMap<Usage>,
     total_bytes: usize,
 }
 
 impl ReassemblyBudget {
     pub fn new(peers: &[PeerId]) -> Self {
-        Self { bytes_by_peer: PeerMap::new(peers, |_| 0), total_bytes: 0 }
+        let usage = Usage { byte_count: 0, released_at: Instant::now() };
+        Self { usage_by_peer: PeerMap::new(peers, |_| usage), total_bytes: 0 }
     }
 
-    pub fn set_usage(&mut self, peer: PeerId, byte_count: usize) {
-        self.total_bytes -= std::mem::replace(&mut self.bytes_by_peer[peer], byte_count);
-        self.total_bytes += byte_count;
+    pub fn set_usage(&mut self, peer: PeerId, byte_count: usize, now: Instant) {
+        let usage = &mut self.usage_by_peer[peer];
+        let old_bytes = std::mem::replace(&mut usage.byte_count, byte_count);
+        if old_bytes == 0 || byte_count <= old_bytes / 2 {
+            usage.released_at = now;
+        }
+        self.total_bytes = self.total_bytes - old_bytes + byte_count;
     }
 
     /// Returns the peer to disconnect if the total exceeds `MAX_REASSEMBLY_BYTES`.
-    pub fn find_peer_to_evict(&self) -> Option<PeerId> {
+    pub fn find_peer_to_evict(&self, now: Instant) -> Option<PeerId> {
         if self.total_bytes <= MAX_REASSEMBLY_BYTES {
             return None;
         }
-        self.bytes_by_peer.iter().max_by_key(|(_, byte_count)| byte_count).map(|&(peer, _)| peer)
+        let compute_cost =
+            |usage: &Usage| usage.byte_count as u128 * ((now - usage.released_at).as_micros() + 1);
+        self.usage_by_peer.iter().max_by_key(|(_, usage)| compute_cost(usage)).map(|entry| entry.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
     fn evicts_largest_holder_above_the_limit() {
-        let mut budget = ReassemblyBudget::new(&[0, 1, 2].map(PeerId));
-        budget.set_usage(PeerId(1), MAX_REASSEMBLY_BYTES);
-        assert_eq!(budget.find_peer_to_evict(), None);
-        budget.set_usage(PeerId(2), 1);
-        assert_eq!(budget.find_peer_to_evict(), Some(PeerId(1)));
-        budget.set_usage(PeerId(1), 0);
-        assert_eq!(budget.find_peer_to_evict(), None);
+        let (mut budget, now) = (ReassemblyBudget::new(&[0, 1, 2].map(PeerId)), Instant::now());
+        budget.set_usage(PeerId(1), MAX_REASSEMBLY_BYTES, now);
+        assert_eq!(budget.find_peer_to_evict(now), None);
+        budget.set_usage(PeerId(2), 1, now);
+        assert_eq!(budget.find_peer_to_evict(now), Some(PeerId(1)));
+        budget.set_usage(PeerId(1), 0, now);
+        assert_eq!(budget.find_peer_to_evict(now), None);
+    }
+
+    #[test]
+    fn evicts_no_honest_peer_while_faulty_peers_fill_the_budget() {
+        const FAULTY_COUNT: u16 = 129;
+        let peers = Vec::from_iter((0..=FAULTY_COUNT).map(PeerId));
+        let (mut budget, honest_peer) = (ReassemblyBudget::new(&peers), PeerId(FAULTY_COUNT));
+        let faulty_bytes = MAX_REASSEMBLY_BYTES / usize::from(FAULTY_COUNT);
+        let times = [0, 1000, 1500, 1900].map(|ms| Instant::now() + Duration::from_millis(ms));
+        for peer in (0..FAULTY_COUNT).map(PeerId) {
+            budget.set_usage(peer, faulty_bytes, times[0]);
+            // Completing a short message must not renew the age of the others.
+            budget.set_usage(peer, faulty_bytes - 100, times[2]);
+        }
+        budget.set_usage(honest_peer, 1 << 20, times[1]);
+        assert!(budget.find_peer_to_evict(times[3]).is_some_and(|peer| peer != honest_peer));
     }
 }

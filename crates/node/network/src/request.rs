@@ -23,9 +23,11 @@ use crate::{
 
 /// Outbound requests without a response. Further requests fail with `TooManyRequests`.
 const MAX_PENDING_REQUESTS: usize = 16_384;
-/// Bytes of unanswered inbound requests. Further requests are refused.
-const MAX_TOTAL_REQUEST_BYTES: usize = 64 << 20;
-/// The share of `MAX_TOTAL_REQUEST_BYTES` that one peer may hold.
+/// Bytes of unanswered inbound requests that any peers may hold. Further requests are refused.
+const SHARED_REQUEST_BYTES: usize = 48 << 20;
+/// Further bytes that are divided equally, so that no group of peers can exclude the others.
+const RESERVED_REQUEST_BYTES: usize = 32 << 20;
+/// Bytes of unanswered inbound requests that one peer may hold.
 pub(crate) const MAX_PEER_REQUEST_BYTES: usize = 10 << 20;
 /// Minimum charge of a request, which covers its handler and bounds the number of requests.
 pub(crate) const MIN_REQUEST_BYTES: usize = 4 << 10;
@@ -118,7 +120,8 @@ pub struct InboundRequest {
 }
 
 impl InboundRequest {
-    /// Sends `response` at the priority of the request, or a refusal if it is oversized.
+    /// Sends `response`, or a refusal if it is oversized. It has the priority of the request, but at
+    /// most `Transactions`, so that no requester can delay consensus messages or witnesses.
     pub fn send_response(mut self, response: Bytes) {
         self.response = Some(response);
     }
@@ -134,7 +137,11 @@ impl Drop for InboundRequest {
             }
             _ => (FrameKind::Refusal, Bytes::new()),
         };
-        let header = Header::new(self.header.priority, kind, self.header.request_id, &payload);
+        let priority = match self.header.priority {
+            Priority::Sync => Priority::Sync,
+            _ => Priority::Transactions,
+        };
+        let header = Header::new(priority, kind, self.header.request_id, &payload);
         mesh.enqueue_frame(&[self.from], header, payload, Instant::now() + RESPONSE_LIFETIME);
     }
 }
@@ -142,7 +149,8 @@ impl Drop for InboundRequest {
 /// Admission control and queue of inbound requests.
 pub(crate) struct RequestInbox {
     mesh: Weak<Mesh>,
-    total_budget: Arc<Semaphore>,
+    shared_budget: Arc<Semaphore>,
+    reserved_budgets: PeerMap<Arc<Semaphore>>,
     peer_budgets: PeerMap<Arc<Semaphore>>,
     sender: mpsc::Sender<InboundRequest>,
     receiver: tokio::sync::Mutex<mpsc::Receiver<InboundRequest>>,
@@ -151,10 +159,14 @@ pub(crate) struct RequestInbox {
 impl RequestInbox {
     pub fn new(mesh: Weak<Mesh>, peers: &[PeerId]) -> Self {
         let create_budget = |byte_count| Arc::new(Semaphore::new(byte_count));
-        let (sender, receiver) = mpsc::channel(MAX_TOTAL_REQUEST_BYTES / MIN_REQUEST_BYTES);
+        let (sender, receiver) =
+            mpsc::channel((SHARED_REQUEST_BYTES + RESERVED_REQUEST_BYTES) / MIN_REQUEST_BYTES);
         Self {
             mesh,
-            total_budget: create_budget(MAX_TOTAL_REQUEST_BYTES),
+            shared_budget: create_budget(SHARED_REQUEST_BYTES),
+            reserved_budgets: PeerMap::new(peers, |_| {
+                create_budget(RESERVED_REQUEST_BYTES / peers.len())
+            }),
             peer_budgets: PeerMap::new(peers, |_| create_budget(MAX_PEER_REQUEST_BYTES)),
             sender,
             receiver: receiver.into(),
@@ -164,8 +176,11 @@ impl RequestInbox {
     /// Queues a request, or refuses it if a budget is exhausted.
     pub fn admit_request(&self, from: PeerId, header: Header, payload: Bytes) {
         let charged_bytes = header.message_bytes.max(MIN_REQUEST_BYTES as u32);
-        let [peer_permit, total_permit] = [&self.peer_budgets[from], &self.total_budget]
-            .map(|budget| budget.clone().try_acquire_many_owned(charged_bytes).ok());
+        let acquire =
+            |budget: &Arc<Semaphore>| budget.clone().try_acquire_many_owned(charged_bytes).ok();
+        let peer_permit = acquire(&self.peer_budgets[from]);
+        let total_permit =
+            acquire(&self.reserved_budgets[from]).or_else(|| acquire(&self.shared_budget));
         let permits = peer_permit.zip(total_permit).map(Into::into);
         let mesh = self.mesh.clone();
         let request = InboundRequest { from, payload, header, mesh, response: None, permits };

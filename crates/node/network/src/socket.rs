@@ -1,6 +1,11 @@
 //! TCP sockets, route properties and the failure detection times of both transports.
 
-use std::{io, mem::MaybeUninit, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    mem::MaybeUninit,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    time::Duration,
+};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -12,9 +17,6 @@ const OBSERVER_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// A connection fails when data or a probe is unacknowledged for this long. That also caps TCP's
 /// retransmission backoff, which would otherwise outlast a partition by as long as it lasted.
 pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Time after which both ends have noticed a broken connection, with slack for coarse timers.
-pub(crate) const FAILURE_DETECTION_TIME: Duration =
-    KEEPALIVE_IDLE_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
 /// Unsent data in the kernel cannot be overtaken, so the backlog stays in the priority queues.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
@@ -28,9 +30,30 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// Widens `0.0.0.0` to `[::]`, which accepts both IP versions, if a validator has an IPv6 address
+/// and this host supports IPv6.
+pub(crate) fn choose_listen_address<'a>(
+    mut address: SocketAddr,
+    mut peer_addresses: impl Iterator<Item = &'a str>,
+) -> SocketAddr {
+    if address.ip() == Ipv4Addr::UNSPECIFIED
+        && peer_addresses.any(|peer| matches!(peer.parse(), Ok(SocketAddr::V6(_))))
+        && UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok()
+    {
+        address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+    }
+    address
+}
+
+/// Makes a socket that will listen on `[::]` accept IPv4 too, whatever the system's default is.
+pub(crate) fn enable_dual_stack(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
+    if address.ip() == Ipv6Addr::UNSPECIFIED { socket.set_only_v6(false) } else { Ok(()) }
+}
+
 /// Listens on `address`, with a backlog for a burst of connections. Requires a tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
+    enable_dual_stack(SockRef::from(&socket), address)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }

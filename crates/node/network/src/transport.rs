@@ -18,13 +18,62 @@ use crate::{
 };
 
 /// Time for the first answer of the peer. Over TCP, it covers one retransmission of the SYN.
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
 /// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
 /// QUIC. It excludes jumbo frames, which rarely survive between regions.
 const MIN_TCP_ROUTE_MTU: u32 = 16_000;
 /// QUIC connections are not ordered with respect to each other: the peer's confirmation can arrive
 /// before the closing of the connection that it dialed at the same time and abandoned.
 const QUIC_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+
+/// An address that has answered. No cryptography has been spent on it yet.
+pub(crate) enum Reached<'a> {
+    Tcp(TcpStream),
+    Quic(&'a quic::QuicEndpoint, SocketAddr),
+}
+
+impl<'a> Reached<'a> {
+    /// Chooses the transport for `address`, and waits for the answer to one packet.
+    pub async fn probe_address(mesh: &'a Mesh, address: SocketAddr) -> io::Result<Self> {
+        let (result, protocol) = match choose_quic_endpoint(mesh, address) {
+            Some(endpoint) => {
+                let result = timeout(CONNECT_TIMEOUT, quic::probe_endpoint(address)).await;
+                (result.map(|result| result.map(|()| Self::Quic(endpoint, address))), "UDP")
+            }
+            None => {
+                let result = timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await;
+                (result.map(|result| result.map(Self::Tcp)), "TCP")
+            }
+        };
+        result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).map_err(|error| {
+            io::Error::new(error.kind(), format!("{protocol} to {address}: {error}"))
+        })
+    }
+
+    pub async fn connect(self) -> io::Result<Dialed> {
+        match self {
+            Self::Tcp(stream) => Ok(Dialed::Tcp(stream)),
+            Self::Quic(endpoint, address) => {
+                let connect = endpoint.connect(address);
+                timeout(socket::ACKNOWLEDGEMENT_TIMEOUT, connect).await?.map(Dialed::Quic)
+            }
+        }
+    }
+}
+
+/// Returns `None` if `address` must be dialed over TCP.
+fn choose_quic_endpoint(mesh: &Mesh, address: SocketAddr) -> Option<&quic::QuicEndpoint> {
+    let endpoint = mesh.quic_endpoint.as_ref()?;
+    let route_mtu = socket::estimate_route_mtu(address);
+    if mesh.transport == Transport::Auto && route_mtu >= MIN_TCP_ROUTE_MTU {
+        return None;
+    }
+    let Err(cause) = endpoint.check_route(address, route_mtu) else { return Some(endpoint) };
+    if mesh.fallback_warnings.admit_warning() {
+        tracing::warn!(%address, %cause, "dialing over TCP, because QUIC is impossible");
+    }
+    None
+}
 
 /// An outbound connection that the dialer can still abandon without effect on the peer.
 pub(crate) enum Dialed {
@@ -33,29 +82,6 @@ pub(crate) enum Dialed {
 }
 
 impl Dialed {
-    /// Resolves `host_and_port` and connects to the first of its addresses that answers.
-    pub async fn connect(mesh: &Mesh, host_and_port: &str) -> io::Result<Self> {
-        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for address in tokio::net::lookup_host(host_and_port).await? {
-            match Self::connect_address(mesh, address).await {
-                Ok(dialed) => return Ok(dialed),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
-    }
-
-    async fn connect_address(mesh: &Mesh, address: SocketAddr) -> io::Result<Self> {
-        let prefers_tcp = mesh.transport == Transport::Auto
-            && socket::estimate_route_mtu(address) >= MIN_TCP_ROUTE_MTU;
-        match &mesh.quic_endpoint {
-            Some(endpoint) if !prefers_tcp => {
-                timeout(CONNECT_TIMEOUT, endpoint.connect(address)).await?.map(Self::Quic)
-            }
-            _ => timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await?.map(Self::Tcp),
-        }
-    }
-
     /// Authenticates `expected_peer` and waits until it calls [`Session::confirm`].
     pub async fn authenticate(self, mesh: &Mesh, expected_peer: PeerId) -> io::Result<Session> {
         match self {

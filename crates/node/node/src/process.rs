@@ -265,6 +265,7 @@ fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
                 public_key: validator.network_key,
                 address,
                 region: validator.region.clone(),
+                stake: validator.stake,
             })
             .collect(),
         observers: config.allowed_observers.clone(),
@@ -274,6 +275,7 @@ fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
             PeerTransport::Tcp => Transport::Tcp,
             PeerTransport::Quic => Transport::Quic,
         },
+        sends_repair_packets: config.repair_packets,
         congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
     }
 }

@@ -126,7 +126,8 @@ impl Window {
 pub(super) struct SharedWindow(pub Arc<Mutex<Window>>);
 
 impl ControllerFactory for SharedWindow {
-    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+    fn build(self: Arc<Self>, _now: Instant, mtu: u16) -> Box<dyn Controller> {
+        self.0.lock().mtu = mtu.into();
         self.clone_box()
     }
 }

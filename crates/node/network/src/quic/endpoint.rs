@@ -2,7 +2,7 @@
 
 use std::{
     fmt, io,
-    net::SocketAddr,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -16,17 +16,27 @@ use quinn_proto::ConnectionHandle;
 use tokio::sync::mpsc;
 
 use super::{
-    driver::{Driver, Socket},
+    driver::Driver,
     engine::Engine,
     engine::NewConnection,
     link::LinkEvent,
-    settings::Settings,
+    settings::{MIN_DATAGRAM_BYTES, Settings, get_header_bytes},
+    udp::Socket,
     wakeups::Wakeups,
 };
 use crate::{connection::ConnectionError, network::Mesh, socket, tls::Authenticator};
 
 /// Requests for connections that the listener has not taken. Further ones are ignored.
 const MAX_QUEUED_REQUESTS: usize = 1024;
+
+/// The reason why the endpoint cannot send to an address.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum RouteError {
+    #[error("route_mtu {route_mtu} is below the minimum of {min_mtu}")]
+    SmallMtu { route_mtu: u32, min_mtu: u32 },
+    #[error("the node listens on {local_ip}, of the other IP version; [::] serves both")]
+    OtherIpVersion { local_ip: IpAddr },
+}
 
 /// What the driver shares with the handles.
 pub(super) struct SharedEngine {
@@ -53,7 +63,7 @@ impl SharedEngine {
 pub(crate) struct QuicEndpoint {
     shared: Arc<SharedEngine>,
     requests: tokio::sync::Mutex<mpsc::Receiver<Incoming>>,
-    is_ipv6: bool,
+    local_ip: IpAddr,
 }
 
 impl QuicEndpoint {
@@ -63,7 +73,7 @@ impl QuicEndpoint {
         authenticator: &Authenticator,
     ) -> io::Result<(Self, Driver)> {
         let socket = Socket::bind(listen_address)?;
-        let is_ipv6 = socket.is_ipv6()?;
+        let local_ip = socket.get_local_address()?.ip();
         let settings = Settings::new(authenticator)?;
         let engine = Engine::new(settings, listen_address.is_some(), Instant::now());
         let shared = Arc::new(SharedEngine {
@@ -73,12 +83,24 @@ impl QuicEndpoint {
         });
         let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let driver = Driver::new(socket, shared.clone(), sender);
-        Ok((Self { shared, requests: requests.into(), is_ipv6 }, driver))
+        Ok((Self { shared, requests: requests.into(), local_ip }, driver))
+    }
+
+    pub fn check_route(&self, address: SocketAddr, route_mtu: u32) -> Result<(), RouteError> {
+        let local_ip = self.local_ip;
+        if local_ip != Ipv6Addr::UNSPECIFIED && local_ip.is_ipv6() != address.is_ipv6() {
+            return Err(RouteError::OtherIpVersion { local_ip });
+        }
+        let min_mtu = u32::from(MIN_DATAGRAM_BYTES) + get_header_bytes(address);
+        if route_mtu < min_mtu {
+            return Err(RouteError::SmallMtu { route_mtu, min_mtu });
+        }
+        Ok(())
     }
 
     pub async fn connect(&self, mut address: SocketAddr) -> io::Result<Connection> {
         let route_mtu = socket::estimate_route_mtu(address);
-        if let (true, SocketAddr::V4(ipv4)) = (self.is_ipv6, address) {
+        if let (true, SocketAddr::V4(ipv4)) = (self.local_ip.is_ipv6(), address) {
             address.set_ip(ipv4.ip().to_ipv6_mapped().into());
         }
         let dial = |engine: &mut Engine, now| engine.dial_address(address, route_mtu, now);

@@ -1,7 +1,7 @@
 //! All QUIC connections of a node, as a state machine without a socket or a clock.
 
 use std::{
-    collections::{BTreeSet, HashSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     io,
     net::SocketAddr,
     sync::Arc,
@@ -21,9 +21,9 @@ use tokio::sync::mpsc;
 use super::{
     congestion::{Feedback, SharedWindow},
     link::{Link, LinkEvent, TIMER_RESOLUTION, convert_error},
+    loss::LossEstimator,
     output::{Output, OutputBuffers, PacketSink},
-    pacer::{NodePacer, RegionPacer},
-    repair::LossRate,
+    pacer::{Destination, NodePacer, RegionPacer},
     settings::Settings,
     wakeups::Wakeups,
     writer::RecordPolicy,
@@ -31,7 +31,11 @@ use super::{
 use crate::{
     config::{PRIORITY_COUNT, Priority},
     network::Mesh,
+    warnings::WarningLimit,
 };
+
+/// Time after its own overflow for which a peer is subject to the slowdowns of its region.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
 
 /// A connection's handle, which is valid until [`Engine::release_connection`], and its events.
 pub(super) type NewConnection = (ConnectionHandle, mpsc::UnboundedReceiver<LinkEvent>);
@@ -43,12 +47,27 @@ struct Entry {
     is_active: bool,
     is_waiting: [bool; PRIORITY_COUNT],
     is_released: bool,
+    congested_until: Instant,
 }
 
-/// The state that the connections to one region share.
-struct Region {
+impl Entry {
+    /// Returns `None` unless the connection carries a peer's messages.
+    fn get_group_index(&self, mesh: &Mesh, now: Instant) -> Option<usize> {
+        let region_index = mesh.peers[self.link.get_peer()?].region.index;
+        Some(2 * region_index + usize::from(now < self.congested_until))
+    }
+
+    fn get_destination(&self, mesh: &Mesh) -> Option<Destination> {
+        let (peer, host) = (self.link.get_peer()?, self.link.connection.remote_address().ip());
+        Some(Destination { peer, host, weight: mesh.peers[peer].weight })
+    }
+}
+
+/// The connections that share a pacer. Each region has two groups: its peers without a recent
+/// overflow, and those with one. Only the second slows down, so no report of one peer affects a
+/// peer that loses nothing itself.
+struct Group {
     pacer: RegionPacer,
-    loss_rate: LossRate,
     /// For each priority, the connections that wait for the pacer. Each sends one record in turn.
     waiting: [VecDeque<ConnectionHandle>; PRIORITY_COUNT],
 }
@@ -58,9 +77,10 @@ pub(super) struct Engine {
     settings: Settings,
     entries: FxHashMap<ConnectionHandle, Box<Entry>>,
     pacer: NodePacer,
-    regions: Vec<Region>,
-    /// The regions take turns, starting after this one.
-    last_region_index: usize,
+    loss_estimator: LossEstimator,
+    groups: Vec<Group>,
+    /// The groups take turns, starting after this one.
+    last_group_index: usize,
     /// The connections that may have input to process or packets to send.
     active: Vec<ConnectionHandle>,
     deadlines: BTreeSet<(Instant, ConnectionHandle)>,
@@ -68,6 +88,7 @@ pub(super) struct Engine {
     /// Unsent packets that belong to no connection.
     responses: Vec<(Transmit, Vec<u8>)>,
     buffers: OutputBuffers,
+    mtu_warnings: WarningLimit,
     pub wakeups: Arc<Wakeups>,
 }
 
@@ -78,13 +99,15 @@ impl Engine {
             settings,
             entries: FxHashMap::default(),
             pacer: NodePacer::new(now),
-            regions: Vec::new(),
-            last_region_index: 0,
+            loss_estimator: LossEstimator::new(now),
+            groups: Vec::new(),
+            last_group_index: 0,
             active: Vec::new(),
             deadlines: BTreeSet::new(),
             started_at: now,
             responses: Vec::new(),
             buffers: OutputBuffers::default(),
+            mtu_warnings: WarningLimit::default(),
             wakeups: Arc::default(),
         }
     }
@@ -148,12 +171,9 @@ impl Engine {
         peer: PeerId,
         now: Instant,
     ) {
-        let region_count = self.regions.len().max(mesh.peers[peer].region.index + 1);
-        self.regions.resize_with(region_count, || Region {
-            pacer: RegionPacer::new(now),
-            loss_rate: LossRate::default(),
-            waiting: Default::default(),
-        });
+        let group_count = self.groups.len().max(2 * (mesh.peers[peer].region.index + 1));
+        let create_group = || Group { pacer: RegionPacer::new(now), waiting: Default::default() };
+        self.groups.resize_with(group_count, create_group);
         let keepalive_interval = self.settings.keepalive_interval;
         if let Some(entry) = self.activate_entry(handle) {
             entry.link.attach_peer(mesh, peer, keepalive_interval, now);
@@ -205,7 +225,7 @@ impl Engine {
     /// Handles expired timers, delivers received messages, and sends what is due.
     pub fn poll_connections(&mut self, mesh: &Mesh, sink: &mut dyn PacketSink, now: Instant) {
         for (transmit, packet) in self.responses.drain(..) {
-            sink.send_packets(transmit, &packet);
+            let _ = sink.send_packets(transmit, &packet);
         }
         for handle in self.wakeups.take_handles() {
             self.activate_entry(handle);
@@ -220,7 +240,9 @@ impl Engine {
             let handle = self.active[index];
             let feedback = self.get_entry(handle).link.process_input(mesh, now);
             self.apply_feedback(mesh, handle, feedback, now);
-            Priority::ALL.into_iter().for_each(|level| self.enqueue_writer(mesh, handle, level));
+            for priority in Priority::ALL {
+                self.enqueue_writer(mesh, handle, priority, now);
+            }
         }
         for priority in Priority::ALL {
             while self.write_records(mesh, priority, sink, now) {}
@@ -232,9 +254,9 @@ impl Engine {
 
     /// Returns when [`Self::poll_connections`] has work without further input.
     pub fn get_next_deadline(&self, sink: &dyn PacketSink) -> Option<Instant> {
-        let burst_times = self.regions.iter().filter(|_| !sink.is_blocked()).filter_map(|region| {
-            let index = region.waiting.iter().position(|handles| !handles.is_empty())?;
-            let buckets = [&self.pacer.bucket, &region.pacer.bucket];
+        let burst_times = self.groups.iter().filter(|_| !sink.is_blocked()).filter_map(|group| {
+            let index = group.waiting.iter().position(|handles| !handles.is_empty())?;
+            let buckets = [&self.pacer.bucket, &group.pacer.bucket];
             buckets.iter().map(|bucket| bucket.get_wakeup_time(Priority::ALL[index])).max()
         });
         burst_times.chain(self.deadlines.first().map(|first| first.0)).min()
@@ -248,7 +270,14 @@ impl Engine {
         let (sender, events) = mpsc::unbounded_channel();
         let link = Link::new(connection, window, self.wakeups.create_waker(handle), sender);
         let is_waiting = [false; PRIORITY_COUNT];
-        let entry = Entry { link, deadline: None, is_active: true, is_waiting, is_released: false };
+        let entry = Entry {
+            link,
+            deadline: None,
+            is_active: true,
+            is_waiting,
+            is_released: false,
+            congested_until: self.started_at,
+        };
         self.entries.insert(handle, Box::new(entry));
         self.active.push(handle);
         (handle, events)
@@ -266,7 +295,8 @@ impl Engine {
         Some(entry)
     }
 
-    /// An overflow lowers the region's rate. Other losses raise its number of repair packets.
+    /// An overflow lowers the rate of the region's congested peers. Other losses raise the region's
+    /// number of repair packets.
     fn apply_feedback(
         &mut self,
         mesh: &Mesh,
@@ -275,38 +305,42 @@ impl Engine {
         now: Instant,
     ) {
         mesh.metrics.quic_lost_packets.inc_by(feedback.lost_packets);
-        let locate_peer = |entry: &Entry| {
-            let peer = entry.link.get_peer()?;
-            Some((mesh.peers[peer].region.index, peer, entry.link.connection.remote_address().ip()))
-        };
-        let Some((region_index, peer, host)) = locate_peer(&self.entries[&handle]) else { return };
-        let count_hosts = || {
-            let locations = self.entries.values().filter_map(|entry| locate_peer(entry));
-            let hosts = locations.filter(|other| other.0 == region_index).map(|other| other.2);
-            hosts.collect::<HashSet<_>>().len()
-        };
-        let region = &mut self.regions[region_index];
+        let entry = self.get_entry(handle);
+        let Some(destination) = entry.get_destination(mesh) else { return };
         let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
-            return region.loss_rate.record_feedback(&feedback);
+            return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
         };
-        if region.pacer.handle_overflow((peer, host), count_hosts, sent_at, now) {
+        // The first overflow says nothing about the rate of a group that the peer was not in.
+        if std::mem::replace(&mut entry.congested_until, now + CONGESTION_MEMORY) <= now {
+            return;
+        }
+        let group_index = entry.get_group_index(mesh, now).expect("the entry has a peer");
+        let get_region = |destination: &Destination| mesh.peers[destination.peer].region.index;
+        let destinations = self.entries.values().filter_map(|entry| entry.get_destination(mesh));
+        let region = destinations.filter(|other| get_region(other) == get_region(&destination));
+        if self.groups[group_index].pacer.handle_overflow(destination, region, sent_at, now) {
             mesh.metrics.quic_slowdowns.inc();
         }
     }
 
-    fn enqueue_writer(&mut self, mesh: &Mesh, handle: ConnectionHandle, priority: Priority) {
+    fn enqueue_writer(
+        &mut self,
+        mesh: &Mesh,
+        handle: ConnectionHandle,
+        priority: Priority,
+        now: Instant,
+    ) {
         let entry = self.get_entry(handle);
         if !entry.is_waiting[priority as usize]
             && entry.link.can_write(mesh, priority)
-            && let Some(peer) = entry.link.get_peer()
+            && let Some(index) = entry.get_group_index(mesh, now)
         {
             entry.is_waiting[priority as usize] = true;
-            let region = &mut self.regions[mesh.peers[peer].region.index];
-            region.waiting[priority as usize].push_back(handle);
+            self.groups[index].waiting[priority as usize].push_back(handle);
         }
     }
 
-    /// Writes at most one record of `priority` to each region. Returns whether it wrote any.
+    /// Writes at most one record of `priority` to each group. Returns whether it wrote any.
     fn write_records(
         &mut self,
         mesh: &Mesh,
@@ -315,29 +349,31 @@ impl Engine {
         now: Instant,
     ) -> bool {
         let mut has_written = false;
-        let (first_index, region_count) = (self.last_region_index + 1, self.regions.len());
-        for index in (0..region_count).map(|offset| (first_index + offset) % region_count) {
-            let Region { pacer, waiting, loss_rate } = &mut self.regions[index];
-            if !sink.is_blocked()
+        let (first_index, group_count) = (self.last_group_index + 1, self.groups.len());
+        for index in (0..group_count).map(|offset| (first_index + offset) % group_count) {
+            let Group { pacer, waiting } = &mut self.groups[index];
+            if !waiting[priority as usize].is_empty()
+                && !sink.is_blocked()
                 && self.pacer.bucket.has_capacity(priority, now)
                 && pacer.bucket.has_capacity(priority, now)
                 && let Some(handle) = waiting[priority as usize].pop_front()
             {
                 let threshold_bytes = pacer.compute_record_bytes(now);
-                let policy = RecordPolicy { threshold_bytes, loss_rate: *loss_rate };
+                let loss_rate = self.loss_estimator.get_rate(index / 2);
+                let policy = RecordPolicy { threshold_bytes, loss_rate };
                 self.activate_entry(handle);
                 self.get_entry(handle).is_waiting[priority as usize] = false;
                 self.send_packets(mesh, handle, sink, now, |link, output| {
                     link.write_record(mesh, priority, policy, output);
                 });
-                self.enqueue_writer(mesh, handle, priority);
-                (has_written, self.last_region_index) = (true, index);
+                self.enqueue_writer(mesh, handle, priority, now);
+                (has_written, self.last_group_index) = (true, index);
             }
         }
         has_written
     }
 
-    /// Sends the packets that `write` produces, and charges them to the peer's region.
+    /// Sends the packets that `write` produces, and charges them to the peer's group.
     fn send_packets(
         &mut self,
         mesh: &Mesh,
@@ -346,21 +382,42 @@ impl Engine {
         now: Instant,
         write: impl FnOnce(&mut Link, &mut Output),
     ) {
-        let link = &mut self.entries.get_mut(&handle).expect("the entry is active").link;
+        let entry = self.entries.get_mut(&handle).expect("the entry is active");
+        let (group_index, link) = (entry.get_group_index(mesh, now), &mut entry.link);
         let mut output = Output::new(sink, &mut self.buffers, now);
         write(link, &mut output);
         let traffic = output.finish();
         mesh.metrics.quic_sent_packets.inc_by(traffic.packet_count);
         link.owes_acknowledgement &= traffic.packet_count == 0;
         link.uncharged_bytes += traffic.byte_count;
-        if let Some(peer) = link.get_peer().filter(|_| link.uncharged_bytes > 0) {
+        if let Some((peer, index)) = link.get_peer().zip(group_index)
+            && link.uncharged_bytes > 0
+        {
             let byte_count = std::mem::take(&mut link.uncharged_bytes);
-            let region = mesh.peers[peer].region;
-            self.pacer.charge_bytes(&mut self.regions[region.index].pacer, byte_count, now);
-            if region.is_remote {
+            self.pacer.charge_bytes(&mut self.groups[index].pacer, byte_count, now);
+            if mesh.peers[peer].region.is_remote {
                 mesh.metrics.cross_region_bytes.inc_by(byte_count);
             }
         }
+        // A larger datagram is a probe of the search for the MTU, which may fail.
+        let mtu = usize::from(link.connection.current_mtu());
+        if let Some(refused_bytes) = traffic.refused_bytes.filter(|&bytes| bytes <= mtu) {
+            self.handle_lowered_mtu(handle, refused_bytes, now);
+        }
+    }
+
+    /// Resets the MTU of all connections that could send `refused_bytes`, since they probably share
+    /// the interface. Each would otherwise lose its next large message. Idle ones send nothing now.
+    fn handle_lowered_mtu(&mut self, handle: ConnectionHandle, refused_bytes: usize, now: Instant) {
+        if self.mtu_warnings.admit_warning() {
+            tracing::warn!(refused_bytes, "an interface's MTU has fallen: sending smaller packets");
+        }
+        for Entry { link, .. } in self.entries.values_mut().map(Box::as_mut) {
+            if usize::from(link.connection.current_mtu()) >= refused_bytes {
+                link.reset_mtu(now);
+            }
+        }
+        self.get_entry(handle).link.handle_refused_write(refused_bytes);
     }
 
     /// Sends acknowledgements and retransmissions, and then sets the timer or removes the entry.
@@ -401,7 +458,7 @@ impl Engine {
         if is_released {
             self.entries.remove(&handle);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
-            let queues = self.regions.iter_mut().flat_map(|region| &mut region.waiting);
+            let queues = self.groups.iter_mut().flat_map(|group| &mut group.waiting);
             queues.for_each(|handles| handles.retain(|&other| other != handle));
         }
     }

@@ -15,7 +15,7 @@ use super::{
     liveness::Liveness,
     output::Output,
     reader::Reader,
-    settings::STREAM_COUNT,
+    settings::{MIN_DATAGRAM_BYTES, STREAM_COUNT},
     writer::{RecordPolicy, Writer},
 };
 use crate::{
@@ -111,6 +111,23 @@ impl Link {
         }
     }
 
+    /// Returns to the minimum MTU, and searches for a larger one with the next packet.
+    pub fn reset_mtu(&mut self, now: Instant) {
+        if self.connection.current_mtu() > MIN_DATAGRAM_BYTES {
+            self.connection.path_changed(now);
+        }
+    }
+
+    /// Fails if the interface cannot carry QUIC at all, so that the next dial chooses TCP.
+    pub fn handle_refused_write(&mut self, datagram_bytes: usize) {
+        if datagram_bytes <= MIN_DATAGRAM_BYTES.into() {
+            return self.report_failure(io::Error::from(rustix::io::Errno::MSGSIZE).into());
+        }
+        // The answer reveals the loss sooner than the retransmission timer.
+        self.connection.ping();
+        self.waker.wake_by_ref();
+    }
+
     /// Handles the effects of received packets and expired timers.
     pub fn process_input(&mut self, mesh: &Mesh, now: Instant) -> Feedback {
         let feedback = self.window.0.lock().take_feedback(now);
@@ -140,8 +157,9 @@ impl Link {
 
     /// Returns whether only the pacer can still delay a record of `priority`.
     pub fn can_write(&self, mesh: &Mesh, priority: Priority) -> bool {
-        self.attachment.as_ref().is_some_and(|Attachment { peer, writers, .. }| {
-            writers[priority as usize].has_record(&mesh.peers[*peer], &self.waker)
+        self.attachment.as_ref().is_some_and(|Attachment { peer, writers, liveness, .. }| {
+            !liveness.is_overdue
+                && writers[priority as usize].has_record(&mesh.peers[*peer], &self.waker)
                 && self.window.0.lock().has_capacity(priority)
         })
     }

@@ -15,6 +15,9 @@ pub(super) struct Liveness {
     /// The sum of the intervals of unanswered pings, which excludes pauses of the local process.
     silent_time: Duration,
     is_idle: bool,
+    /// Whether sent data has been unacknowledged for `PING_INTERVAL`. The peer is probably gone, so
+    /// further messages stay in their queue.
+    pub is_overdue: bool,
 }
 
 impl Liveness {
@@ -24,6 +27,7 @@ impl Liveness {
             ping_at: now + keepalive_interval,
             silent_time: Duration::ZERO,
             is_idle: true,
+            is_overdue: false,
         }
     }
 
@@ -52,6 +56,7 @@ impl Liveness {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.silent_time += PING_INTERVAL;
+        self.is_overdue = !self.is_idle;
         (self.ping_at, self.is_idle) = (now + PING_INTERVAL, false);
         Ok(true)
     }

@@ -9,17 +9,21 @@ mod endpoint;
 mod engine;
 mod link;
 mod liveness;
+mod loss;
 mod output;
 mod pacer;
+mod probe;
 mod reader;
 mod record;
 mod repair;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod udp;
 mod wakeups;
 mod writer;
 
 pub(crate) use driver::Driver;
 pub(crate) use endpoint::{Connection, Incoming, QuicEndpoint};
+pub(crate) use probe::probe_endpoint;
 pub(crate) use record::RecordError;

@@ -4,12 +4,22 @@ use std::time::Instant;
 
 use quinn_proto::{Connection, Transmit};
 
-use super::settings::{IPV4_AND_UDP_HEADER_BYTES, IPV6_AND_UDP_HEADER_BYTES, MAX_DATAGRAM_BYTES};
+use super::settings::{MAX_DATAGRAM_BYTES, get_header_bytes};
+
+/// A write that was refused, because its datagrams exceed the MTU of the local interface.
+#[derive(Clone, Copy)]
+pub(super) struct OversizedDatagram {
+    pub datagram_bytes: usize,
+}
 
 /// The sending side of a UDP socket.
 pub(super) trait PacketSink {
     /// Sends `contents`, divided into datagrams of `transmit.segment_size`.
-    fn send_packets(&mut self, transmit: Transmit, contents: &[u8]);
+    fn send_packets(
+        &mut self,
+        transmit: Transmit,
+        contents: &[u8],
+    ) -> Result<(), OversizedDatagram>;
     /// Returns the number of datagrams that one call of `send_packets` accepts.
     fn get_max_segment_count(&self) -> usize;
     /// Returns whether earlier packets still wait for the socket.
@@ -21,6 +31,15 @@ pub(super) trait PacketSink {
 pub(super) struct Traffic {
     pub packet_count: u64,
     pub byte_count: u64,
+    /// The size of the smallest datagram that the sink refused as oversized.
+    pub refused_bytes: Option<usize>,
+}
+
+impl Traffic {
+    fn record_result(&mut self, result: Result<(), OversizedDatagram>) {
+        let refused_bytes = result.err().map(|error| error.datagram_bytes);
+        self.refused_bytes = self.refused_bytes.into_iter().chain(refused_bytes).min();
+    }
 }
 
 /// Shared by all connections, so that its buffers stay in the cache.
@@ -57,7 +76,7 @@ impl<'a> Output<'a> {
                 self.send_batch();
             }
             if transmit.segment_size.is_some() {
-                self.sink.send_packets(transmit, &self.buffers.packets);
+                self.traffic.record_result(self.sink.send_packets(transmit, &self.buffers.packets));
             } else {
                 self.buffers.batch.extend_from_slice(&self.buffers.packets);
                 self.batch_start.get_or_insert(transmit);
@@ -77,9 +96,7 @@ impl<'a> Output<'a> {
 
     fn count_traffic(&mut self, transmit: &Transmit) {
         let count = transmit.segment_size.map_or(1, |size| transmit.size.div_ceil(size)) as u64;
-        let is_ipv4 = transmit.destination.ip().to_canonical().is_ipv4();
-        let header_bytes =
-            if is_ipv4 { IPV4_AND_UDP_HEADER_BYTES } else { IPV6_AND_UDP_HEADER_BYTES };
+        let header_bytes = get_header_bytes(transmit.destination);
         self.traffic.packet_count += count;
         self.traffic.byte_count += transmit.size as u64 + count * u64::from(header_bytes);
     }
@@ -100,7 +117,8 @@ impl<'a> Output<'a> {
         let Some(first) = self.batch_start.take() else { return };
         let size = self.buffers.batch.len();
         let segment_size = (size > first.size).then_some(first.size);
-        self.sink.send_packets(Transmit { size, segment_size, ..first }, &self.buffers.batch);
+        let transmit = Transmit { size, segment_size, ..first };
+        self.traffic.record_result(self.sink.send_packets(transmit, &self.buffers.batch));
         self.buffers.batch.clear();
     }
 }

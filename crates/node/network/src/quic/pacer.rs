@@ -2,8 +2,9 @@
 //!
 //! A relay sends each part on many connections at once, which can overflow a shared link although
 //! no connection exceeds its window. The node's rate is therefore a multiple of its recent average,
-//! so that a height's burst takes about the same time at any load. An overflow lowers the rate of
-//! its region, which then recovers slowly at first and ever faster. See `journal/congestion.md`.
+//! so that a height's burst takes about the same time at any load. An overflow lowers a rate that
+//! all congested peers of its region share, which then recovers slowly at first and ever faster.
+//! See `journal/congestion.md`.
 
 use std::{
     collections::VecDeque,
@@ -100,7 +101,15 @@ pub(super) struct RegionPacer {
     slowdown: Option<(Instant, f64)>,
     series_index: u8,
     /// The destinations whose losses caused the latest slowdowns, the newest first.
-    lossy_destinations: VecDeque<(PeerId, IpAddr)>,
+    lossy_destinations: VecDeque<Destination>,
+}
+
+/// A connected peer.
+#[derive(Clone, Copy)]
+pub(super) struct Destination {
+    pub peer: PeerId,
+    pub host: IpAddr,
+    pub weight: u64,
 }
 
 impl RegionPacer {
@@ -127,22 +136,31 @@ impl RegionPacer {
 
     /// Handles an overflow that dropped packets sent at `sent_at`. Returns whether the rate fell.
     ///
-    /// A shared link drops packets to all hosts. A destination therefore counts again only after a
-    /// third of the region's hosts have, so that overloaded or faulty ones cannot hold the rate down.
+    /// A shared link drops packets to all hosts. A destination therefore counts again only after hosts
+    /// with a third of the region's stake have, so that a few overloaded ones cannot hold the rate down.
     pub fn handle_overflow(
         &mut self,
-        (peer, host): (PeerId, IpAddr),
-        count_hosts: impl FnOnce() -> usize,
+        mut destination: Destination,
+        region: impl Iterator<Item = Destination>,
         sent_at: Instant,
         now: Instant,
     ) -> bool {
+        let Destination { peer, host, .. } = destination;
         if self.slowdown.is_some_and(|(slowed_at, _)| sent_at <= slowed_at)
-            || self.lossy_destinations.iter().any(|lossy| lossy.0 == peer || lossy.1 == host)
+            || self.lossy_destinations.iter().any(|lossy| lossy.peer == peer || lossy.host == host)
         {
             return false;
         }
-        self.lossy_destinations.push_front((peer, host));
-        self.lossy_destinations.truncate(count_hosts() / 3);
+        let (host_weight, region_weight) = region.fold((0, 0), |(on_host, total), other| {
+            (on_host + other.weight * u64::from(other.host == host), total + other.weight)
+        });
+        destination.weight = host_weight;
+        self.lossy_destinations.push_front(destination);
+        let mut listed_weight = 0u64;
+        self.lossy_destinations.retain(|lossy| {
+            listed_weight = listed_weight.saturating_add(lossy.weight);
+            listed_weight <= region_weight / 3
+        });
         let is_in_series = self.slowdown.is_some_and(|(time, _)| now - time < MAX_SERIES_INTERVAL);
         self.series_index = if is_in_series { self.series_index.saturating_add(1) } else { 0 };
         let exponent = if self.series_index < 2 { 1 } else { 2 };
@@ -157,7 +175,17 @@ mod tests {
     use super::*;
 
     fn report_overflow(pacer: &mut RegionPacer, peer: u16, host: u8, now: Instant) -> bool {
-        pacer.handle_overflow((PeerId(peer), [127, 0, 0, host].into()), || 6, now, now)
+        let locate = |peer, host| Destination {
+            peer: PeerId(peer),
+            host: [127, 0, 0, host].into(),
+            weight: 1,
+        };
+        pacer.handle_overflow(
+            locate(peer, host),
+            (1..=6).map(|index| locate(index.into(), index)),
+            now,
+            now,
+        )
     }
 
     #[test]
@@ -197,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn ignores_destination_until_a_third_of_the_hosts_have_overflowed() {
+    fn ignores_destination_until_a_third_of_the_stake_has_overflowed() {
         let mut now = Instant::now();
         let mut pacer = RegionPacer::new(now);
         let reports = [(1, 1), (2, 1), (1, 2), (3, 3), (1, 1), (4, 4), (1, 1)];

@@ -6,36 +6,25 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{
-    congestion::Feedback,
-    record::{MAX_RECORD_BYTES, RecordError},
-};
+use super::record::{MAX_RECORD_BYTES, RecordError};
 use crate::config::Priority;
 
 const HEADER_BYTES: usize = 15;
 /// The minimum in a record of several symbols. It bounds the decoding work that a packet can cause.
 const MIN_SYMBOL_BYTES: usize = 512;
-/// The number of recent packets over which the loss rate is averaged.
-const AVERAGED_PACKETS: f64 = 1000.0;
 /// Assumed of a path without known losses. It gives two repair packets to a full witness part.
 const MIN_LOSS_RATE: f64 = 4e-4;
 /// A higher loss rate indicates congestion, which repair packets would worsen.
-const MAX_LOSS_RATE: f64 = 0.04;
+pub(super) const MAX_LOSS_RATE: f64 = 0.04;
 /// The permitted probability that a record of one packet needs a retransmission. It is divided by
 /// the number of packets, because a quorum tolerates a late vote but a witness needs every part.
 const MAX_FAILURE_PROBABILITY: f64 = 2e-3;
 
 /// The rate of random loss on the paths to one region.
 #[derive(Clone, Copy, Default)]
-pub(super) struct LossRate(f64);
+pub(super) struct LossRate(pub f64);
 
 impl LossRate {
-    pub fn record_feedback(&mut self, feedback: &Feedback) {
-        let packet_count = (feedback.delivered_packets + feedback.lost_packets) as f64;
-        let lost_count = self.0 * AVERAGED_PACKETS + feedback.lost_packets as f64;
-        self.0 = lost_count / (AVERAGED_PACKETS + packet_count);
-    }
-
     /// Returns the number of repair packets for `packet_count` packets: at most about an eighth.
     fn choose_repair_count(self, packet_count: usize) -> usize {
         let max_count = if self.0 > MAX_LOSS_RATE { 0 } else { 1 + (packet_count + 4) / 8 };

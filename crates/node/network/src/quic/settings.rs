@@ -1,6 +1,6 @@
 //! The parameters of QUIC connections.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
@@ -20,14 +20,13 @@ pub(super) const MAX_DATAGRAM_BYTES: u16 = 65_000;
 /// The datagram size that QUIC requires of every path.
 pub(super) const MIN_DATAGRAM_BYTES: u16 = 1200;
 pub(super) const IPV4_AND_UDP_HEADER_BYTES: u32 = 28;
-pub(super) const IPV6_AND_UDP_HEADER_BYTES: u32 = 48;
-/// A first packet is resent after three times this. That is after the dial's timeout, so a dial to
-/// a dead peer costs one packet.
-const DIALER_INITIAL_RTT: Duration = Duration::from_millis(700);
-/// With this step, two probes confirm an MTU of 1500. If they fail, the search finds a smaller one.
-const MTU_STEP_BYTES: u16 = 64;
-/// Time between searches while the path's MTU is below that of the route.
-const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+const IPV6_AND_UDP_HEADER_BYTES: u32 = 48;
+/// The resolution of the search for an MTU on a route with jumbo frames.
+const JUMBO_MTU_STEP_BYTES: u16 = 64;
+const ETHERNET_DATAGRAM_BYTES: u16 = 1452;
+/// Time between searches while the path's MTU is below that of the route. A failing search costs
+/// about 20 packets per connection.
+pub(super) const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
 /// Random loss can look like a smaller MTU, so the search restarts soon.
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
 /// Fewer than the smallest congestion window holds, so that a bulk transfer never waits for a timer.
@@ -64,10 +63,8 @@ impl Settings {
     }
 
     pub fn build_client_config(&self, route_mtu: u32, window: &SharedWindow) -> ClientConfig {
-        let mut transport = build_transport_config(route_mtu, window);
-        transport.initial_rtt(DIALER_INITIAL_RTT);
         let mut config = self.client.clone();
-        config.transport_config(Arc::new(transport));
+        config.transport_config(Arc::new(build_transport_config(route_mtu, window)));
         config
     }
 
@@ -79,10 +76,16 @@ impl Settings {
 }
 
 fn build_transport_config(route_mtu: u32, window: &SharedWindow) -> TransportConfig {
+    let datagram_bytes = choose_datagram_bytes(route_mtu);
+    // With a step of over half of the range, the first probe has the full size and usually suffices.
+    let step_bytes = match datagram_bytes {
+        ..=ETHERNET_DATAGRAM_BYTES => (datagram_bytes - MIN_DATAGRAM_BYTES) / 2 + 1,
+        _ => JUMBO_MTU_STEP_BYTES,
+    };
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
-        .upper_bound(choose_datagram_bytes(route_mtu))
-        .minimum_change(MTU_STEP_BYTES)
+        .upper_bound(datagram_bytes)
+        .minimum_change(step_bytes)
         .interval(MTU_SEARCH_INTERVAL)
         .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
     let mut acknowledgements = AckFrequencyConfig::default();
@@ -104,6 +107,12 @@ fn build_transport_config(route_mtu: u32, window: &SharedWindow) -> TransportCon
         .datagram_send_buffer_size(REPAIR_BUFFER_BYTES)
         .datagram_receive_buffer_size(Some(REPAIR_BUFFER_BYTES));
     config
+}
+
+/// Returns the size of the IP and UDP headers of a datagram to `address`.
+pub(super) fn get_header_bytes(address: SocketAddr) -> u32 {
+    let is_ipv4 = address.ip().to_canonical().is_ipv4();
+    if is_ipv4 { IPV4_AND_UDP_HEADER_BYTES } else { IPV6_AND_UDP_HEADER_BYTES }
 }
 
 fn choose_datagram_bytes(route_mtu: u32) -> u16 {

@@ -62,7 +62,8 @@ impl Writer {
                 return Ok(0);
             }
             self.unsent = encode_record(&fragments);
-            if peer.region.is_remote
+            if mesh.sends_repair_packets
+                && peer.region.is_remote
                 && priority != Priority::Sync
                 && let Some(max_bytes) = connection.datagrams().max_size()
             {

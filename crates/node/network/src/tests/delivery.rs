@@ -114,3 +114,17 @@ async fn counts_bytes_only_toward_other_regions(#[values(Tcp, Quic)] transport: 
         assert!((expected_megabytes..expected_megabytes + 2).contains(&megabytes), "{megabytes}");
     }
 }
+
+#[tokio::test]
+async fn loses_no_message_while_other_peers_exhaust_the_outbound_budget() {
+    const STALLED_COUNT: u16 = 120;
+    let mesh = TestMesh::new(2 + usize::from(STALLED_COUNT), Tcp);
+    let [sender, receiver] = [0, 1].map(|index| TestNode::start(&mesh.build_config(index)));
+    let payload = Bytes::from(vec![0; 1 << 20]);
+    (2..2 + STALLED_COUNT)
+        .for_each(|peer| sender.send_message(peer, Priority::Sync, payload.clone()));
+    (0..10).for_each(|tag| sender.send_message(1, Priority::Sync, vec![tag; 58_000]));
+    for tag in 0..10 {
+        assert_eq!(receiver.receive_message().await.1[0], tag);
+    }
+}

@@ -2,6 +2,8 @@
 
 mod authentication;
 mod delivery;
+#[cfg(target_os = "linux")]
+mod namespaces;
 mod quic;
 mod requests;
 
@@ -54,6 +56,7 @@ pub(crate) fn build_config(
         public_key: derive_public_key(index),
         address: address.to_string(),
         region: String::new(),
+        stake: 1,
     });
     NetworkConfig {
         chain_id: Hash([1; 32]),
@@ -63,6 +66,7 @@ pub(crate) fn build_config(
         observers: Vec::new(),
         max_message_bytes: MAX_MESSAGE_BYTES,
         transport,
+        sends_repair_packets: true,
         congestion_control: Some("bbr".into()),
     }
 }

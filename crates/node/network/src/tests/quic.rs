@@ -3,14 +3,14 @@
 use super::*;
 use crate::{
     tls::is_rejection,
-    transport::{Dialed, Session},
+    transport::{Dialed, Reached, Session},
 };
 
 /// Dials validator 0 from a node that runs only its QUIC driver.
 async fn dial_raw_connection(config: NetworkConfig) -> io::Result<(Session, Network)> {
-    let address = config.validators[0].address.clone();
+    let address = config.validators[0].address.parse().unwrap();
     let (network, _) = Network::start(&NetworkConfig { listen_address: None, ..config }).unwrap();
-    let dialed = Dialed::connect(&network.mesh, &address).await?;
+    let dialed = Reached::probe_address(&network.mesh, address).await?.connect().await?;
     assert!(matches!(dialed, Dialed::Quic(_)));
     Ok((dialed.authenticate(&network.mesh, PeerId(0)).await?, network))
 }
@@ -85,8 +85,9 @@ async fn dials_loopback_over_tcp_and_accepts_quic_in_auto_mode() {
     let mesh = TestMesh::new(2, Transport::Auto);
     let config = NetworkConfig { transport: Quic, ..mesh.build_config(1) };
     let node = TestNode::start(&mesh.build_config(0));
-    let dialed = Dialed::connect(&node.network.mesh, &config.validators[0].address).await;
-    assert!(matches!(dialed, Ok(Dialed::Tcp(_))));
+    let address = config.validators[0].address.parse().unwrap();
+    let reached = Reached::probe_address(&node.network.mesh, address).await;
+    assert!(matches!(reached, Ok(Reached::Tcp(_))));
     let _connection = dial_raw_connection(config).await.unwrap();
     assert!(node.network.is_connected(PeerId(1)));
 }

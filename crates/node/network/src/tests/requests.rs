@@ -5,6 +5,7 @@ use tokio::task::JoinHandle;
 use super::*;
 use crate::{
     RequestError,
+    frame::{FrameKind, Header},
     request::{MAX_PEER_REQUEST_BYTES, MIN_REQUEST_BYTES},
 };
 
@@ -84,4 +85,35 @@ async fn refuses_only_the_peer_over_its_request_budget(#[values(Tcp, Quic)] tran
     let response = spawn_request(&client, "query");
     run_with_timeout(server.network.receive_request()).await.send_response("answer".into());
     assert_eq!(response.await.unwrap(), Ok("answer".into()));
+}
+
+#[tokio::test]
+async fn admits_request_while_other_peers_exhaust_the_shared_budget() {
+    let config = TestMesh::new(20, Tcp).build_config(0);
+    let (mesh, _) = crate::network::Mesh::new(&config).unwrap();
+    let admit_request = |peer, payload: Bytes| {
+        let header = Header::new(Priority::Sync, FrameKind::Request, 0, &payload);
+        mesh.request_inbox.admit_request(PeerId(peer), header, payload);
+    };
+    for peer in 1..19 {
+        (0..MAX_PEER_REQUEST_BYTES / MIN_REQUEST_BYTES)
+            .for_each(|_| admit_request(peer, Bytes::new()));
+    }
+    admit_request(19, "query".into());
+    let network = Network { mesh: mesh.clone() };
+    while run_with_timeout(network.receive_request()).await.from != PeerId(19) {}
+}
+
+#[tokio::test]
+async fn responds_below_the_priority_of_witnesses() {
+    let (_mesh, [server, client]) = TestMesh::start_connected(Tcp).await;
+    let request =
+        client.network.send_request(SERVER, Priority::Consensus, Bytes::new(), TEST_TIMEOUT);
+    let respond = async { server.network.receive_request().await.send_response("answer".into()) };
+    assert_eq!(tokio::join!(request, respond).0, Ok("answer".into()));
+    let mut registry = prometheus_client::registry::Registry::default();
+    client.network.register_metrics(&mut registry);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    assert!(text.contains("network_received_bytes_total{priority=\"transactions\"} 6"), "{text}");
 }

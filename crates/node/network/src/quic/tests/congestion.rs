@@ -126,3 +126,47 @@ fn transfers_bulk_data_quickly_after_lossy_bursts(#[case] mebibytes: usize, #[ca
     }
     println!("{mebibytes} MiB took {elapsed_ms} ms");
 }
+
+#[rstest]
+fn keeps_full_rate_to_honest_peer_however_many_others_report_overflows(
+    #[values(6, 14)] faulty_count: usize,
+) {
+    let mut simulation = Simulation::new(1, 15, 70).connect_nodes();
+    simulation.nodes[1..=faulty_count].iter_mut().for_each(|node| node.loss_rate = 0.3);
+    for _ in 0..24 {
+        (1..=15).for_each(|to| simulation.send_message(0, to, Priority::Witness, PART_BYTES));
+        simulation.advance_time(1000);
+    }
+    assert!(simulation.get_metrics(0).quic_slowdowns.get() > 0);
+    // The path takes 35 ms, and the 14 earlier copies take up to 45 ms at the full rate.
+    let latencies_ms = &simulation.nodes[15].latencies_ms;
+    assert!(
+        latencies_ms.len() == 24 && latencies_ms.iter().all(|&ms| ms <= 80),
+        "{latencies_ms:?}"
+    );
+}
+
+/// Sends witness parts to 14 honest receivers with 1% loss. Node 1 downloads sync data and discards
+/// `faulty_loss_rate` of its packets. Returns the number of parts that needed a retransmission.
+fn count_retransmitted_parts(faulty_loss_rate: f64) -> usize {
+    let mut simulation = Simulation::new(1, 15, 70).connect_nodes();
+    simulation.nodes[2..].iter_mut().for_each(|node| node.loss_rate = 0.01);
+    simulation.nodes[1].loss_rate = faulty_loss_rate;
+    for index in 0..250 {
+        if index == 50 {
+            simulation.clear_measurements();
+        }
+        simulation.send_message(0, 1, Priority::Sync, 100_000);
+        simulation.advance_time(100);
+        simulation.send_message(0, 2 + index % 14, Priority::Witness, PART_BYTES);
+        simulation.advance_time(100);
+    }
+    let latencies_ms = simulation.nodes[2..].iter().flat_map(|node| &node.latencies_ms);
+    latencies_ms.filter(|&&latency_ms| latency_ms > 70).count()
+}
+
+#[test]
+fn keeps_repair_packets_of_region_whatever_one_busy_peer_reports() {
+    let late_counts = [0.0, 0.01, 0.12].map(count_retransmitted_parts);
+    assert!(late_counts.iter().all(|&count| count <= 4), "late parts: {late_counts:?}");
+}

@@ -2,8 +2,8 @@
 
 use rstest::rstest;
 
-use super::simulation::{PART_BYTES, Simulation, get_address};
-use crate::{Priority, transport::CONNECT_TIMEOUT};
+use super::simulation::{PART_BYTES, Simulation};
+use crate::{Priority, quic::settings::MTU_SEARCH_INTERVAL};
 
 #[rstest]
 #[case::same_region(2, false)]
@@ -50,15 +50,32 @@ fn sends_one_packet_per_keepalive_interval_when_idle() {
 }
 
 #[test]
-fn sends_one_packet_per_dial_to_dead_peer() {
-    let mut simulation = Simulation::new(1, 1, 2);
+fn stops_sending_messages_to_silent_peer_until_it_answers() {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
     simulation.nodes[1].loss_rate = 1.0;
-    let engine = &mut simulation.nodes[0].engine;
-    let (handle, _) = engine.dial_address(get_address(1), 1500, simulation.now).unwrap();
-    simulation.advance_time(CONNECT_TIMEOUT.as_millis() as u64);
-    simulation.nodes[0].engine.release_connection(handle, simulation.now);
-    simulation.advance_time(10_000);
-    assert_eq!(simulation.nodes[0].packet_sizes.len(), 1);
+    simulation.send_message(0, 1, Priority::Consensus, 200);
+    simulation.advance_time(1100);
+    simulation.clear_measurements();
+    simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+    simulation.advance_time(2000);
+    let sent_bytes: usize = simulation.nodes[0].packet_sizes.iter().sum();
+    assert!(sent_bytes < 1000, "sent_bytes {sent_bytes}");
+    simulation.nodes[1].loss_rate = 0.0;
+    simulation.advance_time(1000);
+    assert_eq!(simulation.nodes[1].latencies_ms.len(), 2);
+}
+
+#[rstest]
+fn delivers_promptly_after_path_drops_full_packets(#[values(2, 160)] round_trip_ms: u64) {
+    let mut simulation = Simulation::new(1, 1, round_trip_ms).connect_nodes();
+    simulation.path_mtu = 1380;
+    for _ in 0..20 {
+        simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+        simulation.advance_time(500);
+    }
+    let latencies_ms = &simulation.nodes[1].latencies_ms;
+    assert!(latencies_ms[0] < 5 * round_trip_ms + 100, "{latencies_ms:?}");
+    assert_eq!(latencies_ms[2..], [round_trip_ms / 2; 18]);
 }
 
 #[test]
@@ -70,8 +87,8 @@ fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
         simulation.clear_measurements();
         simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
         simulation.path_mtu = 1500;
-        simulation.advance_time(50_000);
+        simulation.advance_time(MTU_SEARCH_INTERVAL.as_millis() as u64 + 20_000);
         simulation.nodes[0].packet_sizes[0]
     });
-    assert_eq!(packet_sizes, [1416, 1480]);
+    assert_eq!(packet_sizes, [1353, 1480]);
 }

@@ -21,7 +21,7 @@ use crate::{
     quic::{
         engine::{Engine, NewConnection},
         link::LinkEvent,
-        output::PacketSink,
+        output::{OversizedDatagram, PacketSink},
         settings::{IPV4_AND_UDP_HEADER_BYTES, Settings},
     },
     tests::build_config,
@@ -33,10 +33,15 @@ const MESSAGE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The datagrams that a node has sent in one step, with the indexes of their recipients.
 impl PacketSink for Vec<(usize, BytesMut)> {
-    fn send_packets(&mut self, transmit: Transmit, contents: &[u8]) {
+    fn send_packets(
+        &mut self,
+        transmit: Transmit,
+        contents: &[u8],
+    ) -> Result<(), OversizedDatagram> {
         let datagrams = contents.chunks(transmit.segment_size.unwrap_or(transmit.size));
         let recipient = usize::from(transmit.destination.port() - 1);
         self.extend(datagrams.map(|datagram| (recipient, datagram.into())));
+        Ok(())
     }
 
     fn get_max_segment_count(&self) -> usize {

@@ -1,0 +1,35 @@
+# Dials to dead peers, and changes of the interface
+
+During the cut of a region, each validator of the reference network dialed 90 times a second, each time with a name
+lookup, a key and a connection's state. Without those dials the network finalized 16,900 instead of 13,200 transfers a
+second. Dials also shared the endpoint's socket, and a packet that waits for ARP holds its socket's send buffer for 3 s:
+240 dead hosts of the local subnet blocked all traffic.
+
+## The first packet
+
+| Option | Verdict |
+|---|---|
+| A QUIC Initial packet, as before | Costs a key exchange and a connection for each attempt |
+| A message of our own | Needs a second protocol on the port, and older releases would look dead instead of incompatible |
+| A packet with a reserved version, from one shared socket | Dead hosts still delay the probes of live ones |
+| The same from a new connected socket (built) | Any QUIC server answers without state, and ICMP errors name the cause |
+
+It adds one round trip and two packets to each connection. One MTU probe per side instead of two saves four.
+
+## The rate
+
+A longer backoff alone would delay the end of a partition by as much. Peers of one region fail and return together, so
+they share 5 dials a second, and each answer admits 8 more. By calculation, 200 peers are found in three round trips
+after the first answer, and a validator outside the lost region dials 5 times a second instead of 90. In the namespace
+test, 40 peers were connected 0.7 s after their link came up.
+
+Handshakes are limited by rate. A limit on their number would adapt to load, but peers that stall would hold its slots.
+
+## A lowered MTU
+
+`quinn-udp` hides `EMSGSIZE`, and the kernel refuses a whole segmented write. The engine now sees the refusal and resets
+the MTU of every connection that could send such a packet. Otherwise each of 800 connections loses its next large message.
+
+A detector of our own for paths that drop large packets was built and removed. It reset the path when several packets
+were lost and no later large one had arrived. A saturated link looks the same, and its simulated loss rose from 5% to
+between 24 and 45%. quinn's detector needs 810 ms at a round trip of 160 ms, which suffices.
