@@ -106,3 +106,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: outdated, severity: critical}
             exp_annotations: {summary: outdated cannot fetch blocks that a peer has proved final.}
+  - name: reports a disk a week before it is full
+    interval: 5m
+    input_series:
+      - {series: 'basalt_disk_available_bytes{instance="six-days"}', values: 1728-1x36}
+      - {series: 'basalt_disk_available_bytes{instance="eight-days"}', values: 2304-1x36}
+    alert_rule_test:
+      - eval_time: 3h
+        alertname: BasaltDiskFillingUp
+        exp_alerts:
+          - exp_labels: {instance: six-days, severity: warning}
+            exp_annotations: {summary: six-days fills its disk within 7 days at the current rate.}

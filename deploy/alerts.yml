@@ -87,10 +87,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} banned a peer. Its log names the peer and the reason."
+      - alert: BasaltDiskFillingUp
+        expr: predict_linear(basalt_disk_available_bytes[1d], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fills its disk within 7 days at the current rate."
       - alert: BasaltDiskAlmostFull
         expr: basalt_disk_available_bytes / basalt_disk_capacity_bytes < 0.1
         for: 5m
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free, and stops when it is full."
       - alert: BasaltHistoryIncomplete

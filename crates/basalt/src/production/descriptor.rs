@@ -70,7 +70,7 @@ pub fn split_address(address: &str) -> Result<(String, u16)> {
 pub fn parse_api_url(text: &str) -> Result<String> {
     let url =
         reqwest::Url::parse(text).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
-    let url =
-        url.with_context(|| format!("API URL {text:?} must start with http:// or https://"))?;
+    // The password of a malformed URL cannot be located, so the URL is not quoted.
+    let url = url.context("the API URL must be valid and start with http:// or https://")?;
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }

@@ -34,7 +34,8 @@ pub enum ValidatorCommand {
         #[arg(long, value_name = "HOST:PORT")]
         peer_address: String,
         /// URL at which clients reach this validator [default: http://HOST:7100]
-        #[arg(long, value_name = "URL", value_parser = parse_api_url)]
+        // Not a `value_parser`, whose error would quote the URL with its password.
+        #[arg(long, value_name = "URL")]
         api_url: Option<String>,
     },
     /// Install a genesis bundle in a home that has a validator's keys
@@ -75,6 +76,7 @@ fn get_marker_path(home: &Home) -> PathBuf {
 
 fn generate_keys(home: &Home, peer_address: String, api_url: Option<String>) -> Result<()> {
     let (host, _) = split_address(&peer_address)?;
+    let api_url = api_url.as_deref().map(parse_api_url).transpose()?;
     let api_url = api_url.unwrap_or_else(|| format!("http://{host}:{DEFAULT_API_PORT}"));
     let (consensus_seed, network_seed) = (KeySeed::generate(), KeySeed::generate());
     create_key_files(home, &network_seed, Some(&consensus_seed))?;

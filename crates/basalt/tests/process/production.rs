@@ -188,6 +188,18 @@ fn rejects_descriptor_with_another_validators_possession_proof() {
 }
 
 #[test]
+fn rejects_an_api_url_without_printing_its_password() {
+    let workspace = Workspace::new();
+    for url in ["ftp://user:secret@node", "https://user:secret/x@node", "user:secret@node"] {
+        let arguments = format!("validator init --home v --peer-address node:1 --api-url {url}");
+        let output = workspace.create_command(&arguments).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains("API URL") && !message.contains("secret"), "{message}");
+        assert!(!workspace.resolve_path("v/keys").exists());
+    }
+}
+
+#[test]
 fn rejects_balances_file_without_accounts() {
     let ceremony = Ceremony::new(7100);
     ceremony.workspace.write_file("balances.csv", "account,public_key,currency,amount\n");

@@ -7,6 +7,7 @@
 mod allocator;
 mod backend;
 mod clock;
+mod disk_monitor;
 mod error;
 mod event_loop;
 mod executor;

@@ -25,6 +25,7 @@ use crate::{
     allocator::configure_allocator,
     backend::{NodeBackend, answer_peer_queries},
     clock::Clock,
+    disk_monitor::monitor_disk,
     event_loop::{EventLoop, PendingReplies},
     executor::Executor,
     metrics::{JobMetrics, ProtocolMetrics, ResourceCollector, TrafficMetrics},
@@ -132,6 +133,7 @@ impl RunningNode {
         let listener = api_runtime
             .block_on(async { basalt_network::bind_listener(address) })
             .map_err(|source| NodeError::ApiListener { address, source })?;
+        api_runtime.spawn(monitor_disk(home.home.data_directory()));
         api_runtime.spawn(answer_peer_queries(network.clone(), gateway.clone()));
         let api_server =
             api_runtime.spawn(gateway.clone().serve(listener, build_server_options(home)));

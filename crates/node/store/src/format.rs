@@ -49,7 +49,7 @@ pub(crate) fn encode_file_header(magic: Magic) -> Vec<u8> {
 }
 
 /// Returns the format version in the header at the start of `bytes`, unless the header is corrupt.
-pub(crate) fn decode_file_header(magic: Magic, bytes: &[u8]) -> Option<u32> {
+pub(crate) fn decode_file_header(magic: &[u8; 8], bytes: &[u8]) -> Option<u32> {
     let header = Checksummer::default().strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
     Some(u32::from_le_bytes(header.strip_prefix(magic)?.try_into().ok()?))
 }

@@ -73,6 +73,7 @@ impl Store {
         options: StoreOptions,
     ) -> Result<Self> {
         let volume = &Volume::lock(file_system, chain_id)?;
+        volume.check_versions("")?;
         check_chain_id(volume, chain_id)?;
         let history_limits = options.get_limits(options.history_segment_bytes);
         let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use basalt_types::Hash;
 
 use crate::file_system::get_parent;
-use crate::format::{Checksummer, Magic, decode_file_header};
+use crate::format::{Checksummer, FILE_HEADER_BYTES, decode_file_header};
 use crate::{
     FORMAT_VERSION, File, FileSystem, FileSystemLock, MAX_RECORD_BYTES, Result, StoreError,
 };
@@ -94,7 +94,7 @@ impl Volume {
     }
 
     /// Returns whether `bytes` start with an intact file header. Refuses newer format versions.
-    pub fn check_header(&self, path: &str, magic: Magic, bytes: &[u8]) -> Result<bool> {
+    pub fn check_header(&self, path: &str, magic: &[u8; 8], bytes: &[u8]) -> Result<bool> {
         match decode_file_header(magic, bytes) {
             Some(version) if version > FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
                 path: self.describe_path(path),
@@ -103,6 +103,23 @@ impl Volume {
             }),
             version => Ok(version.is_some()),
         }
+    }
+
+    /// Refuses a newer format version in any file at or below `path`, of known or unknown type.
+    /// I/O errors are left to the code that needs the file.
+    pub fn check_versions(&self, path: &str) -> Result<()> {
+        for name in self.file_system.list_directory(path).unwrap_or_default() {
+            let path = if path.is_empty() { name } else { format!("{path}/{name}") };
+            let mut header = [0; FILE_HEADER_BYTES];
+            let file = self.file_system.open_file(&path);
+            if file.and_then(|file| file.read_bytes(0, &mut header)).is_ok() {
+                let magic = header.first_chunk().expect("a header starts with the magic");
+                self.check_header(&path, magic, &header)?;
+            } else {
+                self.check_versions(&path)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn check_record_size(&self, path: &str, byte_count: usize) -> Result<()> {

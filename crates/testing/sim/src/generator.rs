@@ -144,7 +144,7 @@ impl Scenario {
     }
 
     fn draw_settings(&mut self, rng: &mut ChaCha8Rng) {
-        self.config.retention_blocks = choose_value(rng, &[8, 16, 32, 1000]);
+        self.config.retention_blocks = choose_value(rng, &[Some(8), Some(16), Some(32), None]);
         let interval_blocks = NonZeroU64::new(choose_value(rng, &[3, 4, 8, 16, 256]));
         self.config.snapshot_interval_blocks = interval_blocks.expect("no interval is zero");
         self.config.archive = rng.random_bool(0.05);

@@ -37,7 +37,7 @@ impl Scenario {
         let config = &mut scenario.config;
         config.signature_hints = false;
         config.snapshot_interval_blocks = config.snapshot_interval_blocks.saturating_add(248);
-        config.retention_blocks = 1000;
+        config.retention_blocks = Some(1000);
         for size in [
             &mut config.max_chunk_bytes,
             &mut config.part_bytes,

@@ -65,7 +65,7 @@ impl Scenario {
             seat_count: None,
             parameters: Parameters::default(),
             config: ProtocolConfig {
-                retention_blocks: 32,
+                retention_blocks: Some(32),
                 snapshot_interval_blocks: NonZeroU64::new(8).expect("8 is not zero"),
                 // The default depends on the CPU, and a run may depend only on its seed.
                 signature_hints: seed.is_multiple_of(4),

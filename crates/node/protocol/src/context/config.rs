@@ -12,11 +12,14 @@ const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
-    /// Minimum number of recent heights whose blocks and chunks stay on disk.
-    pub retention_blocks: u64,
+    /// Minimum number of recent heights whose blocks and chunks stay on disk. Unset, nothing is
+    /// deleted, because this node may hold the only copy.
+    pub retention_blocks: Option<u64>,
+    /// Heights below this one are neither kept nor backfilled, for history that no copy has left.
+    pub retention_start_height: u64,
     /// Number of heights between two checkpoints, and between two snapshots of a shard.
     pub snapshot_interval_blocks: NonZeroU64,
-    /// Keeps all history, and catches up by replay instead of snapshots while peers can serve it.
+    /// Deletes no history whatever the retention, and catches up by replay instead of snapshots while peers can serve it.
     pub archive: bool,
     /// Upper bound on the size of the witnesses that this node produces.
     pub max_chunk_bytes: usize,
@@ -64,7 +67,8 @@ pub struct ProtocolConfig {
 impl Default for ProtocolConfig {
     fn default() -> Self {
         Self {
-            retention_blocks: 86_400,
+            retention_blocks: None,
+            retention_start_height: 0,
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
             max_chunk_bytes: 4 << 20,
@@ -88,14 +92,16 @@ impl Default for ProtocolConfig {
 impl ProtocolConfig {
     /// Returns the first height that a node with the head `head_height` keeps.
     pub fn get_retention_start(&self, head_height: Height) -> Height {
-        if self.archive { Height(0) } else { head_height.saturating_sub(self.retention_blocks) }
+        let retention_blocks = self.retention_blocks.filter(|_| !self.archive);
+        let window_start = head_height.saturating_sub(retention_blocks.unwrap_or(u64::MAX));
+        Height(self.retention_start_height).clamp(window_start, head_height)
     }
 
     /// Returns the length of the aligned windows of which pruning keeps the first snapshot each.
     pub fn get_snapshot_window_blocks(&self) -> u64 {
         let sparse_blocks =
             self.snapshot_interval_blocks.get().saturating_mul(SPARSE_SNAPSHOT_RATIO);
-        sparse_blocks.min(self.retention_blocks / 2).max(1)
+        sparse_blocks.min(self.retention_blocks.unwrap_or(u64::MAX) / 2).max(1)
     }
 
     /// Returns the largest number of heights between two kept snapshots of a running shard.
@@ -106,5 +112,28 @@ impl ProtocolConfig {
     /// Returns the number of missing heights from which a checkpoint or snapshot replaces replay.
     pub(crate) fn get_max_replay_blocks(&self) -> u64 {
         if self.archive { u64::MAX } else { self.snapshot_interval_blocks.get().saturating_mul(4) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_all_history_until_a_retention_is_set() {
+        for (retention_blocks, retention_start_height, archive, expected) in [
+            (None, 0, false, 0),
+            (Some(100), 0, false, 999_900),
+            (Some(100), 0, true, 0),
+            (None, 500, false, 500),
+            (Some(100), 500, false, 999_900),
+            (None, 2_000_000, false, 1_000_000),
+        ] {
+            let defaults = ProtocolConfig::default();
+            let retention_blocks = retention_blocks.or(defaults.retention_blocks);
+            let config =
+                ProtocolConfig { retention_blocks, retention_start_height, archive, ..defaults };
+            assert_eq!(config.get_retention_start(Height(1_000_000)), Height(expected));
+        }
     }
 }

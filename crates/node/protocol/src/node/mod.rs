@@ -285,7 +285,7 @@ impl Node {
         }
         context.poll_delayed_messages();
         self.read_barrier.poll(context, self.recovery.voting_state == VotingState::Voting);
-        self.backfill.poll(context, &self.replicas);
+        self.backfill.poll(context, &self.replicas, self.recovery.is_caught_up(&context.chain));
         self.retention.poll(context);
         self.write_ahead.poll(context);
         self.report_status();

@@ -118,13 +118,9 @@ impl DetailsCollector {
         let heights: Vec<_> =
             self.incomplete.keys().rev().take(MAX_REQUEST_ITEMS).copied().collect();
         // Unanswered requests may only mean a partition, so details within retention are kept.
-        let is_expired = |height: &Height| {
-            context.chain.head.height().count_blocks_since(*height)
-                > context.chain.config.retention_blocks
-        };
+        let retention_start = context.chain.config.get_retention_start(context.chain.head.height());
         if attempt_index >= MAX_ATTEMPT_COUNT
-            && !context.chain.config.archive
-            && heights.iter().all(is_expired)
+            && heights.iter().all(|&height| height < retention_start)
         {
             self.retry = Retry::default();
             self.abandon_oldest();

@@ -87,13 +87,19 @@ fn reads_a_version_1_store_and_raises_its_version() {
 }
 
 #[test]
-fn refuses_a_newer_format_version_in_any_file() {
-    let original = write_every_file_type();
+fn refuses_a_newer_format_version_in_any_file_before_changing_one() {
+    // Opening would raise the version, and truncate this torn tail.
+    let original = load_version_1_store();
+    original.corrupt_file("checkpoints/0000000001.log", |bytes| bytes.push(1)).unwrap();
+    let unknown_file = original.create_file("shards/unknown-type").unwrap();
+    unknown_file.write_bytes(0, &[b"BSLTNEWT".as_slice(), &[0; 8]].concat()).unwrap();
     for (path, _) in original.list_files() {
         let file_system = original.deep_copy();
         file_system.corrupt_file(&path, |bytes| set_version(bytes, 3)).unwrap();
         let path = format!("/{path}");
         let expected = StoreError::UnsupportedVersion { path, version: 3, supported_version: 2 };
+        let expected_files = read_files(&file_system);
         assert_eq!(try_open_store(&file_system).err(), Some(expected));
+        assert_eq!(read_files(&file_system), expected_files);
     }
 }

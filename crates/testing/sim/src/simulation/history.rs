@@ -17,6 +17,14 @@ impl Simulation {
         &self.machines[node.as_index()].disk
     }
 
+    /// Returns whether `node` runs and reports no missing history.
+    pub fn is_history_reported_complete(&self, node: PeerId) -> bool {
+        let process = self.machines[node.as_index()].process.as_ref();
+        process.is_some_and(|process| {
+            process.status.is_some() && !process.history_gaps.values().any(|&has_gap| has_gap)
+        })
+    }
+
     /// Opens a copy of the store of `node`. A read of the store itself would find corrupt records
     /// in place of the node's scrubber.
     pub fn copy_store(&self, node: PeerId) -> Store {

@@ -39,6 +39,8 @@ pub(super) struct Process {
     pub lanes: Lanes,
     pub status: Option<NodeStatus>,
     pub halt_cause: Option<HaltCause>,
+    /// Whether the last report of each kind of record and shard listed a gap.
+    pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), bool>,
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
 }
@@ -117,6 +119,7 @@ impl Simulation {
             lanes,
             status: None,
             halt_cause: None,
+            history_gaps: BTreeMap::new(),
             views,
             timer_deadline: deadline,
         });
@@ -307,6 +310,10 @@ impl Simulation {
                 for (&shard, view) in process.views.iter().filter(|_| is_honest) {
                     self.checker.check_view(node, shard, view)?;
                 }
+            }
+            Event::HistorySurveyed(status) => {
+                let key = (status.kind.into(), status.shard);
+                self.get_process(node).history_gaps.insert(key, !status.gaps.is_empty());
             }
             _ if !self.is_honest(node) => {}
             Event::CreditDetailsStored { shard, height, details } => {

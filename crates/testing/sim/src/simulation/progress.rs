@@ -140,8 +140,7 @@ impl Simulation {
     }
 
     fn check_credit_details(&self, stored: &ShardStore) -> Result<(), String> {
-        let first_height =
-            self.head().height().saturating_sub(self.scenario.config.retention_blocks);
+        let first_height = self.scenario.config.get_retention_start(self.head().height());
         let shard = stored.shard();
         for height in stored.chunks().list_keys(first_height..) {
             let is_complete = self.checker.model.find_credit_details(shard, height).is_none()
@@ -156,7 +155,7 @@ impl Simulation {
         let config = &self.scenario.config;
         // History starts at the last sparse snapshot before the retention window.
         let retention_blocks =
-            if config.archive { self.head().height().0 } else { config.retention_blocks };
+            config.retention_blocks.filter(|_| !config.archive).unwrap_or(self.head().height().0);
         let history_limit = retention_blocks * 3 / 2
             + 3 * config.snapshot_interval_blocks.get()
             + PRUNING_SLACK_BLOCKS;

@@ -12,7 +12,7 @@ const OBSERVER: PeerId = PeerId(12);
 /// Returns a network with 30 blocks, whose nodes retain all history of a test.
 fn start_network(is_archive: bool) -> Result<Simulation, Violation> {
     let mut scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(1, 12, 3) };
-    (scenario.config.retention_blocks, scenario.config.archive) = (1000, is_archive);
+    (scenario.config.retention_blocks, scenario.config.archive) = (None, is_archive);
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 27)?;
     Ok(simulation)
@@ -44,6 +44,18 @@ fn replacing_the_disk_of_each_replica_in_turn_loses_no_history() -> TestResult {
     }
     replicas.into_iter().for_each(|node| assert_early_history(&simulation, node));
     simulation.run_until_recovered()
+}
+
+#[test]
+fn replica_with_an_empty_disk_reports_missing_history_until_it_has_all() -> TestResult {
+    let mut simulation = start_network(false)?;
+    for node in list_replicas(&simulation, SHARD).into_iter().take(2) {
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], SECOND);
+        simulation.run_until(SECOND, |state| state.get_status(node).is_none())?;
+        simulation.run_until(60 * SECOND, |state| state.is_history_reported_complete(node))?;
+        assert_early_history(&simulation, node);
+    }
+    Ok(())
 }
 
 #[test]
@@ -171,7 +183,7 @@ fn backfill_stays_near_the_retention_window_although_peers_have_everything() -> 
         Some(Duration::ZERO)
     }));
     let config = Scenario::new(1, 12, 3).config;
-    let retention_blocks = config.retention_blocks;
+    let retention_blocks = config.retention_blocks.unwrap();
     simulation.set_config(config);
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
     simulation.run_for(20 * SECOND)?;

@@ -134,7 +134,7 @@ fn sync_survives_power_loss_at_each_stage_a_second_sync_and_a_stalled_source() -
 fn shard_recovers_from_one_replica_whose_only_snapshot_was_downloaded() -> TestResult {
     let mut scenario = Scenario::new(1, 12, 3);
     scenario.config = basalt_protocol::ProtocolConfig {
-        retention_blocks: 32,
+        retention_blocks: Some(32),
         signature_hints: false,
         ..Default::default()
     };

@@ -11,7 +11,7 @@ const SHARD: ShardId = ShardId(0);
 fn shard_recovers_from_an_observer_after_all_replicas_lose_their_disks() -> TestResult {
     for seed in 1..=3 {
         let mut scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(seed, 16, 4) };
-        scenario.config.retention_blocks = 1000;
+        scenario.config.retention_blocks = Some(1000);
         let mut simulation = start_simulation(scenario)?;
         finalize_blocks(&mut simulation, 12)?;
         let replicas = list_replicas(&simulation, SHARD);

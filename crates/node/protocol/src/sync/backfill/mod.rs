@@ -62,6 +62,8 @@ struct Task {
     inspected_height: Option<Height>,
     /// The end of the range in the last [`Event::HistoryUnavailable`].
     reported_height: Option<Height>,
+    /// Whether the node had caught up when the last job started.
+    is_caught_up: bool,
 }
 
 /// The tasks, by shard. `None` is the chain.
@@ -71,17 +73,18 @@ pub(crate) struct Backfill(BTreeMap<Option<ShardId>, Task>);
 type Replicas = BTreeMap<ShardId, Replica>;
 
 impl Backfill {
-    pub fn poll(&mut self, context: &mut Context, replicas: &Replicas) {
+    pub fn poll(&mut self, context: &mut Context, replicas: &Replicas, is_caught_up: bool) {
         let is_requesting = |task: &&Task| matches!(task.phase, Phase::Requesting { .. });
         let mut pending_count = self.0.values().filter(is_requesting).count();
         for shard in [None].into_iter().chain(replicas.keys().copied().map(Some)) {
-            let task = self.0.entry(shard).or_insert_with(Task::new);
+            let task = self.0.entry(shard).or_insert_with(|| Task::new(context, shard));
             let (Phase::Waiting(deadline) | Phase::Requesting { deadline, .. }) = task.phase else {
                 continue;
             };
             if context.timers.poll_deadline(deadline).is_pending() {
                 continue;
             }
+            task.is_caught_up = is_caught_up;
             if matches!(task.phase, Phase::Waiting(_))
                 && pending_count < MAX_PENDING_REQUESTS
                 && task.send_request(context, shard).is_some()
@@ -144,7 +147,15 @@ impl Backfill {
 }
 
 impl Task {
-    fn new() -> Self {
+    fn new(context: &mut Context, shard: Option<ShardId>) -> Self {
+        let status = HistoryStatus {
+            kind: shard.map_or(HistoryKind::Blocks, |_| HistoryKind::Chunks),
+            shard,
+            heights: Height(1)..=Height(0),
+            gaps: Vec::new(),
+            corrupt_record_count: 0,
+        };
+        context.outbox.report_event(Event::HistorySurveyed(status.add_unknown_height()));
         Self {
             phase: Phase::Waiting(Duration::ZERO),
             requests: Vec::new(),
@@ -153,6 +164,7 @@ impl Task {
             next_survey_at: Duration::ZERO,
             inspected_height: None,
             reported_height: None,
+            is_caught_up: false,
         }
     }
 
@@ -205,6 +217,7 @@ impl Task {
             context.outbox.report_event(Event::HistoryUnavailable { kind, shard, heights });
         }
         for status in statuses {
+            let status = if self.is_caught_up { status } else { status.add_unknown_height() };
             context.outbox.report_event(Event::HistorySurveyed(status));
         }
     }

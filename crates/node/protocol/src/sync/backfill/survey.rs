@@ -26,6 +26,18 @@ pub struct HistoryStatus {
     pub corrupt_record_count: u64,
 }
 
+impl HistoryStatus {
+    /// Lists the next height as missing. A node that has not caught up does not know how many
+    /// heights it lacks, and an empty disk must not appear complete.
+    pub(super) fn add_unknown_height(mut self) -> Self {
+        let height = self.heights.end().next();
+        self.heights = height.min(*self.heights.start())..=height;
+        let last_gap = self.gaps.pop_if(|gap| gap.end().next() == height);
+        self.gaps.push(last_gap.map_or(height, |gap| *gap.start())..=height);
+        self
+    }
+}
+
 /// The history for which one task is responsible.
 pub(super) struct Scope {
     pub head: Arc<ChainHead>,
