@@ -55,6 +55,13 @@ def chromium_path() -> str:
 
 
 @pytest.fixture(scope="session")
+def faketime_library() -> str:
+    """Return the value of LD_PRELOAD that shifts a program's clock by FAKETIME."""
+    command = [require_program("faketime"), "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
+    return subprocess.check_output(command, text=True).strip()
+
+
+@pytest.fixture(scope="session")
 def localnet(basalt_binary: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
     """Run a healthy network until the test session ends."""
     with run_localnet(basalt_binary, tmp_path_factory.mktemp("localnet")) as network:

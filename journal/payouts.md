@@ -1,5 +1,7 @@
 # Payouts on payment ids
 
+The sections on identity, ids, repeats and references describe 0.2.0. [payout-names.md](payout-names.md) replaces them.
+
 **Problem.** Five guards protected a payout: its journal, the journals beside it, a per-user registry, the
 sender's statement, and nonces derived from the whole file. They still failed in three ways. Next month's
 identical file printed "2 credited" and paid nobody. A copy whose references a spreadsheet had converted was

@@ -216,7 +216,7 @@ def time_wallet(network: Network, row_count: int) -> None:
     measure_calls("CLI: transfer", network.run_command, transfers)
     for name, arguments in {
         "balance": "balance 1",
-        f"payout of {row_count} rows": "payout rows.csv --from 4{0} --journal journal-{0}",
+        f"payout of {row_count} rows": "payout rows.csv --from 4{0} --journal {0} --payout-id a",
         "statement of that payout": "statement 4{0} --csv",
     }.items():
         network.measure_command(name, f"{arguments} {NETWORK}")

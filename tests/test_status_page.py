@@ -173,7 +173,9 @@ def test_lookup_shows_parties_time_ids_and_reference_as_text(
 def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):
     rows = "".join(f"4,{100_000 + index}.00,USD,invoice {index}\n" for index in range(23))
     (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)
-    run_wallet(basalt_binary, localnet, "payout", tmp_path / "rows.csv", "--from=3")
+    run_wallet(
+        basalt_binary, localnet, "payout", tmp_path / "rows.csv", "--from=3", "--payout-id=a"
+    )
     result = submit_lookup(page, "BP89-3")
     rows, button = result.locator("tbody tr"), result.get_by_text("Show older transfers")
     expect(rows).to_have_count(10)

@@ -1,6 +1,5 @@
 """Runs the example program against real nodes."""
 
-import csv
 import json
 import os
 import sqlite3
@@ -8,22 +7,20 @@ import subprocess
 import sys
 from contextlib import closing
 from dataclasses import replace
-from datetime import UTC, datetime
 from pathlib import Path
+from types import SimpleNamespace
+from uuid import UUID
 
 import pytest
 
 from basalt_ledger import (
-    PaymentConflictError,
     RotateKey,
     SigningKey,
     Transaction,
     Transfer,
     format_account_id,
 )
-from basalt_ledger.payment_ids import get_created_ms, parse_payment_id
-from basalt_ledger.payout_ids import IdSeries, RowKey, compute_window_start_ms, normalize_reference
-from basalt_ledger.payouts import PayoutPlanner
+from basalt_ledger.payout_ids import PayoutIds, Round, Row
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 HEADER = "to,amount,currency,reference\n"
@@ -43,7 +40,7 @@ def start_example(localnet, client, derive_sender, tmp_path, monkeypatch):
             client.prepare_attempt(*derive_sender(700), RotateKey(KEY.public_key))
         )
     command = [sys.executable, PACKAGE_DIRECTORY / "examples/payout.py", "--key=key"]
-    command += ["--journal=journal", "--sender", SENDER, "--network", localnet.network_file]
+    command += ["--sender", SENDER, "--network", localnet.network_file]
     environment = {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     return lambda *arguments: subprocess.Popen([*command, *arguments], env=environment, **options)
@@ -52,7 +49,7 @@ def start_example(localnet, client, derive_sender, tmp_path, monkeypatch):
 @pytest.fixture
 def check_run(start_example):
     def check_result(exit_status, expected, *arguments):
-        process = start_example("rows.csv", "--create-journal", *arguments)
+        process = start_example("rows.csv", *arguments)
         assert expected in process.communicate()[0]
         assert process.returncode == exit_status
 
@@ -72,53 +69,41 @@ def write_rows(recipient_number, references, name="rows.csv"):
     return recipient
 
 
-def test_derives_the_ids_of_the_wallet(client, check_run, wallet_command):
-    references = ["000123", "123", "-0", "1e-7", ".50", "nan", "-inf", "123456789012345", "2_3"]
-    references += ["2027-01", "Jan-27", "15/02/27", "2100-1", "sept 3", "ju 3", "Jos\u00e9 7"]
-    references += ["e\u0301a", "\u4e00\u6708", "\u0935\u0947\u0924\u0928\u094d", "\u0391\u03a3"]
-    references += ["a\u20acb\U0001f600", "\u0663"]
-    recipient = write_rows(701, references)
-    subprocess.check_call([*wallet_command, "rows.csv"])
-    with Path("rows.results.csv").open(encoding="utf-8-sig") as file:
-        for reference, row in zip(references, csv.DictReader(file), strict=True):
-            payment_id = parse_payment_id(row["payment_id"])
-            key = RowKey.from_transfer(Transfer(recipient, "USD", 2, reference))
-            if reference == "-0":  # The first row in the order of keys starts the shared series.
-                key = key._replace(reference=normalize_reference("? 1_0"))
-            time_ms = get_created_ms(payment_id) + 1
-            window_start_ms = compute_window_start_ms(client.genesis, SENDER, time_ms)
-            series = IdSeries(client.genesis, key, window_start_ms)
-            assert payment_id == series.get_id(reference in ("123", "Jan-27"), 0), reference
-    check_run(1, f"paid_by_another_run\n0 paid now, {len(references)} already paid")
+@pytest.mark.parametrize(
+    "vector",
+    json.loads((PACKAGE_DIRECTORY.parent / "payout-vectors.json").read_bytes()),
+    ids=lambda vector: vector["description"],
+)
+def test_agrees_with_the_shared_vectors(vector):
+    codes = ["USD", "EUR"]
+    genesis = SimpleNamespace(currency_codes=codes, payment_id_window_ms=vector["window_ms"])
+
+    def build_transfer(to, currency, amount, reference):
+        return Transfer(to, codes[currency], int(amount), reference)
+
+    rows = [Row(build_transfer(**terms), row_id) for row_id, terms in vector["rows"]]
+    paid = [(build_transfer(**terms), UUID(payment_id)) for payment_id, terms in vector["paid"]]
+    ids = PayoutIds(genesis, vector["sender"], vector["payout_id"], rows)
+    payout_round = Round(ids.compute_window_start_ms(vector["chain_time_ms"]), vector["round"])
+    assignments = ids.assign_ids(payout_round, paid)
+    assert vector["expected"] == {
+        "lock_id": str(ids.get_lock_id(payout_round)),
+        "lock_reference": ids.lock.to_transfer(genesis, vector["sender"]).reference,
+        "matches": ids.match_payments(paid),
+        "assignments": [[index, str(payment_id)] for index, payment_id in assignments.items()],
+    }
 
 
-def test_concurrent_programs_pay_common_rows_once(
-    start_example, wallet_command, get_received_amount
-):
-    for name, start in [("a.csv", 0), ("b.csv", 10), ("c.csv", 20)]:
-        references = ["7", "007", *(f"row {index}" for index in range(start, start + 520))]
-        recipient = write_rows(703, references, name)
-    runs = [start_example(f"{name}.csv", "--create-journal", f"--journal={name}") for name in "ab"]
-    subprocess.check_call([*wallet_command, "c.csv"])
+def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, get_received_amount):
+    references = ["7", "7", *(f"row {index}" for index in range(520))]
+    for name, prefix in [("a.csv", ""), ("b.csv", "converted "), ("c.csv", "")]:
+        recipient = write_rows(703, [prefix + reference for reference in references], name)
+        references.reverse()
+    runs = [start_example(name, "--payout-id=concurrent") for name in ("a.csv", "b.csv")]
+    subprocess.check_call([*wallet_command, "c.csv", "--payout-id=concurrent"])
     for process in runs:
-        assert ", 0 unpaid or unknown" in process.communicate()[0]
-    assert get_received_amount(recipient) == 2 * 542
-
-
-def test_refuses_rows_that_a_copy_without_references_paid_after_the_statement_was_read(
-    localnet, client, start_example, wallet_command, get_received_amount
-):
-    recipient = write_rows(733, ["", ""])
-    transfers = [Transfer(recipient, "USD", 2, reference) for reference in "ab"]
-    planner = PayoutPlanner(client, localnet.network_file, SENDER, KEY)
-    assert planner.find_paid_transfers(transfers, transfers) == {}
-    subprocess.check_call([*wallet_command, "rows.csv"])
-    [attempt] = planner.sign_transfers(transfers, ()).values()
-    with pytest.raises(PaymentConflictError):
-        client.submit_attempt(attempt)
-    with pytest.raises(ValueError, match="'a' is a likely repeat"):
-        planner.find_paid_transfers(transfers, transfers)
-    assert get_received_amount(recipient) == 4
+        assert (", 0 unpaid" in process.communicate()[0], process.returncode) == (True, 0)
+    assert get_received_amount(recipient) == 2 * 522
 
 
 def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):
@@ -127,30 +112,29 @@ def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, 
     genesis_path = str(localnet.directory / localnet.network["genesis"])
     Path("network.json").write_text(json.dumps({"genesis": genesis_path, "nodes": nodes}))
     write_rows(711, ["rent"])
-    check_run(1, "the rows may have been paid", "--network=network.json")
+    check_run(1, "cannot show what payout", "--network=network.json", "--payout-id=rent")
 
 
-def test_pays_a_file_again_only_on_request(check_run, get_received_amount):
-    today = datetime.now(UTC).date()
+def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     recipient = write_rows(705, ["000123", "2027-01"])
-    check_run(0, "2 paid now, 0 already paid")
-    check_run(0, "0 paid now, 2 already paid")
-    check_run(1, "0 paid now, 2 already paid", "--journal=other", f"--date={today}")
-    check_run(1, "at most the next height", "--unpaid-below-height=1000000")
-    check_run(0, "2 paid now, 0 already paid", "--allow-repeat")
-    write_rows(705, ["123", "Jan-27"])
-    check_run(1, "'123' is a likely repeat of transfer")
+    check_run(2, "--payout-id")
+    check_run(0, "2 paid during this run, 0 already paid", "--payout-id=january")
+    check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
+    write_rows(705, ["123", "ene-27"])
+    check_run(0, "'123' credited with the reference", "--payout-id=january")
+    check_run(1, "at most the next height", "--payout-id=march", "--unpaid-below-height=1000000")
+    Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
+    check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8
 
 
-def test_continues_a_repeat_whose_declined_row_was_removed(check_run, get_received_amount):
+def test_pays_a_declined_row_after_its_correction(check_run, wallet_command, get_received_amount):
     recipient = write_rows(731, ["bonus"])
     with Path("rows.csv").open("a") as file:
         file.write(f"{format_account_id(10**9)},0.02,USD,unopened\n")
-    check_run(1, "1 paid now, 0 already paid, 1 unpaid", "--allow-repeat")
-    write_rows(731, ["bonus"])
-    check_run(0, "0 paid now, 1 already paid", "--allow-repeat")
-    check_run(0, "1 paid now, 0 already paid", "--allow-repeat")
+    check_run(1, "1 paid during this run, 0 already paid, 1 unpaid", "--payout-id=bonus")
+    write_rows(731, ["bonus", "corrected"])
+    subprocess.check_call([*wallet_command, "rows.csv", "--payout-id=bonus"])
     assert get_received_amount(recipient) == 4
 
 
@@ -159,6 +143,8 @@ def test_continues_a_repeat_whose_declined_row_was_removed(check_run, get_receiv
     [
         ("to,amount,ccy\nBP95-1,20000.00,MXN\n", "line 1: the header is ['to', 'amount', 'ccy']"),
         (HEADER.replace("reference", "memo"), "'memo'], expected"),
+        ("to,currency,amount,reference\nBP95-1,USD,12,50\n", "line 2: the amount may be 12,50"),
+        ("id,to,amount,currency\n7,BP95-1,1,USD\n7,BP92-2,1,USD\n", "line 3: id '7' is empty or"),
         (HEADER + "BP95-1,1,250.00,USD,a\n", "line 2: the row has 5 fields"),
         (HEADER + 'BP95-1,10.00,USD,"screen 27""\nBP92-2,20.00,USD,"cable"\n', "line 2: "),
         (HEADER + 'BP95-1,10.00,USD,"screen\nBP92-2,20.00,USD,27"\n', "line 2: a stray quote"),
@@ -166,8 +152,7 @@ def test_continues_a_repeat_whose_declined_row_was_removed(check_run, get_receiv
 )
 def test_refuses_a_malformed_file(check_run, content, expected):
     Path("rows.csv").write_text(content)
-    check_run(1, expected)
-    assert not Path("journal").exists()
+    check_run(1, expected, "--payout-id=malformed")
 
 
 def test_continues_a_journal_with_nonce_attempts(client, check_run, get_received_amount):
@@ -186,21 +171,41 @@ def test_continues_a_journal_with_nonce_attempts(client, check_run, get_received
             stored = replace(attempt, id=attempt.id[:96]).to_json() if state != "not_sent" else None
             record = [reference, terms, stored, state]
             journal.execute("INSERT INTO payments VALUES (?, ?, ?, ?)", record)
-    check_run(0, "2 paid now, 2 already paid")
+    check_run(0, "2 paid during this run, 2 already paid", "--journal=journal")
+    check_run(0, "0 paid during this run, 4 already paid", "--journal=journal")
+    assert get_received_amount(recipient) == 8
+
+
+def test_continues_a_journal_with_payment_ids(client, check_run, get_received_amount):
+    recipient = write_rows(733, ["paid", "unconfirmed", "unsigned"])
+    terms = f"2 USD from {SENDER} to {recipient} on chain {client.genesis.chain_id.hex()}"
+    with closing(sqlite3.connect("journal")) as journal, journal:
+        journal.execute("CREATE TABLE payments (reference TEXT PRIMARY KEY, terms, attempt, state)")
+        journal.execute("CREATE TABLE payment_ids (reference PRIMARY KEY, payment_id, is_repeat)")
+        for reference, state in [("paid", "credited"), ("unconfirmed", "unknown")]:
+            attempt = client.prepare_attempt(SENDER, KEY, Transfer(recipient, "USD", 2, reference))
+            client.submit_attempt(attempt)
+            record = [reference, terms, attempt.to_json(), state]
+            journal.execute("INSERT INTO payments VALUES (?, ?, ?, ?)", record)
+            record = [reference, str(attempt.payment_id)]
+            journal.execute("INSERT INTO payment_ids VALUES (?, ?, 0)", record)
+    transfer = Transfer(recipient, "USD", 2, "unsigned")
+    height = client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer)).debit_height
+    check_run(1, "may have paid 'unsigned'", "--journal=journal")
+    options = ["--journal=journal", f"--unpaid-below-height={height + 1}"]
+    check_run(0, "1 paid during this run, 2 already paid", *options)
     assert get_received_amount(recipient) == 8
 
 
 def test_pays_once_after_it_is_killed(client, start_example, get_received_amount):
     recipient = write_rows(709, (f"row {index}" for index in range(10_000)))
-    refusal = start_example("rows.csv")
-    assert ("journal does not exist" in refusal.communicate()[0], refusal.returncode) == (True, 2)
     opening_balances = client.get_account(recipient).balances
-    with start_example("rows.csv", "--create-journal") as process:
+    with start_example("rows.csv", "--payout-id=killed") as process:
         while client.get_account(recipient).balances == opening_balances:
             assert process.poll() is None
             client.wait_for_height(client.verified_height + 1)
         process.kill()
     for _ in range(2):
-        process = start_example("rows.csv")
+        process = start_example("rows.csv", "--payout-id=killed")
         assert (process.communicate()[0].count("credited"), process.returncode) == (10_000, 0)
     assert get_received_amount(recipient) == 20_000

@@ -1,145 +1,155 @@
-"""The payment ids that `basalt payout` gives to rows. Programs that use them pay a row only once.
-
-A row's id has the start of the current id window as its creation time, so the ledger stops
-accepting it when the next window starts. What earlier windows paid is in the sender's statement.
-
-Rows with one recipient, currency and amount share the id series of the empty reference. If the
-payment in its first slot has a reference, each further reference has its own series. Otherwise
-all use the shared one, and a row with a reference is sent alone.
-"""
+"""The payment ids of a payout, as `basalt payout` derives them. See docs/payout-ids.md."""
 
 import itertools
-import math
 import re
+import struct
 import unicodedata
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
-from decimal import Decimal
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple, Self
 from uuid import UUID
 
 from blake3 import blake3
 
-from .encoding import encode_string, encode_varint
 from .genesis import Genesis
-from .payment_ids import create_payment_id
+from .payment_ids import create_payment_id, get_created_ms
 from .transactions import Transfer, parse_account_id
 
-MAX_DECLINE_COUNT = 255
-MONTH_NAMES = (
-    *("january", "february", "march", "april", "may", "june", "july", "august"),
-    *("september", "october", "november", "december"),
-)
-# Spreadsheets save numbers from this value on with an exponent and few digits.
-MIN_ROUNDED_NUMBER = 1e11
-NUMBER_PATTERN = re.compile(r"[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)")
-# A wrong encoding replaces accented Latin letters with other ones or with punctuation.
-WORD_PATTERN = re.compile("[0-9a-z\u0370-\u1fff\u2c00-\ufffc\ufffe-\U0010ffff]+")
+MAX_ROW_COUNT = (1 << 24) - 1
+MAX_NAME_BYTES = 200
+ROUND_COUNT = 256
 
-UsedIds = Mapping[UUID, Transfer | None]
-"""The transfer that has used each id, or None if it was declined."""
+RowKey = tuple[int, int, int, bytes]
+"""The recipient, currency index, amount and id hash. Rows with equal keys are interchangeable."""
+SentPayment = tuple[Transfer, UUID]
 
 
-class RowKey(NamedTuple):
-    """The terms of a row, without the details of its reference that a spreadsheet can change."""
+class Row(NamedTuple):
+    transfer: Transfer
+    id: str = ""
+    """The value of the `id` column, or empty without that column."""
 
-    to: int
-    currency: str
-    amount: int
-    reference: str
+
+class Round(NamedTuple):
+    """One set of ids for the rows of one file. At most one round of a payout has usable ids."""
+
+    window_start_ms: int
+    number: int
 
     @classmethod
-    def from_transfer(cls, transfer: Transfer) -> Self:
-        reference = normalize_reference(transfer.reference)
-        return cls(parse_account_id(transfer.to), transfer.currency, transfer.amount, reference)
+    def from_id(cls, payment_id: UUID) -> Self:
+        return cls(get_created_ms(payment_id), payment_id.bytes[10])
 
 
-def compute_window_start_ms(genesis: Genesis, sender: str, chain_time_ms: int) -> int:
-    """Return the start of the open id window. Each sender's windows have their own phase."""
-    # An id is still executable at the last millisecond of its window.
-    time_ms = chain_time_ms - 1
-    return time_ms - (time_ms - parse_account_id(sender)) % genesis.payment_id_window_ms
+class Lock(NamedTuple):
+    """Reserves a round for one file, until the payout has `row_count` payments."""
+
+    row_count: int = 0
+    digest: str = "0" * 32
+
+    @classmethod
+    def from_operation(cls, operation: object) -> Self:
+        reference = operation.reference if isinstance(operation, Transfer) else ""
+        if not (match := re.fullmatch("payout lock ([0-9]+) ([0-9a-f]{32})", reference)):
+            raise ValueError(f"{operation} has used the payout's lock id")
+        return cls(int(match[1]), match[2])
+
+    def to_transfer(self, genesis: Genesis, sender: str) -> Transfer:
+        """Return a transfer of `sender` to itself that exceeds its balance, and so is declined."""
+        reference = f"payout lock {self.row_count} {self.digest}"
+        return Transfer(sender, genesis.currency_codes[0], (1 << 63) - 1, reference)
 
 
-class IdSeries:
-    """The ids of the rows with one `key`, in one id window."""
-
-    def __init__(self, genesis: Genesis, key: RowKey, window_start_ms: int) -> None:
-        fields = (key.to, genesis.currency_codes.index(key.currency), key.amount)
-        terms = b"".join(map(encode_varint, fields)) + encode_string(key.reference) + b"\0"
-        digest = blake3(terms, derive_key_context="basalt payout row id").digest(10)
-        self._first_id = create_payment_id(window_start_ms, digest).int
-
-    def get_id(self, slot: int, decline_count: int) -> UUID:
-        """`slot` numbers the rows with the key. Each decline of a slot uses one id."""
-        return UUID(int=self._first_id ^ (slot << 8 | decline_count))
-
-    def iter_slot_ids(self, used_ids: UsedIds) -> Iterator[UUID]:
-        """Yield the first id of each slot that is not declined, up to a slot without one."""
-        for slot in itertools.count():
-            for decline_count in range(MAX_DECLINE_COUNT + 1):
-                if used_ids.get(payment_id := self.get_id(slot, decline_count), True):
-                    yield payment_id
-                    break
-            else:
-                return
+def parse_payout_id(text: str) -> str:
+    name = unicodedata.normalize("NFC", text)
+    has_controls = any(unicodedata.category(character) == "Cc" for character in name)
+    if has_controls or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
+        expected = f"1 to {MAX_NAME_BYTES} bytes without control characters or surrounding spaces"
+        raise ValueError(f"payout_id is {text!r}, expected {expected}")
+    return name
 
 
-def assign_ids(
-    genesis: Genesis, unpaid: Iterable[Transfer], used_ids: UsedIds, window_start_ms: int
-) -> dict[UUID, Transfer]:
-    """Return the `unpaid` transfers that may be sent at once, by payment id.
+class PayoutIds:
+    """The ids of `rows` in the payout that `sender` has named `payout_id`."""
 
-    The caller must have matched every transfer in `used_ids` with its rows, and have no open
-    attempt in this window.
-    """
-    groups = defaultdict(list)
-    for transfer in unpaid:
-        key = RowKey.from_transfer(transfer)
-        groups[key._replace(reference="")].append((key, transfer))
-    assignments: dict[UUID, Transfer] = {}
-    for group_key, rows in groups.items():
-        rows.sort(key=lambda row: (row[0], row[1].reference))
-        shared_ids = IdSeries(genesis, group_key, window_start_ms).iter_slot_ids(used_ids)
-        first_payment = next(map(used_ids.get, shared_ids), None)
-        unreferenced_count = sum(key == group_key for key, _ in rows)
-        if not (first_payment and normalize_reference(first_payment.reference)):
-            row_count = max(unreferenced_count, 1) if first_payment else 1
-            rows = [(group_key, transfer) for _, transfer in rows[:row_count]]
-        elif unreferenced_count:
-            message = f"{rows[0][1]} may repeat a row with a reference that another run is paying"
-            raise ValueError(f"{message}; give it a reference, or run again in the next id window")
-        for key, series_rows in itertools.groupby(rows, lambda row: row[0]):
-            ids = IdSeries(genesis, key, window_start_ms).iter_slot_ids(used_ids)
+    def __init__(self, genesis: Genesis, sender: str, payout_id: str, rows: Sequence[Row]) -> None:
+        if len(rows) > MAX_ROW_COUNT:
+            raise ValueError(f"{len(rows)} rows exceed the limit of {MAX_ROW_COUNT}")
+        material = parse_account_id(sender).to_bytes(8) + parse_payout_id(payout_id).encode()
+        self._seed = blake3(material, derive_key_context="basalt payout id").digest()
+        self._genesis, self._window_ms, self._rows = genesis, genesis.payment_id_window_ms, rows
+        self._phase_ms = int.from_bytes(self._seed[-8:]) % self._window_ms
+        self._keys = [
+            self._build_key(row.transfer, blake3(row.id.encode(), key=self._seed).digest(2))
+            for row in rows
+        ]
+        self._sorted_indexes = sorted(
+            range(len(rows)),
+            key=lambda index: (self._keys[index], rows[index].id, rows[index].transfer.reference),
+        )
+        keys = b"".join(struct.pack(">QQQ2s", *key) for key in sorted(self._keys))
+        digest = blake3(keys, derive_key_context="basalt payout rows").hexdigest(16)
+        self.lock = Lock(len(rows), digest)
+
+    def compute_window_start_ms(self, chain_time_ms: int) -> int:
+        """Return the start of the window that is open after a block at `chain_time_ms`."""
+        # An id is still executable at the last millisecond of its window.
+        time_ms = chain_time_ms - 1
+        return time_ms - (time_ms - self._phase_ms) % self._window_ms
+
+    def __contains__(self, payment_id: UUID) -> bool:
+        created_ms = get_created_ms(payment_id)
+        prefix = self.get_lock_id(Round(created_ms, 0)).bytes[:10]
+        return created_ms % self._window_ms == self._phase_ms and payment_id.bytes[:10] == prefix
+
+    def get_lock_id(self, payout_round: Round) -> UUID:
+        return self._build_id(payout_round, MAX_ROW_COUNT, bytes(2))
+
+    def match_payments(self, payments: Sequence[SentPayment]) -> list[int | None]:
+        """Return the index in `payments` for each row. Rows with an equal reference come first."""
+        matches: list[int | None] = [None] * len(self._rows)
+        unmatched = dict(enumerate(payments))
+        for compares_references in (True, False):
+            free_rows = defaultdict(list)
+            for index in reversed(self._sorted_indexes):
+                if matches[index] is None:
+                    reference = self._rows[index].transfer.reference if compares_references else ""
+                    free_rows[self._keys[index], reference].append(index)
+            for payment_index, (transfer, payment_id) in list(unmatched.items()):
+                key = self._build_key(transfer, payment_id.bytes[14:])
+                if indexes := free_rows[key, transfer.reference if compares_references else ""]:
+                    matches[indexes.pop()] = payment_index
+                    del unmatched[payment_index]
+        return matches
+
+    def assign_ids(self, payout_round: Round, paid: Sequence[SentPayment]) -> dict[int, UUID]:
+        """Return the id in `payout_round` of each row that `paid` lacks, by row index.
+
+        If earlier rounds paid k of the rows with one key, the first k of their positions stay
+        unused. All runs of the round therefore use the same ids, whichever rows they have matched.
+        """
+        used_ids, matches = {payment_id for _, payment_id in paid}, self.match_payments(paid)
+        earlier_counts = Counter(
+            self._build_key(transfer, payment_id.bytes[14:])
+            for transfer, payment_id in paid
+            if Round.from_id(payment_id) != payout_round
+        )
+        assignments: dict[int, UUID] = {}
+        start = 0
+        for key, group in itertools.groupby(self._sorted_indexes, self._keys.__getitem__):
+            indexes = list(group)
+            positions = range(start + earlier_counts[key], start + len(indexes))
+            ids = [self._build_id(payout_round, position, key[3]) for position in positions]
+            unpaid = (index for index in indexes if matches[index] is None)
             free_ids = itertools.filterfalse(used_ids.__contains__, ids)
-            assignments.update(zip(free_ids, (row[1] for row in series_rows), strict=False))
-    return assignments
+            assignments.update(zip(unpaid, free_ids, strict=False))
+            start += len(indexes)
+        return assignments
 
+    def _build_key(self, transfer: Transfer, row_id_hash: bytes) -> RowKey:
+        currency_index = self._genesis.currency_codes.index(transfer.currency)
+        return parse_account_id(transfer.to), currency_index, transfer.amount, row_id_hash
 
-def normalize_reference(reference: str) -> str:
-    """Return equal text for references such as `000123` and `123`, or `2027-01` and `Jan-27`."""
-    text = unicodedata.normalize("NFC", reference).lower()
-    if NUMBER_PATTERN.fullmatch(text):
-        return _format_number(float(text))
-    words = WORD_PATTERN.findall(text)
-    fields = list(map(_parse_date_field, words))
-    if None in fields:
-        return " ".join(words)
-    # A date may gain the day 1 or the time 0:00, and its fields may change their order.
-    return "".join(f"/{field}" for field in sorted(filter(None, fields)) if field > 1)
-
-
-def _format_number(number: float) -> str:
-    """Format `number` as Rust does."""
-    if math.isinf(number):
-        return repr(number)
-    if abs(number) >= MIN_ROUNDED_NUMBER:
-        return f"{number:.2e}".replace("+", "")
-    return format(Decimal(repr(number)), "f").removesuffix(".0")
-
-
-def _parse_date_field(word: str) -> int | None:
-    if word.isascii() and word.isdigit():
-        return int(word) % 100 if int(word) < 100 or 1900 <= int(word) < 2100 else None
-    months = (index for index, name in enumerate(MONTH_NAMES, 1) if name.startswith(word))
-    return next(months, None) if len(word) >= 3 else None
+    def _build_id(self, payout_round: Round, position: int, row_id_hash: bytes) -> UUID:
+        fields = bytes([payout_round.number]) + position.to_bytes(3) + row_id_hash
+        return create_payment_id(payout_round.window_start_ms, self._seed[:4] + fields)

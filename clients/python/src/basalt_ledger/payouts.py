@@ -1,150 +1,229 @@
-"""The steps of a payout that do not depend on how a program keeps its journal."""
+"""Pays each row of a named payout once, like `basalt payout`, but without a journal."""
 
-import csv
 import json
-from collections.abc import Collection
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Self
 from uuid import UUID
 
 from .client import Client
-from .errors import RejectedError
-from .genesis import Genesis
+from .encoding import Json
+from .errors import BasaltError, NotAcceptedError, RejectedError
 from .payment_set import derive_record_key
-from .payout_ids import RowKey, assign_ids, compute_window_start_ms
+from .payout_ids import ROUND_COUNT, Lock, PayoutIds, Round, Row, SentPayment
 from .receipts import Receipt
-from .transactions import Attempt, SigningKey, Transfer
+from .transactions import SigningKey, Transfer
 
-COLUMNS = ["to", "amount", "currency", "reference"]
 BATCH_SIZE = 24_576
+# A run stops after this many consecutive locks and batches that pay no row.
+MAX_IDLE_STEPS = 12
 
 
-def read_transfers(genesis: Genesis, path: Path) -> list[Transfer]:
-    """Read a CSV file with the header `COLUMNS` and unique references."""
-    transfers: dict[str, Transfer] = {}
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        reader, line = csv.reader(file, strict=True), 1
-        try:
-            if (header := next(reader, None)) != COLUMNS:
-                raise ValueError(f"the header is {header}, expected {COLUMNS}")
-            while (line := reader.line_num + 1) and (fields := next(reader, None)) is not None:
-                if not fields:
-                    continue
-                if len(fields) != len(COLUMNS):
-                    raise ValueError(f"the row has {len(fields)} fields, expected {len(COLUMNS)}")
-                to, amount, currency, reference = fields
-                if len(reference.splitlines()) > 1 and reference.count(",") >= len(COLUMNS) - 1:
-                    raise ValueError("a stray quote joins this row with the next one")
-                if not reference or reference in transfers:
-                    raise ValueError(f"reference {reference!r} is empty or repeated")
-                minor_units = genesis.parse_amount(amount, currency)
-                transfers[reference] = Transfer(to.upper(), currency, minor_units, reference)
-        except (csv.Error, ValueError) as error:
-            raise ValueError(f"line {line}: {error}") from error
-    return [transfers[reference] for reference in sorted(transfers)]
+class Payout:
+    """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement.
 
-
-class PayoutPlanner:
-    """Finds the paid ones of a sender's distinct transfers, and signs the others.
-
-    Call `find_paid_transfers` before each `sign_transfers`, and `record_receipt` for each receipt
-    of the signed attempts, including those of declines and conflicts.
+    `unpaid_below_height` states that the payout has no payment below that height.
     """
 
-    def __init__(self, client: Client, network_file: Path, sender: str, key: SigningKey) -> None:
-        self._client, self._sender, self._key, self._window_start_ms = client, sender, key, 0
-        nodes = json.loads(network_file.read_bytes())["nodes"]
-        shard = client.genesis.get_shard(sender)
-        replicas = [node for node in nodes if shard in node.get("shards", ())] or nodes
-        self._replica_urls = [node["api_url"] for node in replicas]
-        self.used_ids: dict[UUID, Transfer | None] = {}
-        self.from_height = 1
-        self.from_time_ms: int | None = None
-        """Debits before `from_height` or this time belong to other payouts."""
+    def __init__(
+        self,
+        network_file: Path,
+        sender: str,
+        payout_id: str,
+        rows: Sequence[Row],
+        unpaid_below_height: int = 1,
+    ) -> None:
+        self._stack = ExitStack()
+        self._client = client = self._stack.enter_context(Client.from_network_file(network_file))
+        self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
+        self.ids = PayoutIds(client.genesis, sender, payout_id, rows)
+        nodes, shard = (
+            json.loads(network_file.read_bytes())["nodes"],
+            client.genesis.get_shard(sender),
+        )
+        self._replicas = [
+            self._stack.enter_context(
+                Client(client.genesis, [node["api_url"]], transaction_timeout_seconds=5)
+            )
+            for node in [node for node in nodes if shard in node.get("shards", ())] or nodes
+        ]
+        self._from_height = max(1, unpaid_below_height)
+        self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
+        self._declines: dict[int, Receipt] = {}
+        self.start_height = 0
+        """The verified height before `pay_rows` sent anything."""
 
-    def record_receipt(self, receipt: Receipt) -> None:
-        if receipt.payment_id and isinstance(transfer := receipt.operation, Transfer):
-            self.used_ids[receipt.payment_id] = None if receipt.decline_reason else transfer
+    def __enter__(self) -> Self:
+        return self
 
-    def find_paid_transfers(
-        self, unsent: Collection[Transfer], all_transfers: Collection[Transfer]
-    ) -> dict[Transfer, Receipt]:
-        """Prove the `unsent` transfers of the statement. A likely repeat raises `ValueError`."""
-        client, remaining, entries, other_ids = self._client, dict.fromkeys(unsent), {}, {}
-        next_height = client.get_head_height() + 1
-        # The statement is read at or after this time, when no earlier window's id can execute.
-        time_ms = client.verified_timestamp_ms
-        self._window_start_ms = compute_window_start_ms(client.genesis, self._sender, time_ms)
-        for entry in self._list_debits() if remaining else ():
-            to, amount = entry["counterparty"], int(entry["amount"])
-            transfer = Transfer(to, entry["currency"], amount, entry["reference"])
-            if transfer in remaining:
-                del remaining[transfer]
-                entries[transfer] = entry
-            elif transfer not in all_transfers:
-                other_ids[RowKey.from_transfer(transfer)] = entry["id"]
-        group_ids = {key._replace(reference=""): value for key, value in other_ids.items()}
-        for transfer in remaining:
-            key = RowKey.from_transfer(transfer)
-            similar_id = other_ids.get(key) or other_ids.get(key._replace(reference=""))
-            if other_id := similar_id or group_ids.get(key):
-                message = f"{transfer.reference!r} is a likely repeat of transfer {other_id}"
-                raise ValueError(f"{message}; use the original file, or repeat it on purpose")
-        receipts = self._prove_debits(entries)
-        self.from_height = next_height
-        return receipts
+    def __exit__(self, *_exception: object) -> None:
+        self._stack.close()
 
-    def _list_debits(self) -> list[dict[str, Any]]:
-        """Merge the statements of a majority of replicas, because one node could omit a debit."""
-        debits: dict[str, dict[str, Any]] = {}
+    def pay_rows(self, key: SigningKey) -> list[Receipt | None]:
+        """Send the unpaid rows. Return the credit or decline of each row, or None if it is unsent.
 
-        def read_statement(url: str) -> None:
-            with Client(self._client.genesis, [url], transaction_timeout_seconds=5) as replica:
-                replica.wait_for_height(self._client.verified_height)
-                for entry in replica.iter_statement(
-                    self._sender, self.from_height, from_time_ms=self.from_time_ms
-                ):
-                    if entry["direction"] == "debit":
-                        debits[repr(entry)] = entry
+        Raises `ValueError` if the payout has other rows or its history is unavailable, and
+        `BasaltError` if the network fails. Running the payout again is always safe.
+        """
+        self.start_height = self._client.get_head_height()
+        if self._from_height > self.start_height + 1:
+            limit = f"at most the next height, {self.start_height + 1}"
+            raise ValueError(f"unpaid_below_height is {self._from_height}, expected {limit}")
+        paid_count, idle_step_count = 0, 0
+        while next_round := self._reconcile_rows():
+            idle_step_count = idle_step_count + 1 if len(self._paid) == paid_count else 0
+            if idle_step_count > MAX_IDLE_STEPS:
+                raise NotAcceptedError(f"{MAX_IDLE_STEPS} consecutive steps paid no row")
+            paid_count, (payout_round, is_locked) = len(self._paid), next_round
+            if not is_locked:
+                self._send_lock(key, payout_round, self.ids.lock)
+            elif self._send_round(key, payout_round):
+                break
+        receipts = [receipt for _, receipt in self._paid.values()]
+        return [
+            self._declines.get(row_index) if index is None else receipts[index]
+            for row_index, index in enumerate(self.ids.match_payments(self._list_paid()))
+        ]
+
+    def list_debits(
+        self, predicate: Callable[[Transfer, UUID | None], bool], from_time_ms: int | None = None
+    ) -> list[tuple[Transfer, Json]]:
+        """Merge the unread statements of a majority of replicas, as one could omit a debit."""
+        debits: dict[object, tuple[Transfer, Json]] = {}
+        height = self._client.get_head_height()
+
+        def read_statement(replica: Client) -> None:
+            replica.wait_for_height(height)
+            for entry in replica.iter_statement(
+                self._sender, self._from_height, from_time_ms=from_time_ms
+            ):
+                if entry["direction"] == "debit":
+                    to, amount = entry["counterparty"], int(entry["amount"])
+                    transfer = Transfer(to, entry["currency"], amount, entry["reference"])
+                    payment_id = UUID(entry["payment_id"]) if "payment_id" in entry else None
+                    if predicate(transfer, payment_id):
+                        debits[entry["id"], transfer, payment_id] = transfer, entry
 
         with ThreadPoolExecutor() as executor:
-            futures = [executor.submit(read_statement, url) for url in self._replica_urls]
-        failures = [future for future in futures if future.exception()]
-        if 2 * len(failures) >= len(futures):
-            failures[0].result()
+            futures = [executor.submit(read_statement, replica) for replica in self._replicas]
+        errors = [error for future in futures if (error := future.exception())]
+        if 2 * len(errors) >= len(futures):
+            raise ValueError(
+                f"the ledger cannot show what payout {self._payout_id!r} has paid. Use a network "
+                f"file of archives or, if no run has paid any of it, pass --unpaid-below-height "
+                f"{height} and never raise that number in a rerun: {errors[0]}"
+            ) from errors[0]
         return list(debits.values())
 
-    def _prove_debits(self, entries: dict[Transfer, dict[str, Any]]) -> dict[Transfer, Receipt]:
-        ids = [entry["payment_id"] for entry in entries.values() if "payment_id" in entry]
-        statuses, receipts = iter(self._client.get_payments(self._sender, ids)), {}
-        for transfer, entry in entries.items():
-            has_id = "payment_id" in entry
-            receipt = next(statuses).receipt if has_id else self._client.get_receipt(entry["id"])
-            terms = receipt and (receipt.sender, receipt.operation, receipt.decline_reason)
-            if not receipt or terms != (self._sender.upper(), transfer, None):
-                raise ValueError(f"a node listed transfer {entry['id']}, which has no proof")
-            self.record_receipt(receipt)
-            receipts[transfer] = receipt
-        return receipts
+    def _list_paid(self) -> list[SentPayment]:
+        return [(transfer, payment_id) for payment_id, (transfer, _) in self._paid.items()]
 
-    def sign_transfers(
-        self, unsent: Collection[Transfer], declined: Collection[Transfer]
-    ) -> dict[Transfer, Attempt]:
-        """Sign the next batch of `unsent`. Those that must follow one of `declined` stay unsent."""
-        client, genesis, attempts = self._client, self._client.genesis, {}
-        transfers = assign_ids(genesis, [*unsent, *declined], self.used_ids, self._window_start_ms)
-        ids = [payment_id for payment_id in transfers if transfers[payment_id] not in declined]
+    def _get_window_start_ms(self) -> int:
+        return self.ids.compute_window_start_ms(self._client.verified_timestamp_ms)
+
+    def _reconcile_rows(self) -> tuple[Round, bool] | None:
+        """Return the round for the unpaid rows and whether it is locked, or None without any."""
+        self._client.get_head_height()
+        window_start_ms = self._get_window_start_ms()
+        number, lock = self._fetch_last_lock(window_start_ms)
+        # The statement is read through the lock's height, so it has all earlier rounds.
+        self._adopt_debits()
+        paid = self._list_paid()
+        if unmatched := set(range(len(paid))).difference(self.ids.match_payments(paid)):
+            raise ValueError(
+                f"payout {self._payout_id!r} has paid {paid[min(unmatched)][0]}, but the file has "
+                "no such row, or its id differs. Restore the row, and add any correction as a new "
+                "row. A new payout needs a new --payout-id"
+            )
+        if len(paid) == len(self._rows):
+            return None
+        is_locked = len(paid) < lock.row_count
+        end_ms = window_start_ms + self._client.genesis.payment_id_window_ms
+        retry = f"again in {max(0, end_ms - self._client.verified_timestamp_ms) // 1000 + 1} s"
+        if is_locked and lock != self.ids.lock:
+            raise ValueError(
+                f"a run of payout {self._payout_id!r} with other rows ({lock.row_count} in all) is "
+                f"running or was interrupted. Finish it with its own file, or run this one {retry}"
+            )
+        if (number := number + (not is_locked)) == ROUND_COUNT:
+            raise ValueError(f"the payout has used all {ROUND_COUNT} rounds; run it {retry}")
+        return Round(window_start_ms, number), is_locked
+
+    def _fetch_last_lock(self, window_start_ms: int) -> tuple[int, Lock]:
+        ids = [
+            self.ids.get_lock_id(Round(window_start_ms, number)) for number in range(ROUND_COUNT)
+        ]
+        statuses = self._client.get_payments(self._sender, ids)
+        for number in reversed(range(ROUND_COUNT)):
+            if receipt := statuses[number].receipt:
+                self._client.wait_for_height(receipt.debit_height)
+                return number, Lock.from_operation(receipt.operation)
+        return -1, Lock()
+
+    def _adopt_debits(self) -> None:
+        def is_new(_: Transfer, payment_id: UUID | None) -> bool:
+            return (
+                payment_id is not None and payment_id in self.ids and payment_id not in self._paid
+            )
+
+        next_height, debits = self._client.verified_height + 1, self.list_debits(is_new)
+        ids = [UUID(entry["payment_id"]) for _, entry in debits]
+        statuses = self._client.get_payments(self._sender, ids)
+        for payment_id, (transfer, entry), status in zip(ids, debits, statuses, strict=True):
+            receipt = status.receipt
+            if receipt and status.state == "debited":
+                receipt = self._client.get_receipt(receipt.id)
+            if not receipt or (receipt.operation, receipt.state) != (transfer, "credited"):
+                raise ValueError(f"no node proves the credit of the listed transfer {entry['id']}")
+            self._paid[payment_id] = transfer, receipt
+        self._from_height = max(self._from_height, next_height)
+
+    def _send_lock(self, key: SigningKey, payout_round: Round, lock: Lock) -> None:
+        transfer = lock.to_transfer(self._client.genesis, self._sender)
+        self._execute_payments(key, payout_round, [(transfer, self.ids.get_lock_id(payout_round))])
+
+    def _send_round(self, key: SigningKey, payout_round: Round) -> bool:
+        """Return whether the run is over: all rows are paid, or one was declined just now."""
+        ids = self.ids.assign_ids(payout_round, self._list_paid())
         # Ids execute fastest in the order of the payment set.
-        ids.sort(key=lambda payment_id: derive_record_key((self._sender, payment_id)))
-        for payment_id in ids[:BATCH_SIZE]:
-            try:
-                attempts[transfers[payment_id]] = client.prepare_attempt(
-                    self._sender, self._key, transfers[payment_id], payment_id=payment_id
-                )
-            except RejectedError:
-                end_ms = self._window_start_ms + genesis.payment_id_window_ms
-                if client.verified_timestamp_ms >= end_ms:
-                    break  # The next batch uses the ids of the new window.
+        indexes = sorted(ids, key=lambda index: derive_record_key((self._sender, ids[index])))
+        payments = [(self._rows[index].transfer, ids[index]) for index in indexes]
+        receipts, has_new_decline = self._execute_payments(key, payout_round, payments), False
+        for index, (transfer, payment_id) in zip(indexes, payments, strict=True):
+            if not (receipt := receipts.get(payment_id)):
+                continue
+            if receipt.decline_reason:
+                self._declines[index] = receipt
+                has_new_decline |= receipt.debit_height > self.start_height
+            elif (receipt.operation, receipt.state) == (transfer, "credited"):
+                self._paid[payment_id] = transfer, receipt
+        if len(self._paid) == len(self._rows):
+            return True
+        if len(receipts) == len(payments) and payout_round.number + 1 < ROUND_COUNT:
+            # Declines are in no statement, so other runs cannot see that the round has ended.
+            self._send_lock(key, payout_round._replace(number=payout_round.number + 1), Lock())
+        return has_new_decline
+
+    def _execute_payments(
+        self, key: SigningKey, payout_round: Round, payments: list[SentPayment]
+    ) -> dict[UUID, Receipt]:
+        """Return the transaction that has used each id. Some are missing if the window ends."""
+        client, receipts = self._client, {}
+        try:
+            for start in range(0, len(payments), BATCH_SIZE):
+                attempts = [
+                    client.prepare_attempt(self._sender, key, transfer, payment_id=payment_id)
+                    for transfer, payment_id in payments[start : start + BATCH_SIZE]
+                ]
+                for result in client.submit_attempts(attempts):
+                    receipt = result.receipt if isinstance(result, RejectedError) else result
+                    if isinstance(receipt, Receipt) and receipt.payment_id:
+                        receipts[receipt.payment_id] = receipt
+                    elif isinstance(result, BasaltError):
+                        raise result
+        except BasaltError:
+            if self._get_window_start_ms() == payout_round.window_start_ms:
                 raise
-        return attempts
+        return receipts

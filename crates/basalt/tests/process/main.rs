@@ -10,6 +10,7 @@ mod forgery;
 mod harness;
 mod load;
 mod localnet;
+mod payout_journals;
 mod payouts;
 mod permissions;
 mod production;

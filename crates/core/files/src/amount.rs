@@ -64,6 +64,60 @@ pub fn parse_amount(text: &str, currency: &Currency) -> Result<Amount, AmountErr
     Ok(Amount(minor_units.unsigned_abs()))
 }
 
+/// An amount whose period may be a thousands separator, given the rest of its file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "line {line}: the period in the amount {text:?} may be a thousands separator, because {cause}; \
+     write the amount without one, or with a decimal point and 4 decimals"
+)]
+pub struct NotationError {
+    line: u64,
+    text: String,
+    cause: String,
+}
+
+/// Compares the amounts of one file. [`parse_amount`] reads `1.250` as a decimal number in a
+/// currency with three decimals, which is wrong if the file uses periods to group digits.
+#[derive(Debug)]
+pub struct AmountNotation {
+    first_doubtful_amount: Option<(u64, String)>,
+    decimal_comma_evidence: Option<String>,
+}
+
+impl AmountNotation {
+    /// Starts a file whose fields are separated by `separator`.
+    pub fn new(separator: u8) -> Self {
+        // Spreadsheets separate fields with semicolons where the comma is the decimal mark.
+        let evidence = (separator == b';').then(|| "the file has semicolons".to_owned());
+        Self { first_doubtful_amount: None, decimal_comma_evidence: evidence }
+    }
+
+    /// Adds the `text` on `line`, which [`parse_amount`] has accepted.
+    pub fn add_amount(&mut self, line: u64, text: &str, currency: &Currency) {
+        let number = remove_symbol(text.trim(), &currency.code);
+        match split_fraction(number, 0) {
+            Err(_) => _ = self.first_doubtful_amount.get_or_insert_with(|| (line, text.to_owned())),
+            Ok((integer, _))
+                if integer.contains('.') || (integer != number && is_last_mark_comma(number)) =>
+            {
+                self.decimal_comma_evidence
+                    .get_or_insert_with(|| format!("line {line} has {text:?}"));
+            }
+            Ok(_) => {}
+        }
+    }
+
+    /// Fails if one of the added amounts has two readings.
+    pub fn check_consistency(self) -> Result<(), NotationError> {
+        let conflict = self.first_doubtful_amount.zip(self.decimal_comma_evidence);
+        conflict.map_or(Ok(()), |((line, text), cause)| Err(NotationError { line, text, cause }))
+    }
+}
+
+fn is_last_mark_comma(number: &str) -> bool {
+    number.rmatches(DECIMAL_MARKS).next() == Some(",")
+}
+
 fn remove_symbol<'a>(text: &'a str, code: &str) -> &'a str {
     let symbols =
         SYMBOLS.iter().filter(|entry| entry.0 == code).flat_map(|entry| entry.1.iter().copied());
@@ -161,6 +215,23 @@ mod tests {
         assert_eq!(parse_amount("0.125", &currency), Err(expected));
         assert_eq!(parse_amount("92233720368547758.07", &currency), Ok(Amount(i64::MAX as u64)));
         assert_eq!(parse_amount("92233720368547758.08", &currency), Err(AmountError::TooLarge));
+    }
+
+    #[test]
+    fn rejects_three_decimals_in_a_file_with_decimal_commas() {
+        let check_file = |separator, other| {
+            let mut notation = AmountNotation::new(separator);
+            notation.add_amount(2, "1.250", &create_currency(3));
+            notation.add_amount(3, other, &create_currency(3));
+            notation.check_consistency().map_err(|error| (error.line, error.cause))
+        };
+        for other in ["2.000,500", "2,5", ",5", "1.000.000"] {
+            assert_eq!(check_file(b'\t', other), Err((2, format!("line 3 has {other:?}"))));
+        }
+        for other in ["2,000.500", "2.5", ".5", "1,000,000", "7"] {
+            assert_eq!(check_file(b'\t', other), Ok(()), "{other}");
+        }
+        assert_eq!(check_file(b';', "7"), Err((2, "the file has semicolons".to_owned())));
     }
 
     proptest! {

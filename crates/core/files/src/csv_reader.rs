@@ -13,10 +13,11 @@ use std::{
     str::FromStr,
 };
 
+use basalt_types::Currency;
 use csv::ByteRecord;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use crate::{Encoding, FileError, WithPath, csv_input::CsvInput};
+use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, parse_amount};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must end within this many bytes from the start of the file.
@@ -146,11 +147,24 @@ impl CsvReader {
         Ok(reader)
     }
 
-    /// Returns the line and the text of each row above the header.
+    /// Returns the line and the text of each non-empty row above the header.
     pub fn iter_titles(&self) -> impl Iterator<Item = (u64, String)> {
-        self.title_rows.iter().map(|(line, record)| {
-            (*line, Vec::from_iter(record.iter().map(String::from_utf8_lossy)).join(" "))
+        self.title_rows.iter().filter_map(|(line, record)| {
+            let fields = record.iter().filter(|field| !is_blank(field)).map(<[u8]>::trim_ascii);
+            let text = Vec::from_iter(fields.map(String::from_utf8_lossy)).join(" ");
+            (!text.is_empty()).then_some((*line, text))
         })
+    }
+
+    /// Returns the byte that separates the fields.
+    pub fn get_separator(&self) -> u8 {
+        self.row.separator
+    }
+
+    /// Returns the header's last column, if it is a required or an optional one.
+    pub fn get_last_column(&self) -> Option<&'static str> {
+        let is_last = |cell: &&Cell| cell.field_index == Some(self.header.len() - 1);
+        self.row.cells.iter().find(is_last).map(|cell| cell.column)
     }
 
     /// Returns whether the header has the optional `column`.
@@ -260,28 +274,21 @@ impl CsvRow {
         find_column(&self.record, label).next().is_some()
     }
 
-    /// Fails if `column` and the next field read as one number with an unquoted thousands
-    /// separator, such as `1,250.00` or `5,000`. Other integers are ordinary values of that field.
-    pub fn check_split_number(&self, column: &str) -> Result<(), FileError> {
+    /// Fails if `column`, a comma and the next field also read as one amount in `currency`, as in
+    /// `1,250`, `1,250.00` or `12,50` without quotes.
+    pub fn check_split_amount(&self, column: &str, currency: &Currency) -> Result<(), FileError> {
         let Cell { field_index, value, .. } = self.get_cell(column);
         let next_field = field_index.and_then(|index| self.record.get(index + 1));
         let next_value = String::from_utf8_lossy(next_field.unwrap_or_default());
-        let is_digit = |character: char| character.is_ascii_digit();
-        let leading_group = value.trim_start_matches(|character| !is_digit(character));
-        let suffix = next_value.trim_start_matches(is_digit);
-        let has_decimals = suffix.strip_prefix('.').is_some_and(|decimals| {
-            decimals.starts_with(is_digit)
-                && !decimals.trim_start_matches(is_digit).contains(is_digit)
-        });
+        let digit_count = next_value.bytes().take_while(u8::is_ascii_digit).count();
         if self.separator == b','
-            && (1..=3).contains(&leading_group.len())
-            && leading_group.chars().all(is_digit)
-            && next_value.len() - suffix.len() == 3
-            && (has_decimals || next_value.trim_end() == "000")
+            && (1..=currency.decimals.max(3).into()).contains(&digit_count)
+            && let Ok(_) | Err(AmountError::Ambiguous { .. }) =
+                parse_amount(&format!("{value},{next_value}"), currency)
         {
             let cause = format!(
-                "with the next field it reads as {value},{next_value}; write it with decimals and \
-                 without a thousands separator"
+                "with the next field it reads as {value},{next_value}; write the amount with a \
+                 decimal point and no thousands separator, such as 1250.00"
             );
             return Err(self.build_error(column, cause));
         }

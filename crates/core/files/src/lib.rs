@@ -10,7 +10,7 @@ mod error;
 mod key_file;
 mod network;
 
-pub use amount::{AmountError, format_amount, parse_amount};
+pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
 pub use csv_reader::{CsvError, CsvReader, CsvRow};
 pub use derived_keys::DerivedKeys;
 pub use disk::{

@@ -1,25 +1,30 @@
 //! Reading and validation of a payout file.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::AccountResponse;
-use basalt_files::{CsvError, CsvReader, CsvRow, Encoding, FileError, FileErrorKind};
+use basalt_files::{
+    AmountNotation, CsvError, CsvReader, CsvRow, Encoding, FileError, FileErrorKind,
+};
 use basalt_types::{AccountId, Amount, CurrencyId, Operation, Reference};
 use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{ids::MAX_ROW_COUNT, title::names_other_currency};
+use super::{
+    ids::MAX_ROW_COUNT,
+    title::{names_other_currency, names_other_unit},
+};
 use crate::wallet::Wallet;
 
 const MAX_REPORTED_ERRORS: usize = 20;
 const MAX_CONCURRENT_READS: usize = 16;
 /// Columns that describe a row and cannot change whom, what, when or whether it pays.
-const DESCRIPTIVE_COLUMNS: &str = "id,line,row,name,first_name,last_name,full_name,employee,employee_id,\
+const DESCRIPTIVE_COLUMNS: &str = "line,row,name,first_name,last_name,full_name,employee,employee_id,\
     employee_name,employee_number,payee_name,recipient_name,email,department,note,notes,comment,comments,\
     remark,remarks";
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -42,7 +47,7 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
         .ok_or("expected an encoding such as windows-1252")
 }
 
-/// The content of a row. It identifies the row between runs, whatever its position or spelling.
+/// The terms of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payment {
     pub to: AccountId,
@@ -65,26 +70,41 @@ impl Payment {
 
 pub struct PayoutRow {
     pub line: u64,
+    /// The value of the `id` column, or empty without that column.
+    pub id: String,
     pub payment: Payment,
 }
 
+/// A title or total, which is not paid.
+#[derive(Serialize)]
+pub struct SkippedLine {
+    pub line: u64,
+    pub text: String,
+}
+
+pub struct PayoutFile {
+    pub rows: Vec<PayoutRow>,
+    pub skipped_lines: Vec<SkippedLine>,
+}
+
 /// Reads every row of `path`, or reports the invalid ones.
-pub fn read_rows(
+pub fn read_file(
     wallet: &Wallet,
     path: &Path,
     sender: AccountId,
     format: &FormatArguments,
-) -> anyhow::Result<Vec<PayoutRow>> {
+    reads_ids: bool,
+) -> anyhow::Result<PayoutFile> {
     let default_currency =
         format.currency.as_ref().map(|code| wallet.parse_currency(code)).transpose()?;
-    let (required, optional) = (["to", "amount"], ["currency", "reference"]);
+    let (required, optional) = (["to", "amount"], ["currency", "reference", "id"]);
     let mut reader = CsvReader::open_with_encoding(path, &required, &optional, format.encoding)?;
     let ignored_columns = format.ignored_columns.iter().map(String::as_str);
     let ignored_columns = Vec::from_iter(ignored_columns.chain(DESCRIPTIVE_COLUMNS.split(',')));
     if let Some(column) = reader.find_unknown_column(&ignored_columns) {
         bail!(
             "{} has the unknown column {column:?}; nothing was sent. Rename it if it is the \
-             currency or the reference, or pass --ignore-column {column:?}",
+             currency, the reference or the id, or pass --ignore-column {column:?}",
             path.display()
         );
     }
@@ -93,37 +113,83 @@ pub fn read_rows(
         "{} has no currency column; add one or pass --currency",
         path.display()
     );
+    let has_ids = reads_ids
+        && reader.has_column("id")
+        && !format.ignored_columns.iter().any(|name| name.eq_ignore_ascii_case("id"));
+    // A split amount shifts the later fields, so the field count reveals it unless the row has also
+    // omitted the last one.
+    let can_omit_last_field = match reader.get_last_column() {
+        Some("to" | "amount") => false,
+        Some("currency") => default_currency.is_some(),
+        Some("id") => !has_ids,
+        _ => true,
+    };
     let amount_column = reader.get_column_name("amount");
-    let (mut rows, mut errors, mut uses_default) = (Vec::new(), Vec::new(), false);
+    let titles = Vec::from_iter(reader.iter_titles());
+    let mut notation = AmountNotation::new(reader.get_separator());
+    let (mut rows, mut errors, mut totals) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut lines_by_id, mut uses_default) = (HashMap::new(), false);
     while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
+        let line = row.line();
         let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
             && TOTAL_LABELS.iter().any(|label| row.has_label(label));
-        let result = if is_total {
-            check_total(wallet, row, &rows)
-        } else {
-            uses_default |= row.get("currency").is_empty();
-            parse_payment(wallet, row, sender, default_currency)
-                .map(|payment| rows.push(PayoutRow { line: row.line(), payment }))
-        };
-        errors.extend(result.err().map(|error| error.kind.to_string()));
-    }
-    if let Some(currency) = default_currency.filter(|_| uses_default) {
-        let code = &wallet.get_currency(currency).code;
-        let is_ledger_code = |word: &str| wallet.parse_currency(word).is_ok();
-        for (line, title) in reader.iter_titles() {
-            if names_other_currency(&title, code, is_ledger_code) {
-                let title = title.trim();
-                errors.push(format!(
-                    "line {line}: the title {title:?} names another currency than --currency {code}"
-                ));
+        let mut add_row = || {
+            if is_total {
+                totals.push((line, format!("total {}", row.get("amount"))));
+                return check_total(wallet, row, &rows);
             }
+            uses_default |= row.get("currency").is_empty();
+            let payment = parse_payment(wallet, row, sender, default_currency)?;
+            let currency = wallet.get_currency(payment.currency);
+            if can_omit_last_field {
+                row.check_split_amount("amount", currency)?;
+            }
+            notation.add_amount(line, row.get("amount"), currency);
+            let id = if has_ids { parse_row_id(row, &mut lines_by_id)? } else { String::new() };
+            rows.push(PayoutRow { line, id, payment });
+            Ok(())
+        };
+        errors.extend(add_row().err().map(|error| error.kind.to_string()));
+    }
+    errors.extend(notation.check_consistency().err().map(|error| error.to_string()));
+    let default_code = default_currency
+        .filter(|_| uses_default)
+        .map(|currency| &wallet.get_currency(currency).code);
+    let is_ledger_code = |word: &str| wallet.parse_currency(word).is_ok();
+    for (line, title) in &titles {
+        if let Some(code) =
+            default_code.filter(|code| names_other_currency(title, code, is_ledger_code))
+        {
+            errors.push(format!(
+                "line {line}: the title {title:?} names another currency than --currency {code}"
+            ));
+        } else if names_other_unit(title) {
+            errors.push(format!(
+                "line {line}: the title {title:?} names a unit, but amounts are read in major \
+                 units such as 12.50; convert them if necessary, and remove the title"
+            ));
         }
     }
     report_errors(path, &errors)?;
     check_column_symbol(wallet, &amount_column, &rows)?;
     ensure!(!rows.is_empty(), "{} has no rows below its header", path.display());
     ensure!(rows.len() <= MAX_ROW_COUNT, "{} has over {MAX_ROW_COUNT} rows", path.display());
-    Ok(rows)
+    let skipped_lines =
+        titles.into_iter().chain(totals).map(|(line, text)| SkippedLine { line, text });
+    Ok(PayoutFile { rows, skipped_lines: skipped_lines.collect() })
+}
+
+fn parse_row_id(row: &CsvRow, lines_by_id: &mut HashMap<String, u64>) -> Result<String, FileError> {
+    let id = row.get("id").to_owned();
+    let cause = match lines_by_id.insert(id.clone(), row.line()) {
+        _ if id.is_empty() => "it is empty".to_owned(),
+        Some(line) => format!("line {line} has it too"),
+        None => return Ok(id),
+    };
+    Err(row.build_error(
+        "id",
+        format!("{cause}; give each row its own id, or pass --ignore-column id"),
+    ))
 }
 
 /// Checks that a currency symbol in the name of `amount_column` is that of every row.
@@ -188,7 +254,6 @@ fn parse_payment(
         Some(currency) if row.get("currency").is_empty() => currency,
         _ => row.parse_with("currency", |code| wallet.parse_currency(code))?,
     };
-    row.check_split_number("amount")?;
     let amount = row.parse_with("amount", |text| wallet.parse_amount(text, currency))?;
     Ok(Payment { to, currency, amount, reference: row.parse("reference")? })
 }
@@ -215,7 +280,7 @@ pub async fn check_recipients(
         .try_collect()
         .await?;
     let mut errors = Vec::new();
-    for PayoutRow { line, payment: Payment { to, .. } } in rows {
+    for PayoutRow { line, payment: Payment { to, .. }, .. } in rows {
         if to.get_leaf_index(spec.shard_count()) >= account_counts[&spec.get_shard(*to)].into() {
             errors.push(format!("line {line}: account {to} has not been opened"));
         }

@@ -1,20 +1,24 @@
 //! The records of a payout's journal, and the state that follows from them.
 
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+};
+
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_client::{Attempt, Receipt};
 use basalt_types::{
     AccountId, Hash, Height, Nonce, PaymentId, ReplayKey, Transaction, TransactionId,
 };
-use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use super::input::Payment;
 
-/// The version of new payouts. A payout of version 1 continues with the records of this one.
-pub const JOURNAL_VERSION: u16 = 2;
+/// The version of new headers. Payouts of versions 1 and 2 have no name.
+pub const JOURNAL_VERSION: u16 = 3;
 
-/// Identifies a payout. The records after it belong to that payout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Starts or resumes a payout. The records after it belong to that payout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub version: u16,
     pub chain_id: Hash,
@@ -22,12 +26,23 @@ pub struct Header {
     /// A finalized block. It distinguishes test networks that were created from the same seed.
     pub height: Height,
     pub block_hash: Hash,
-    /// The stated date, or else that of the first run. Version 1 has none.
-    pub date: Option<Date>,
-    /// The user has stated that payments below this height belong to other payouts.
-    pub start_height: Option<Height>,
-    /// Makes the payment ids of a deliberate repeat differ from all others.
+    /// The payout's name, from version 3 on.
+    pub payout_id: Option<String>,
+    /// Whether this header gives a derived name to the preceding payout of an earlier version.
+    #[serde(default)]
+    pub is_migrated: bool,
+    /// Version 2 identified a payout by these two fields.
+    #[serde(skip_serializing)]
+    pub date: Option<String>,
+    #[serde(skip_serializing)]
     pub repeat_salt: Option<u64>,
+}
+
+impl Header {
+    /// Returns whether an earlier release started the payout.
+    pub fn is_legacy(&self) -> bool {
+        self.payout_id.is_none() || self.is_migrated
+    }
 }
 
 /// The fields of an [`Attempt`] that do not follow from its payment and sender.
@@ -70,12 +85,12 @@ pub enum Record {
     Header(Header),
     Payments(Vec<Payment>),
     Attempts(Vec<(usize, AttemptFields)>),
-    /// Version 1: the final status of each entry's latest attempt.
+    /// The final status of each entry's latest attempt.
     Outcomes(Vec<(usize, TransactionStatus)>),
     Receipts(Vec<(usize, ReceiptIds, TransactionStatus)>),
-    /// Through this height, no other run has paid an unpaid entry.
+    /// The journal has every debit of the payout through this height.
     Checked(Height),
-    /// A run has credited every row of its file, and written its results.
+    /// Version 2: a run has credited every row of its file, and written its results.
     Finished,
 }
 
@@ -99,6 +114,7 @@ pub enum PaymentState {
     Unknown,
 }
 
+/// A payment that a run has sent or found. A row can have several, of which one is credited.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JournalEntry {
     pub payment: Payment,
@@ -106,13 +122,11 @@ pub struct JournalEntry {
     receipt_ids: Option<ReceiptIds>,
     /// The outcome that followed `attempt`.
     pub status: Option<TransactionStatus>,
-    /// The height of the last comparison with the sender's statement.
-    pub checked_height: Option<Height>,
 }
 
 impl From<Payment> for JournalEntry {
     fn from(payment: Payment) -> Self {
-        Self { payment, attempt: None, receipt_ids: None, status: None, checked_height: None }
+        Self { payment, attempt: None, receipt_ids: None, status: None }
     }
 }
 
@@ -125,11 +139,6 @@ impl JournalEntry {
             Some(TransactionState::Declined) => PaymentState::Declined,
             _ => PaymentState::Unknown,
         }
-    }
-
-    /// Returns whether the payment has certainly moved no money, and no attempt of it still can.
-    pub fn is_unpaid(&self) -> bool {
-        matches!(self.get_state(), PaymentState::Declined | PaymentState::NotSent)
     }
 
     /// Returns the latest attempt, if it has no final outcome.
@@ -163,29 +172,55 @@ impl JournalEntry {
     }
 }
 
-/// The journal's latest payout.
+/// The journal's current payout.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalState {
     pub header: Option<Header>,
     pub entries: Vec<JournalEntry>,
-    /// Whether the last record is [`Record::Finished`].
-    pub is_finished: bool,
+    /// The height of the last [`Record::Checked`].
+    pub checked_height: Height,
+    /// The entries and the checked height of the journal's other payouts, by name.
+    other_payouts: HashMap<String, (Vec<JournalEntry>, Height)>,
 }
 
 impl JournalState {
+    /// Returns the entries that have one of `states`, the newest first. Of those with one payment
+    /// id, only a credited one or else the newest counts.
+    pub fn list_entries(&self, states: &[PaymentState]) -> Vec<&JournalEntry> {
+        let mut entries = Vec::from_iter(self.entries.iter().rev());
+        entries.sort_by_key(|entry| entry.get_state() != PaymentState::Credited);
+        let mut seen_ids = HashSet::new();
+        entries.retain(|entry| {
+            entry.get_payment_id().is_none_or(|id| seen_ids.insert(id))
+                && states.contains(&entry.get_state())
+        });
+        entries
+    }
+
+    fn apply_header(&mut self, header: Header) {
+        if !header.is_migrated {
+            let payout = (mem::take(&mut self.entries), self.checked_height);
+            let name = self.header.take().and_then(|header| header.payout_id);
+            self.other_payouts.extend(name.map(|name| (name, payout)));
+            (self.entries, self.checked_height) = match &header.payout_id {
+                Some(name) => self.other_payouts.remove(name).unwrap_or_default(),
+                // Earlier versions checked all rows through this height before they sent any.
+                None => (Vec::new(), header.height),
+            };
+        }
+        self.header = Some(header);
+    }
+
     /// Returns `None` if `record` precedes the first header or has an index out of range.
     pub fn apply_record(&mut self, record: Record) -> Option<()> {
-        self.is_finished = false;
         match record {
-            Record::Header(header) => *self = Self { header: Some(header), ..Self::default() },
-            Record::Finished => self.is_finished = true,
+            Record::Header(header) => self.apply_header(header),
+            _ if self.header.is_none() => return None,
+            Record::Finished => {}
             Record::Payments(payments) => {
-                self.header?;
                 self.entries.extend(payments.into_iter().map(JournalEntry::from));
             }
-            Record::Checked(height) => {
-                self.entries.iter_mut().for_each(|entry| entry.checked_height = Some(height));
-            }
+            Record::Checked(height) => self.checked_height = height,
             Record::Receipts(receipts) => {
                 for (index, ids, status) in receipts {
                     let entry = self.entries.get_mut(index)?;
@@ -196,12 +231,6 @@ impl JournalState {
                 for (index, attempt) in attempts {
                     let entry = self.entries.get_mut(index)?;
                     (entry.attempt, entry.receipt_ids, entry.status) = (Some(attempt), None, None);
-                }
-                // Version 1 checked all rows through the header's height before it sent any.
-                if let Header { version: 1, height, .. } = self.header? {
-                    for entry in &mut self.entries {
-                        entry.checked_height.get_or_insert(height);
-                    }
                 }
             }
             Record::Outcomes(outcomes) => {
@@ -227,7 +256,8 @@ pub mod tests {
         height: Height(2),
         block_hash: Hash([3; 32]),
         date: None,
-        start_height: None,
+        payout_id: None,
+        is_migrated: false,
         repeat_salt: None,
     };
     pub const ATTEMPT: AttemptFields = AttemptFields {

@@ -11,7 +11,12 @@ use std::{
     path::Path,
 };
 
-use super::journal::{Header, JOURNAL_VERSION, JournalState, Record};
+use basalt_files::revoke_public_access;
+
+use super::{
+    input::Payment,
+    journal::{Header, JOURNAL_VERSION, JournalState, Record},
+};
 
 const CHECKSUM_DIGITS: usize = 16;
 
@@ -21,7 +26,9 @@ pub enum JournalError {
     Io(#[from] io::Error),
     #[error("another payout process is using it")]
     Locked,
-    #[error("line {line} is corrupt; restore the file, or delete it and pass the payout's --date")]
+    #[error(
+        "line {line} is corrupt; restore the file, or move it away and pass the payout's --payout-id"
+    )]
     Corrupt { line: usize },
     #[error("version is {version}, expected at most {JOURNAL_VERSION}")]
     Version { version: u16 },
@@ -72,7 +79,8 @@ impl Journal {
     pub fn open(path: &Path) -> Result<Self, JournalError> {
         match File::options().read(true).write(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            result => Self::from_file(result?),
+            // Release 0.1.0 created journals that all users could read.
+            result => Self::from_file(result?).inspect(|_| revoke_public_access(path)),
         }
     }
 
@@ -115,6 +123,15 @@ impl Journal {
         let json = serde_json::to_string(&record).expect("records have only string keys");
         self.staged_lines += &format!("{} {json}\n", compute_checksum(&json));
         self.state.apply_record(record).expect("staged records are consistent");
+    }
+
+    /// Stages a new entry for each of `payments`, and returns the index of the first.
+    pub fn stage_payments(&mut self, payments: Vec<Payment>) -> usize {
+        let first_index = self.state.entries.len();
+        if !payments.is_empty() {
+            self.stage_record(Record::Payments(payments));
+        }
+        first_index
     }
 
     /// Appends and syncs the staged records, replacing any incomplete last line.
@@ -219,12 +236,12 @@ mod tests {
                 Vec::from_iter(state.entries.iter().map(|entry| entry.get_state())),
                 expected
             );
-            assert!(state.entries.iter().all(|entry| entry.checked_height == Some(Height(27))));
+            assert_eq!(state.checked_height, Height(27));
         }
         let expected = "00000000000000420000000000000014\
                         ebc4ebe670b0cd48240435c317df8d87b8d406063dc15274d0c793664b50bca3";
         assert_eq!(
-            finished.entries[0].get_id(&finished.header.unwrap()),
+            finished.entries[0].get_id(&finished.header.clone().unwrap()),
             Some(expected.parse().unwrap())
         );
     }

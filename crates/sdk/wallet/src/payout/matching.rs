@@ -1,65 +1,133 @@
-//! Matches the rows of a payout file with the entries of its journal, by content.
+//! Matches the rows of a payout file with the payout's payments, and gives ids to the others.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use super::{input::Payment, journal::JournalEntry};
+use basalt_types::PaymentId;
 
-/// Returns the index of each payment's entry. New payments get the indexes from `entries.len()`.
-///
-/// Fails with the first entry that may have been paid and has no row. Its row may have been edited,
-/// and paying the edited row would pay the recipient twice.
-pub fn match_payments<'a, 'b>(
-    entries: &'a [JournalEntry],
-    payments: impl Iterator<Item = &'b Payment>,
-) -> Result<Vec<usize>, &'a Payment> {
-    // Equal payments are matched from the end of their list, so the paid ones go there.
-    let mut indexes: Vec<usize> = (0..entries.len()).rev().collect();
-    indexes.sort_by_key(|&index| !entries[index].is_unpaid());
-    let mut unmatched = HashMap::<&Payment, Vec<usize>>::new();
-    for index in indexes {
-        unmatched.entry(&entries[index].payment).or_default().push(index);
+use super::{
+    ids::{Lock, PayoutIds, Round, RowKey},
+    input::{Payment, PayoutRow},
+};
+
+/// A payment that was sent for a row.
+pub type SentPayment<'a> = (&'a Payment, Option<PaymentId>);
+
+pub struct RowMatcher<'a> {
+    pub ids: PayoutIds,
+    pub rows: &'a [PayoutRow],
+    /// The key and index of each row, in an order that does not depend on the file's.
+    sorted_rows: Vec<(RowKey, usize)>,
+}
+
+impl<'a> RowMatcher<'a> {
+    pub fn new(ids: PayoutIds, rows: &'a [PayoutRow]) -> Self {
+        let keys = rows.iter().map(|row| ids.compute_row_key(&row.payment, &row.id));
+        let mut sorted_rows = Vec::from_iter(keys.zip(0..));
+        sorted_rows.sort_by_key(|&(key, index): &(_, usize)| {
+            (key, &rows[index].id, rows[index].payment.reference.as_str())
+        });
+        Self { ids, rows, sorted_rows }
     }
-    let mut new_indexes = entries.len()..;
-    let find_index = |payment: &Payment| {
-        unmatched.get_mut(payment).and_then(Vec::pop).or_else(|| new_indexes.next())
-    };
-    let matched = payments.filter_map(find_index).collect();
-    match unmatched.into_values().flatten().filter(|&index| !entries[index].is_unpaid()).min() {
-        Some(index) => Err(&entries[index].payment),
-        None => Ok(matched),
+
+    pub fn compute_lock(&self) -> Lock {
+        Lock::new(self.sorted_rows.iter().map(|&(key, _)| key))
+    }
+
+    /// Returns the index in `payments` for each row. Each payment gets at most one row with its
+    /// key, preferably one with its reference. If rows are too few, earlier payments get them.
+    pub fn match_payments(&self, payments: &[SentPayment]) -> Vec<Option<usize>> {
+        let mut matches = vec![None; self.rows.len()];
+        let mut unmatched = Vec::from_iter(0..payments.len());
+        for compares_references in [true, false] {
+            let mut free_rows = HashMap::<_, Vec<_>>::new();
+            for &(key, index) in self.sorted_rows.iter().rev() {
+                if matches[index].is_none() && !unmatched.is_empty() {
+                    let reference = &self.rows[index].payment.reference;
+                    let key = (key, compares_references.then_some(reference));
+                    free_rows.entry(key).or_default().push(index);
+                }
+            }
+            unmatched.retain(|&payment_index| {
+                let (payment, id) = payments[payment_index];
+                let reference = compares_references.then_some(&payment.reference);
+                let rows = free_rows.get_mut(&(self.ids.recover_row_key(payment, id), reference));
+                let row_index = rows.and_then(Vec::pop);
+                row_index.inspect(|&index| matches[index] = Some(payment_index)).is_none()
+            });
+        }
+        matches
+    }
+
+    /// Returns the index and the id in `round` of each row that `paid` lacks.
+    ///
+    /// If earlier rounds paid k of the rows with one key, the first k of their positions stay
+    /// unused. All runs of the round therefore use the same ids, whichever rows they have matched.
+    pub fn assign_ids(&self, round: Round, paid: &[SentPayment]) -> Vec<(usize, PaymentId)> {
+        let (mut used_ids, mut earlier_counts) = (HashSet::new(), HashMap::<_, usize>::new());
+        for &(payment, id) in paid {
+            match id.filter(|&id| self.ids.contains(id) && Round::from_id(id) == round) {
+                Some(id) => _ = used_ids.insert(id),
+                None => {
+                    *earlier_counts.entry(self.ids.recover_row_key(payment, id)).or_default() += 1
+                }
+            }
+        }
+        let (matches, mut assignments, mut start) = (self.match_payments(paid), Vec::new(), 0);
+        for group in self.sorted_rows.chunk_by(|left, right| left.0 == right.0) {
+            let (key, end) = (&group[0].0, start + group.len());
+            let positions = start + earlier_counts.get(key).unwrap_or(&0)..end;
+            let ids = positions.map(|position| self.ids.get_row_id(round, position, key));
+            let unpaid = group.iter().map(|row| row.1).filter(|&index| matches[index].is_none());
+            assignments.extend(unpaid.zip(ids.filter(|id| !used_ids.contains(id))));
+            start = end;
+        }
+        assignments
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use basalt_types::{AccountId, Operation};
+    use serde::Deserialize;
+
     use super::*;
-    use crate::payout::journal::{
-        JournalState, Record,
-        tests::{ATTEMPT, HEADER, build_payment},
-    };
+    use crate::payout::ids::parse_payout_id;
 
-    /// Matches `amounts` with a journal of the amounts 5, 5, 6 and 7, of which 1 and 2 were sent.
-    fn match_amounts(amounts: &[u64]) -> Result<Vec<usize>, u64> {
-        let mut state = JournalState::default();
-        state.apply_record(Record::Header(HEADER)).unwrap();
-        state.apply_record(Record::Payments([5, 5, 6, 7].map(build_payment).into())).unwrap();
-        state.apply_record(Record::Attempts(vec![(1, ATTEMPT), (2, ATTEMPT)])).unwrap();
-        let payments: Vec<_> = amounts.iter().copied().map(build_payment).collect();
-        match_payments(&state.entries, payments.iter()).map_err(|payment| payment.amount.0)
+    #[derive(Deserialize)]
+    struct Vector {
+        description: String,
+        sender: AccountId,
+        payout_id: String,
+        window_ms: u64,
+        chain_time_ms: u64,
+        round: u8,
+        rows: Vec<(String, Payment)>,
+        paid: Vec<(PaymentId, Payment)>,
+        expected: serde_json::Value,
     }
 
     #[test]
-    fn matches_reordered_and_added_rows() {
-        assert_eq!(match_amounts(&[7, 9, 6, 5, 5, 5]), Ok(vec![3, 4, 2, 1, 0, 5]));
-    }
-
-    #[test]
-    fn permits_removal_of_unsent_rows() {
-        assert_eq!(match_amounts(&[5, 6]), Ok(vec![1, 2]));
-    }
-
-    #[test]
-    fn refuses_edit_of_a_sent_row() {
-        assert_eq!(match_amounts(&[5, 5, 60, 7]), Err(6));
+    fn agrees_with_the_shared_vectors() {
+        let text = include_str!("../../../../../clients/payout-vectors.json");
+        for vector in serde_json::from_str::<Vec<Vector>>(text).unwrap() {
+            let name = parse_payout_id(&vector.payout_id).unwrap();
+            let ids = PayoutIds::new(vector.sender, &name, vector.window_ms);
+            let window_start_ms = ids.compute_window_start_ms(vector.chain_time_ms);
+            let round = Round { window_start_ms, index: vector.round };
+            let build_row = |(id, payment)| PayoutRow { line: 0, id, payment };
+            let rows = Vec::from_iter(vector.rows.into_iter().map(build_row));
+            let paid = Vec::from_iter(vector.paid.iter().map(|(id, payment)| (payment, Some(*id))));
+            let matcher = RowMatcher::new(ids, &rows);
+            let operation = matcher.compute_lock().to_operation(vector.sender);
+            assert_eq!(Lock::from_operation(&operation), Some(matcher.compute_lock()));
+            let Operation::Transfer { reference, .. } = operation else { unreachable!() };
+            let actual = serde_json::json!({
+                "lock_id": matcher.ids.get_lock_id(round),
+                "lock_reference": reference,
+                "matches": matcher.match_payments(&paid),
+                "assignments": matcher.assign_ids(round, &paid),
+            });
+            assert_eq!(actual, vector.expected, "{}", vector.description);
+        }
     }
 }

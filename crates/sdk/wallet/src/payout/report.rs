@@ -1,23 +1,31 @@
-//! The result of each row of a payout.
+//! The plan of a dry run, and the result of each row of a payout.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use basalt_files::write_atomically;
-use basalt_types::{AccountId, Amount, DeclineReason, Height, PaymentId, TransactionId};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, DeclineReason, Height, PaymentId, TransactionId,
+};
 use serde::Serialize;
+use serde_json::json;
 
-use super::{journal::PaymentState, run::PayoutRun};
-use crate::output::{ExitStatus, Output, format_csv, format_variant};
+use super::{input::SkippedLine, journal::PaymentState, run::PayoutRun};
+use crate::output::{
+    ExitStatus, Output, escape_controls, format_csv, format_table, format_variant,
+};
 
 #[derive(Serialize)]
 struct RowResult<'a> {
     line: u64,
+    row_id: Option<&'a str>,
     to: AccountId,
     amount: Amount,
     #[serde(skip)]
     decimal_amount: String,
     currency: &'a str,
     reference: &'a str,
+    /// The reference of the row's payment, if the file has another one.
+    paid_reference: Option<&'a str>,
     state: PaymentState,
     decline_reason: Option<DeclineReason>,
     credit_height: Option<Height>,
@@ -26,29 +34,84 @@ struct RowResult<'a> {
     paid_now: bool,
 }
 
-impl<'a> RowResult<'a> {
-    fn new(run: &'a PayoutRun, row_index: usize) -> Self {
-        let (wallet, row, index) = (run.wallet, &run.rows[row_index], run.indexes[row_index]);
-        let (payment, entry) = (&row.payment, &run.journal.state().entries[index]);
-        Self {
+fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
+    let (wallet, rows) = (run.wallet, run.matcher.rows);
+    let results = rows.iter().zip(run.match_entries()).map(|(row, entry)| {
+        let (payment, status) = (&row.payment, entry.and_then(|entry| entry.status));
+        let state = entry.map_or(PaymentState::NotSent, |entry| entry.get_state());
+        let payment_id = entry.and_then(|entry| entry.get_payment_id());
+        RowResult {
             line: row.line,
+            row_id: Some(&row.id[..]).filter(|id| !id.is_empty()),
             to: payment.to,
             amount: payment.amount,
             decimal_amount: wallet.format_amount(payment.amount, payment.currency),
             currency: &wallet.get_currency(payment.currency).code,
             reference: payment.reference.as_str(),
-            state: entry.get_state(),
-            decline_reason: entry.status.and_then(|status| status.decline_reason),
-            credit_height: entry.status.and_then(|status| status.credit_height),
-            id: entry.get_id(&run.header),
-            payment_id: entry.get_payment_id(),
-            paid_now: run.paid_now.contains(&index) && !run.has_concurrent_run,
+            paid_reference: entry
+                .filter(|entry| state == PaymentState::Credited && entry.payment != *payment)
+                .map(|entry| entry.payment.reference.as_str()),
+            state,
+            decline_reason: status.and_then(|status| status.decline_reason),
+            credit_height: status.and_then(|status| status.credit_height),
+            id: entry.and_then(|entry| entry.get_id(&run.header)),
+            payment_id,
+            paid_now: payment_id.is_some_and(|id| run.paid_now.contains(&id))
+                && !run.has_concurrent_run,
         }
+    });
+    results.collect()
+}
+
+fn describe_changed_references(rows: &[RowResult]) -> String {
+    let mut changes = rows.iter().filter_map(|row| Some((row.line, row.paid_reference?)));
+    let Some((line, reference)) = changes.next() else { return String::new() };
+    format!(
+        "warning: {} row(s) were paid with another reference, such as line {line} with \
+         {reference:?}. If this file is a new payout, give it a new --payout-id\n",
+        changes.count() + 1
+    )
+}
+
+/// Describes the file as it was read, and the `totals` that a run would send.
+pub fn report_plan(
+    run: &PayoutRun,
+    skipped_lines: &[SkippedLine],
+    totals: &BTreeMap<CurrencyId, Amount>,
+) -> Output {
+    let (wallet, rows) = (run.wallet, list_results(run));
+    let cells = rows.iter().map(|row| {
+        [
+            row.line.to_string(),
+            row.row_id.unwrap_or("-").to_owned(),
+            row.to.to_string(),
+            format!("{} {}", row.decimal_amount, row.currency),
+            if row.state == PaymentState::Credited { "already paid" } else { "to send" }.to_owned(),
+            row.reference.to_owned(),
+        ]
+    });
+    let mut text = format_table(["line", "id", "to", "amount", "state", "reference"], cells);
+    for skipped in skipped_lines {
+        text += &format!("Skipped line {}: {}\n", skipped.line, escape_controls(&skipped.text));
     }
+    let unpaid_count = rows.iter().filter(|row| row.state != PaymentState::Credited).count();
+    text += &describe_changed_references(&rows);
+    text += &format!("{} valid row(s), {unpaid_count} to send\n", rows.len());
+    let mut totals_by_code = BTreeMap::new();
+    for (&currency, &total) in totals {
+        text += &format!("{:>24}\n", wallet.format_money(total, currency));
+        totals_by_code.insert(&wallet.get_currency(currency).code, total);
+    }
+    let value = json!({
+        "payout_id": run.header.payout_id, "row_count": rows.len(), "unpaid_count": unpaid_count,
+        "totals": totals_by_code, "skipped_lines": skipped_lines, "rows": rows,
+    });
+    Output::new(text, &value)
 }
 
 #[derive(Serialize)]
 struct Report<'a> {
+    payout_id: &'a str,
     credited: usize,
     paid_now: usize,
     paid_concurrently: usize,
@@ -62,7 +125,7 @@ struct Report<'a> {
 
 /// Writes the rows to `results_file` and summarizes them. `error` is why the run stopped early.
 pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String>) -> Output {
-    let rows = &Vec::from_iter((0..run.rows.len()).map(|index| RowResult::new(run, index)));
+    let (payout_id, rows) = (run.get_payout_id(), &list_results(run));
     let [credited, declined, not_sent, unknown] = [
         PaymentState::Credited,
         PaymentState::Declined,
@@ -72,7 +135,7 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     .map(|state| rows.iter().filter(|row| row.state == state).count());
     let paid_now = rows.iter().filter(|row| row.paid_now).count();
     let (paid_concurrently, already_paid) =
-        (run.paid_now.len() - paid_now, credited - run.paid_now.len());
+        (run.paid_now.len() - paid_now, credited.saturating_sub(run.paid_now.len()));
     let paid_text = match paid_concurrently {
         0 => format!("{paid_now} paid now"),
         _ => format!("{paid_concurrently} paid by this or a concurrent run"),
@@ -81,6 +144,7 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
         "{paid_text}, {already_paid} already paid, {declined} declined, \
          {not_sent} not sent, {unknown} unknown\n"
     );
+    text += &describe_changed_references(rows);
     let mut errors = Vec::from_iter(error);
     match write_results(rows, results_file) {
         Ok(()) => text += &format!("The result of each row is in {}\n", results_file.display()),
@@ -90,7 +154,9 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     if credited < rows.len() {
         text += "Run the same command again to continue. No row is paid twice.";
     } else if run.paid_now.is_empty() {
-        text += "Already paid, 0 sent. To pay these rows again, pass a later --date, or --allow-repeat.";
+        text += &format!(
+            "Payout {payout_id:?} is already paid, 0 sent. Only another --payout-id pays these rows again."
+        );
     }
     let exit_status = match (unknown, declined + not_sent + errors.len()) {
         (0, 0) => ExitStatus::Success,
@@ -100,6 +166,7 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     Output::new(
         text,
         &Report {
+            payout_id,
             credited,
             paid_now,
             paid_concurrently,

@@ -1,8 +1,22 @@
-//! Currencies in the title rows of a payout file.
+//! Currencies and units in the title rows of a payout file.
 
 use iso_currency::Currency;
 
 const CURRENCY_LABELS: [&str; 5] = ["currency", "ccy", "moneda", "divisa", "währung"];
+/// Fractions and multiples of a major unit.
+const UNIT_WORDS: &str = "cent cents ct cts ¢ eurocent eurocents centavo centavos centimo centimos céntimo \
+    céntimos centime centimes centesimi pence penny pennies rappen paise minor smallest subunits hundredths \
+    hundreds thousand thousands million millions miles millones milhares milliers tausend tsd mio millionen";
+
+/// Returns whether `title` states that amounts are in a fraction or a multiple of the major unit.
+pub fn names_other_unit(title: &str) -> bool {
+    let title = title.to_lowercase().replace("per cent", "");
+    let mut words = title.split(|character: char| !character.is_alphabetic() && character != '¢');
+    let has_multiplier =
+        ["'000", "’000", "(000", "$000", " 000s", "x1000", "x 1000", "x100", "x 100", "1/100"];
+    words.any(|word| UNIT_WORDS.split(' ').any(|unit| unit == word))
+        || has_multiplier.iter().any(|multiplier| title.contains(multiplier))
+}
 
 /// Returns whether `title` states a currency other than `code`: by an ISO 4217 code in capitals, a
 /// code of the ledger, a symbol, or a label such as `Currency:` without `code`.
@@ -29,6 +43,19 @@ pub fn names_other_currency(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn separates_units_from_ordinary_titles() {
+        for title in
+            ["Amounts in cents", "USD (minor units)", "Importes en CENTAVOS", "$'000", "in ¢"]
+        {
+            assert!(names_other_unit(title), "{title}");
+        }
+        for title in ["Cost center 1000", "Recent hires", "5 per cent bonus", "Amounts in USD", ""]
+        {
+            assert!(!names_other_unit(title), "{title}");
+        }
+    }
 
     #[test]
     fn separates_other_currencies_from_ordinary_titles() {

@@ -1,0 +1,115 @@
+//! `basalt payout` finishes the journals that releases 0.1.0 and 0.2.0 recorded.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+};
+
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Height, Nonce, Operation, PaymentId, Transaction,
+};
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Network, NetworkOptions},
+    payouts::run_payout,
+    wallet::assert_failure,
+};
+
+/// Moves the recorded journal `name` to the chain of `network`, and writes it with its payout file.
+/// Of the attempts without a recorded outcome, the first executes. Returns the payout's command.
+async fn install_journal(network: &Network, name: &str) -> String {
+    let (workspace, ledger) = (&network.workspace, &network.ledger);
+    let path =
+        format!("{}/../sdk/wallet/fixtures/{name}.payout-journal", env!("CARGO_MANIFEST_DIR"));
+    let parse_line = |line: &str| serde_json::from_str(line.split_once(' ').unwrap().1).unwrap();
+    let mut records: Vec<Value> =
+        fs::read_to_string(path).unwrap().lines().map(parse_line).collect();
+    let height = ledger.wait_for_blocks(1).await;
+    let block = ledger.get_block(height).await;
+    let header = &mut records[0]["header"];
+    header["chain_id"] = json!(ledger.spec.chain_id());
+    (header["height"], header["block_hash"]) = (json!(height), json!(block.header.compute_hash()));
+    let from: AccountId = header["sender"].as_str().unwrap().parse().unwrap();
+    records
+        .iter_mut()
+        .filter_map(|record| record.get_mut("checked"))
+        .for_each(|old| *old = json!(height));
+    let lists = records.iter().filter_map(|record| record["payments"].as_array());
+    let payments = Vec::from_iter(lists.flatten().cloned());
+    let get_text = |index: usize, field| payments[index][field].as_str().unwrap();
+
+    let open_attempts =
+        records.last_mut().unwrap().get_mut("attempts").and_then(Value::as_array_mut);
+    for (number, attempt) in open_attempts.into_iter().flatten().enumerate() {
+        let (index, fields) = (attempt[0].as_u64().unwrap() as usize, &mut attempt[1]);
+        let expiry_height: Height = height.saturating_add(if number == 0 { 40 } else { 5 });
+        (fields["created_after"], fields["expiry_height"]) = (json!(height), json!(expiry_height));
+        let replay_key = if let Some(nonce) = fields["nonce"].as_str() {
+            Nonce(nonce.parse().unwrap()).into()
+        } else {
+            let id = PaymentId::new(block.header.timestamp_ms, rand::random());
+            fields["payment_id"] = json!(id);
+            id.into()
+        };
+        if number == 0 {
+            let operation = Operation::Transfer {
+                to: get_text(index, "to").parse().unwrap(),
+                currency: CurrencyId(0),
+                amount: Amount(get_text(index, "amount").parse().unwrap()),
+                reference: get_text(index, "reference").parse().unwrap(),
+            };
+            let key = ledger.file.test_accounts.unwrap().get_keys().derive_account_key(from);
+            let transaction = Transaction { from, replay_key, expiry_height, operation };
+            ledger.submit_transaction(&transaction.sign(ledger.spec.chain_id(), &key)).await;
+        }
+    }
+
+    let journal = String::from_iter(records.iter().map(|record| {
+        format!("{:.16} {record}\n", blake3::hash(record.to_string().as_bytes()).to_hex())
+    }));
+    for path in [format!("{name}.payout-journal"), format!("{name}.copy")] {
+        workspace.write_file(&path, &journal);
+    }
+    let rows = String::from_iter((0..payments.len()).map(|index| {
+        let [to, amount, reference] =
+            ["to", "amount", "reference"].map(|field| get_text(index, field));
+        let (units, cents) = amount.split_at(amount.len() - 2);
+        format!("same,{to},{units}.{cents},{reference}\n")
+    }));
+    // Those releases ignored the id column.
+    workspace.write_file(&format!("{name}.csv"), format!("id,to,amount,reference\n{rows}"));
+    format!("payout {name}.csv --from {from} --currency USD")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finishes_the_journals_of_earlier_releases() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    for (name, [unpaid_count, paid_count]) in [
+        ("version-1-finished", [0, 3]),
+        ("version-1-interrupted", [1, 1]),
+        ("version-2-finished", [0, 2]),
+        ("version-2-interrupted", [2, 3]),
+    ] {
+        let payout = install_journal(&network, name).await;
+        let path = workspace.resolve_path(&format!("{name}.payout-journal"));
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        assert_failure(workspace, &format!("{payout} --payout-id a"), "omit --payout-id");
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600, "{name}");
+        assert_eq!(run_payout(workspace, &payout), [unpaid_count, paid_count], "{name}");
+        let copy = format!("{payout} --journal {name}.copy");
+        assert_eq!(run_payout(workspace, &copy), [0, unpaid_count + paid_count], "{name}");
+    }
+    let expected = [0, 0, 300, 800, 0, 0, 300, 400];
+    assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4, 21, 22, 23, 24]).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_an_unnamed_payout_whose_row_another_run_may_have_paid() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let payout = install_journal(&network, "version-2-interrupted").await;
+    network.ledger.send_transfer(0, 4, 400).await;
+    assert_failure(&network.workspace, &payout, "cannot show whether it paid that row");
+    assert_eq!(network.ledger.get_balance_changes([3, 4]).await, [300, 400]);
+}

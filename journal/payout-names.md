@@ -1,0 +1,57 @@
+# A payout has a name
+
+**Problem.** Release 0.2.0 guessed a payout's identity from its content and its date. A daily payout that ran past midnight made
+the next day's look paid. A row that two files shared, or that equaled an unrelated transfer, was skipped with exit status 0. Of 36
+spreadsheet conversions, 13 were paid twice. Each fix had added a pattern for references, and each pattern also merged distinct rows.
+
+Names had been rejected because a name has no age, so pruned history hides its payments. That holds, but the answer is to refuse.
+
+## Finding a payout's payments
+
+| Option | Assessment |
+|---|---|
+| Look up each row's id in every past window | Not built: 2.4 million look-ups for 100,000 rows and one day |
+| Put the name in the reference | Not built: the reference belongs to the user, and the recipient sees it |
+| Put a hash of the name in the payment id, and read the statement | Built. It also finds paid rows that the file has lost, which no look-up by row can |
+
+The window's phase is 22 more bits of that hash. It also keeps a sender's second payout of an hour off the first one's pages.
+
+## Concurrent runs of different versions of a file
+
+No id that depends on the row alone is safe. These were worked through on paper:
+
+| A row's id derives from | Counterexample |
+|---|---|
+| Recipient, amount and occurrence | `1200.49` and its rounded copy `1200` are both paid |
+| Recipient and index among its rows | `[5, 7]` and `[3, 5, 7]` can pay 5 at the indexes 0 and 1. A corrected recipient is paid too |
+| The `id` column | `000123` and its converted copy `123` are both paid |
+
+So one file must win before any row is sent. The first row cannot be that lock, as in 0.2.0: its terms have no room for a digest of
+the file, and the loser could not tell a copy, which must help and exit with 0, from an edit. A declined transfer has a provable
+reference, moves nothing and is in no statement. It costs one block, and a declined event.
+
+The lock is also the barrier between windows. A block's timestamp would not do once a chunk can be included late, but a shard's
+chunks are ordered, so nothing of an earlier window executes after the lock.
+
+A first draft hashed only the unpaid rows, which needs the statement before the lock. Hashing the whole file lets the statement
+follow the lock. Rounds replace the count of declines in each id.
+
+**Cost.** After an interrupted run, a changed file waits for the end of the window, because the first run may only be paused.
+The lock has the mempool's lowest class, so a shard that is full of declines delays a payout's start.
+
+## References
+
+They no longer identify a row. A copy with converted references and next month's file under a reused name look the same, and
+the name decides: both count as paid, with a warning. Without `--payout-id`, nobody has stated that, so references must be equal.
+
+## Journals of earlier releases
+
+Their payments have no name. The remaining rows get one that is derived from the journal, so that its copies exclude each other.
+An equal debit since the journal's last check stops the run, since adopting it would be the old guess. Such a journal never
+accepts a name: a finished one beside next month's file, and one that a rerun should finish, look the same.
+
+## Amounts
+
+`1,250` under `to,amount,reference` was read as the amount 1 on purpose, to allow numeric references. It now needs `1.00`. The
+rule is no longer a pattern: the two fields are joined and parsed. It applies only if the last column may be omitted, since the
+field count reveals every other split. Units in titles remain a list of words, so runs print the titles that they skip.
