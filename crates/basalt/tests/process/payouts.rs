@@ -116,8 +116,7 @@ async fn refuses_invalid_and_edited_files() {
 #[tokio::test(flavor = "multi_thread")]
 async fn pays_a_file_once_for_each_name() {
     let network = Network::start(NetworkOptions::default()).await;
-    let (workspace, payout) =
-        (&network.workspace, "payout rows.csv --from 0 --currency USD --payout-id a");
+    let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --currency USD");
     let [morning, evening] =
         ["morning", "evening"].map(|name| format!("{payout} --payout-id {name}"));
     network.ledger.send_transfer(0, 1, 100).await;
