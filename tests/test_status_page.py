@@ -8,9 +8,12 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
+
+from basalt_ledger import create_payment_id, format_payment_id
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>rent</b>'
 
@@ -205,3 +208,17 @@ def test_lookup_explains_errors(page):
     expect(submit_lookup(page, "BP98-97000")).to_have_text("This account has not been opened.")
     page.route("**/v1/accounts/*", lambda route: route.fulfill(status=502, body="<html>"))
     expect(submit_lookup(page, "BP95-1")).to_contain_text("a proxy answered with HTTP status 502")
+
+
+def test_lookup_verifies_the_check_digits_of_a_payment(page):
+    pending_id, expired_id = create_payment_id(time.time_ns() // 10**6), create_payment_id(1000)
+    text = format_payment_id(pending_id, "BP92-2")
+    mistyped_text = f"{text[:30]}{int(text[30], 16) ^ 1:x}{text[31:]}"
+    for query, expected in [
+        (f"BP92-2 {text}", "Pending: BP92-2 has not used"),
+        (f"BP95-1 {text}", "Check the id, and the sender"),
+        (f"BP92-2 {format_payment_id(expired_id, 'BP92-2')}", "Expired: BP92-2 never used"),
+        (f"BP92-2 {mistyped_text}", "Check the id, and the sender"),
+        (f"BP92-2 {expired_id}", "Check the id and the sender"),
+    ]:
+        expect(submit_lookup(page, query)).to_contain_text(expected)

@@ -1,6 +1,8 @@
 """The client's answers when nodes lie, lack history or disagree with the local clock."""
 
 import json
+import signal
+import threading
 import time
 from dataclasses import asdict
 from itertools import islice
@@ -174,3 +176,31 @@ def test_events_end_at_pruned_history(start_mock_node, create_client):
     node = start_mock_node({"events": f"event: problem\ndata: {problem}\n\n".encode()})
     with pytest.raises(UnavailableError, match="not_retained: heights 1 through 2"):
         next(create_client(node).iter_events(1))
+
+
+def test_events_continue_with_the_same_block_after_any_exception(start_mock_node, create_client):
+    problem = json.dumps(build_problem("not_retained"))
+    available_heights, interruptions = [1], []
+
+    def encode_stream(handler):
+        from_height = int(handler.path.split("from_height=")[1])
+        while interruptions:
+            signal.pthread_kill(threading.main_thread().ident, interruptions.pop())
+            time.sleep(0.1)
+        heights = [height for height in available_heights if height >= from_height]
+        messages = [f'event: height\ndata: {{"height": {height}}}\n\n' for height in heights]
+        return f"{''.join(messages)}event: problem\ndata: {problem}\n\n".encode()
+
+    blocks = create_client(start_mock_node({"events": encode_stream})).iter_events(1)
+    assert next(blocks).height == 1
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match="not_retained"):
+            next(blocks)
+    available_heights += [2, 3]
+    interruptions.append(signal.SIGUSR1)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        next(blocks)
+    signal.signal(signal.SIGUSR1, previous_handler)
+    time.sleep(0.3)  # The interrupted read completes meanwhile.
+    assert [block.height for block in islice(blocks, 2)] == [2, 3]

@@ -8,6 +8,7 @@ from itertools import takewhile
 import pytest
 
 from basalt_ledger import (
+    Client,
     NotAcceptedError,
     OpenAccount,
     PaymentConflictError,
@@ -63,6 +64,10 @@ def test_payment_id_has_one_outcome_with_terms_and_time(client, derive_sender):
     assert list(client.iter_statement(sender, until_time_ms=receipt.timestamp_ms)) == []
     [entry] = client.iter_statement(sender, from_time_ms=receipt.timestamp_ms)
     assert (entry["timestamp_ms"], entry["payment_id"]) == (receipt.timestamp_ms, str(payment_id))
+    period = client.get_period(sender, from_time_ms=receipt.timestamp_ms)
+    assert period.opening_balances["USD"] - period.closing_balances["USD"] == 25
+    assert not period.is_unfinished
+    assert client.get_period(sender, until_time_ms=1 << 47).is_unfinished
     saved_receipt = client.export_receipt(receipt.id)
     assert ProofVerifier(client.genesis).verify_receipt(saved_receipt) == receipt
 
@@ -78,7 +83,12 @@ def test_rejects_unusable_ids_and_keys(client, derive_sender):
     (sender, key), transfer = derive_sender(922), Transfer(format_account_id(923), "USD", 1)
     old_id, future_id = create_payment_id(1000), create_payment_id(1 << 47)
     assert client.get_payment(sender, old_id).state == "expired"
-    for payment_id, expected in [(old_id, "too old"), (future_id, "expected a UUIDv7")]:
+    early_id = create_payment_id(client.verified_timestamp_ms + 420_000)
+    for payment_id, expected in [
+        (old_id, "too old"),
+        (future_id, "expected a UUIDv7"),
+        (early_id, "from a correct clock"),
+    ]:
         with pytest.raises(RejectedError, match=expected):
             client.prepare_attempt(sender, key, transfer, payment_id=payment_id)
     with pytest.raises(RejectedError, match=f"but account {sender} has {key.public_key.hex()}"):
@@ -123,6 +133,31 @@ def test_killed_stateless_workers_pay_each_order_once(client, derive_sender, get
         worker.kill()
     assert wait_for_exit_codes(start_forked_workers(send_orders)) == [0] * 4
     assert get_received_amount(transfer.to) == 300
+
+
+def test_long_lived_client_names_a_replaced_key(client, localnet, derive_sender):
+    (sender, key), transfer = derive_sender(930), Transfer(format_account_id(931), "USD", 1)
+    client.submit_attempt(client.prepare_attempt(sender, key, transfer))
+    attempt = client.prepare_attempt(sender, key, transfer, expiry_blocks=18)
+    with Client.from_network_file(localnet.network_file) as other:
+        rotation = RotateKey(SigningKey(bytes(32)).public_key)
+        other.submit_attempt(other.prepare_attempt(sender, key, rotation))
+    with pytest.raises(RejectedError, match="has another key"):
+        client.submit_attempt(attempt)
+    with pytest.raises(RejectedError, match="the signing key has"):
+        client.prepare_attempt(sender, key, transfer)
+
+
+def test_retried_opening_opens_one_account(client, localnet):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    payment_id = client.generate_payment_id()
+    attempts = [client.prepare_opening(key, key.public_key, payment_id=payment_id) for _ in "ab"]
+    receipts = client.submit_attempts(attempts)
+    for registrar in map(client.genesis.get_registrar_account, range(2)):
+        opening = OpenAccount(key.public_key)
+        attempt = client.prepare_attempt(registrar, key, opening, payment_id=payment_id)
+        receipts.append(client.submit_attempt(attempt))
+    assert len({receipt.opened_account for receipt in receipts}) == 1
 
 
 def test_proves_unopened_account_and_decline(client, derive_sender):

@@ -13,6 +13,7 @@ from basalt_ledger import (
     format_payment_id,
     parse_payment_id,
 )
+from basalt_ledger.payment_ids import derive_successor_id
 from basalt_ledger.transactions import format_operation, parse_transaction_id
 
 STATUS_FIELDS = ["id", "state", "debit_height", "credit_height", "decline_reason", "opened_account"]
@@ -160,8 +161,31 @@ def test_rejects_an_id_with_any_digit_changed(vectors):
     for parse_id, text in [
         (parse_transaction_id, response["id"]),
         (parse_payment_id, format_payment_id(UUID(response["payment_id"]))),
+        (lambda text: parse_payment_id(text, "BP98-0"), vectors["derived_ids"]["text"]),
     ]:
         parse_id(text)
         for index in (index for index, digit in enumerate(text) if digit.isalnum()):
             with pytest.raises(ValueError, match="check the id"):
                 parse_id(f"{text[:index]}{int(text[index], 16) ^ 1:x}{text[index + 1 :]}")
+
+
+def test_derives_the_same_values_from_a_payment_id(vectors, genesis):
+    expected = vectors["derived_ids"]
+    payment_id = parse_payment_id(expected["text"], "bp98-0")
+    assert expected == {
+        "text": format_payment_id(payment_id, "BP98-0"),
+        "successor": str(derive_successor_id(payment_id, genesis.payment_id_window_ms)),
+        "registrar": genesis.select_registrar(payment_id),
+    }
+    for sender in ("BP95-1", None):
+        with pytest.raises(ValueError, match="check the id and the sender"):
+            parse_payment_id(expected["text"], sender)
+
+
+def test_a_past_payment_set_proves_only_expiry(vectors, genesis):
+    lookup = vectors["payment_lookup"]
+    keys = [(key["from"], UUID(key["payment_id"])) for key in lookup["payments"]]
+    proof = lookup["response"]["proof"] | {"chunks": []}
+    response = {"height": lookup["response"]["height"] + 1, "proof": proof}
+    states = [status.state for status in ProofVerifier(genesis).verify_payments(keys, response)]
+    assert states == ["unknown", "unknown", "expired", "unknown"]

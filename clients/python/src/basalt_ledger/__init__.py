@@ -15,7 +15,7 @@ from .genesis import Genesis
 from .node import Endpoint
 from .payment_ids import create_payment_id, format_payment_id, parse_payment_id
 from .proofs import Account, ProofVerifier
-from .receipts import PaymentStatus, Receipt
+from .receipts import PaymentStatus, Period, Receipt
 from .transactions import (
     Attempt,
     OpenAccount,
@@ -40,6 +40,7 @@ __all__ = [
     "OutcomeUnknownError",
     "PaymentConflictError",
     "PaymentStatus",
+    "Period",
     "ProofError",
     "ProofVerifier",
     "Receipt",

@@ -98,7 +98,7 @@ class _Group:
         node, answers = await session.call_any(post_to_node, self._shard, BARRIER_BLOCKS)
         is_first_request, has_outcome = not schedule, False
         for submission, (is_accepted, error) in zip(due, answers, strict=True):
-            submission.last_error = error or None
+            submission.record_error(error or None)
             if error and error.is_temporary:
                 delay_blocks = (error.retry_after_seconds or 0) / session.block_interval_seconds
                 schedule[submission] = (height + max(1, delay_blocks), node)

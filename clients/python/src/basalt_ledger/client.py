@@ -15,21 +15,24 @@ from .batch import MAX_GROUP_SIZE, submit_batch
 from .encoding import Json
 from .errors import BasaltError, OutcomeUnknownError, RejectedError, UnavailableError
 from .event_loop import get_event_loop, run_coroutine
-from .events import BlockEvents, EventStream, read_next_block
+from .events import BlockEvents, EventIterator, EventStream
 from .genesis import Genesis
+from .keys import has_prime_order
 from .node import Endpoint, Node, create_ssl_context, parse_api_url
 from .node_pool import NodePool, apply_deadline, system_random
-from .payment_ids import create_payment_id, get_created_ms, parse_payment_id
+from .payment_ids import create_payment_id, derive_successor_id, get_created_ms, parse_payment_id
 from .proofs import Account, ProofVerifier
-from .receipts import PaymentStatus, Receipt
-from .sender import check_sender_key
+from .receipts import PaymentStatus, Period, Receipt
+from .sender import check_sender_key, find_rule_violation
 from .session import Session
 from .submission import Submission
 from .transactions import (
     Attempt,
+    OpenAccount,
     Operation,
     SigningKey,
     Transaction,
+    Transfer,
     parse_account_id,
     parse_transaction_id,
 )
@@ -39,11 +42,12 @@ T = TypeVar("T")
 DEFAULT_EXPIRY_BLOCKS = 48
 # More attempts could expire before a shard has executed them.
 MAX_BATCH_SIZE = 65_536
-MAX_CHECKED_KEYS = 65_536
+# Six weeks of the default id window.
+MAX_SUCCESSOR_COUNT = 1024
 # A generated id's creation time is at most this far after the latest verified block.
 MAX_CLOCK_LEAD_MS = 5000
-# A supplied id that is further in the future is a mistake, such as a random UUID.
-MAX_SUPPLIED_LEAD_MS = 600_000
+# The ledger executes an id at most this long before its creation time.
+MAX_PAYMENT_ID_LEAD_MS = 300_000
 
 
 class Client:
@@ -74,7 +78,6 @@ class Client:
         self._transaction_timeout_seconds = transaction_timeout_seconds
         self._verifier = ProofVerifier(genesis)
         self._sessions_by_loop: dict[asyncio.AbstractEventLoop, Session] = {}
-        self._checked_keys: set[tuple[str, bytes]] = set()
 
     @classmethod
     def from_network_file(cls, path: str | Path, **options: Any) -> Self:
@@ -121,12 +124,26 @@ class Client:
     def get_payments(self, sender: str, payment_ids: Iterable[UUID | str]) -> list[PaymentStatus]:
         """Like `get_payment`, with one read for each 4,096 `payment_ids`."""
         parse_account_id(sender)
-        keys = [(sender.upper(), parse_payment_id(payment_id)) for payment_id in payment_ids]
+        keys = [(sender.upper(), parse_payment_id(item, sender)) for item in payment_ids]
         statuses: list[PaymentStatus] = []
         for start in range(0, len(keys), MAX_GROUP_SIZE):
             group = keys[start : start + MAX_GROUP_SIZE]
             statuses += self._read_at_head(partial(self._session.fetch_payments, group))
         return statuses
+
+    def resolve_payment_id(self, sender: str, payment_id: UUID | str) -> UUID:
+        """Return the id under which to send an order whose first id was `payment_id`.
+
+        That is the first of this id and its successors that is not proved to have expired. Every
+        process gets an id of the same sequence, of which at most one executes.
+        """
+        candidate = parse_payment_id(payment_id, sender)
+        for _ in range(MAX_SUCCESSOR_COUNT):
+            if self.get_payment(sender, candidate).state != "expired":
+                return candidate
+            candidate = derive_successor_id(candidate, self.genesis.payment_id_window_ms)
+        message = f"payment id {payment_id} has too many expired successors"
+        raise OutcomeUnknownError(f"{message}; continue with {candidate}")
 
     def get_receipt(self, transaction_id: str) -> Receipt:
         """Return the final receipt of an executed transaction, or raise `OutcomeUnknownError`."""
@@ -155,12 +172,36 @@ class Client:
         bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
         cursor = None
         while True:
-            entries, cursor = self._read_at_head(
+            page = self._read_at_head(
                 partial(self._session.fetch_statement_page, account_id, bounds, cursor)
             )
-            yield from entries
-            if cursor is None:
+            yield from page["entries"]
+            if (cursor := page.get("next_cursor")) is None:
                 return
+
+    def get_period(
+        self,
+        account_id: str,
+        from_height: int | None = None,
+        *,
+        to_height: int | None = None,
+        from_time_ms: int | None = None,
+        until_time_ms: int | None = None,
+    ) -> Period:
+        """Return the heights and balances of a period of `iter_statement`. They have no proof."""
+        parse_account_id(account_id)
+        bounds = {"from_height": from_height, "to_height": to_height, "balances": True}
+        bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms, "limit": 1}
+        page = self._read_at_head(
+            partial(self._session.fetch_statement_page, account_id, bounds, None)
+        )
+        opening, closing = (
+            {code: int(amount) for code, amount in page[name].items()}
+            for name in ("opening_balances", "closing_balances")
+        )
+        return Period(
+            page["from_height"], page["to_height"], page["is_unfinished"], opening, closing
+        )
 
     def iter_events(
         self, from_height: int | None = None, account_id: str | None = None
@@ -169,16 +210,16 @@ class Client:
 
         It starts at `from_height`, by default after the head, and may skip blocks without events.
         Raises `UnavailableError` if the next block is not retained or takes longer than the
-        transaction timeout. Events have no proof.
+        transaction timeout. After any exception, the next call continues with the same block.
+        Events have no proof.
         """
         session, shards = self._session, range(self.genesis.shard_count)
         queries: dict[int, Json] = {shard: {"shard": shard} for shard in shards}
         if account_id is not None:
             queries = {self.genesis.get_shard(account_id): {"account": account_id}}
         height = self.get_head_height() + 1 if from_height is None else max(1, from_height)
-        streams = [EventStream(session, shard, query, height) for shard, query in queries.items()]
-        timeout_seconds = self._transaction_timeout_seconds
-        return iter(lambda: run_coroutine(read_next_block(streams, timeout_seconds)), None)
+        streams = [EventStream(session, shard, query) for shard, query in queries.items()]
+        return EventIterator(streams, height, self._transaction_timeout_seconds)
 
     def generate_payment_id(self) -> UUID:
         """Return a random UUIDv7 with the local time, corrected by the chain's time."""
@@ -204,26 +245,28 @@ class Client:
         """Sign `operation` under `payment_id` or a new id, without submitting it.
 
         Of all attempts with one sender and id, from any process, at most one executes, and each
-        gets that one's outcome. Raises `RejectedError` for a wrong key or an unusable id.
+        gets that one's outcome. An opening whose id another registrar account has used is a repeat
+        of that account's payment. Raises `RejectedError` for a wrong key or an unusable id.
         """
         parse_account_id(sender)
-        supplied_id = None if payment_id is None else parse_payment_id(payment_id)
-        with apply_deadline(self._read_timeout_seconds):
-            try:
-                self._check_sender_key(sender, key)
-                self._refresh_head()
-                if supplied_id:
-                    self._check_creation_time(supplied_id)
-            except RejectedError:
-                # A repeat gets its first outcome even after a key rotation or its window's end.
-                if supplied_id is None or self._is_proved_unused(sender, supplied_id):
-                    raise
-            payment_id = supplied_id or self.generate_payment_id()
-            height, expiry_height = self.verified_height, self.choose_expiry_height(expiry_blocks)
-        # With random expiries, processes that race for one id can usually tell which of them won.
-        expiry_height -= system_random.randint(0, max(0, expiry_height - height) // 3)
-        transaction = Transaction(sender, 0, expiry_height, operation, payment_id)
-        return transaction.sign(self.genesis.chain_id, self.genesis.currency_codes, key, height)
+        supplied_id = None if payment_id is None else parse_payment_id(payment_id, sender)
+        if supplied_id and isinstance(operation, OpenAccount):
+            sender = self._find_used_registrar(sender.upper(), supplied_id)
+        return self._sign_operation(sender, key, operation, expiry_blocks, supplied_id)
+
+    def prepare_opening(
+        self, registrar_key: SigningKey, public_key: bytes, *, payment_id: UUID | str
+    ) -> Attempt:
+        """Sign an opening from the registrar account that `payment_id` selects.
+
+        That spreads accounts over the shards, and all attempts with one id open one account.
+        """
+        bare_id = parse_payment_id(str(payment_id).partition(".")[0])
+        sender, opening = self.genesis.select_registrar(bare_id), OpenAccount(public_key)
+        supplied_id = parse_payment_id(payment_id, sender)
+        return self._sign_operation(
+            sender, registrar_key, opening, DEFAULT_EXPIRY_BLOCKS, supplied_id
+        )
 
     def submit_attempt(self, attempt: Attempt) -> Receipt:
         """Submit `attempt` until its final outcome is proved. Calling it again is always safe.
@@ -276,23 +319,69 @@ class Client:
             message = f"the outcome of transaction {transaction_id} is unknown"
             raise OutcomeUnknownError(f"{message}: {error}") from error
 
+    def _sign_operation(
+        self,
+        sender: str,
+        key: SigningKey,
+        operation: Operation,
+        expiry_blocks: int,
+        supplied_id: UUID | None,
+    ) -> Attempt:
+        if not isinstance(operation, Transfer) and not has_prime_order(operation.public_key):
+            cause = find_rule_violation(self.genesis, Transaction(sender, 0, 0, operation))
+            cause = cause or "public_key belongs to no secret key; it may itself be a secret key"
+            raise RejectedError(f"invalid operation: {cause}")
+        with apply_deadline(self._read_timeout_seconds):
+            try:
+                self._check_sender_key(sender, key)
+                self._refresh_head()
+                if supplied_id:
+                    self._check_creation_time(supplied_id)
+            except RejectedError:
+                # A repeat gets its first outcome even after a key rotation or its window's end.
+                if supplied_id is None or self._is_proved_unused(sender, supplied_id):
+                    raise
+            payment_id = supplied_id or self.generate_payment_id()
+            height, expiry_height = self.verified_height, self.choose_expiry_height(expiry_blocks)
+        # With random expiries, processes that race for one id can usually tell which of them won.
+        expiry_height -= system_random.randint(0, max(0, expiry_height - height) // 3)
+        transaction = Transaction(sender, 0, expiry_height, operation, payment_id)
+        return transaction.sign(self.genesis.chain_id, self.genesis.currency_codes, key, height)
+
+    def _find_used_registrar(self, sender: str, payment_id: UUID) -> str:
+        """Return the registrar account that has used `payment_id`, by default `sender`."""
+        registrars = map(self.genesis.get_registrar_account, range(self.genesis.shard_count))
+        keys = [(account, payment_id) for account in dict.fromkeys([sender, *registrars])]
+        statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
+        return next((status.receipt.sender for status in statuses if status.receipt), sender)
+
     def _check_sender_key(self, sender: str, key: SigningKey) -> None:
-        if (sender, key.public_key) not in self._checked_keys:
-            run_coroutine(check_sender_key(self._session, sender, key.public_key))
-            if len(self._checked_keys) >= MAX_CHECKED_KEYS:
-                self._checked_keys.clear()
-            self._checked_keys.add((sender, key.public_key))
+        session, sender = self._session, sender.upper()
+        if session.key_checks.is_due(sender, key.public_key):
+            try:
+                run_coroutine(check_sender_key(session, sender, key.public_key))
+            except RejectedError:
+                session.key_checks.remove_key(sender)
+                raise
+            session.key_checks.add_key(sender, key.public_key)
 
     def _check_creation_time(self, payment_id: UUID) -> None:
         if self._session.has_window_ended(payment_id):
             raise RejectedError(
                 f"payment id {payment_id} is too old, and was never used; check the id"
             )
-        # The chain's time lags during a halt, so the local clock must agree.
-        now_ms = max(self.verified_timestamp_ms, time.time_ns() // 10**6)
-        if get_created_ms(payment_id) > now_ms + MAX_SUPPLIED_LEAD_MS:
-            message = f"payment id {payment_id} has a creation time in the future"
-            raise RejectedError(f"{message}; expected a UUIDv7 or ULID")
+        earliest_ms = get_created_ms(payment_id) - MAX_PAYMENT_ID_LEAD_MS
+        if self.verified_timestamp_ms < earliest_ms <= time.time_ns() // 10**6:
+            # Only a further block distinguishes a fast local clock from a halted chain.
+            try:
+                self.wait_for_height(self.verified_height + 1)
+            except UnavailableError:
+                return
+        if self.verified_timestamp_ms < earliest_ms:
+            raise RejectedError(
+                f"payment id {payment_id} has a creation time over 5 minutes after the latest "
+                "block; expected a UUIDv7 or ULID from a correct clock"
+            )
 
     def _is_proved_unused(self, sender: str, payment_id: UUID) -> bool:
         with suppress(UnavailableError):

@@ -8,6 +8,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Coroutine
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -28,9 +29,13 @@ def get_event_loop() -> asyncio.AbstractEventLoop:
         return _loop
 
 
+def start_coroutine(coroutine: Coroutine[Any, Any, T]) -> Future[T]:
+    return asyncio.run_coroutine_threadsafe(coroutine, get_event_loop())
+
+
 def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:
     """Wait for the result of `coroutine`. An interruption of the caller cancels it."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, get_event_loop())
+    future = start_coroutine(coroutine)
     try:
         return future.result()
     finally:

@@ -2,12 +2,15 @@
 
 import asyncio
 import json
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
+from concurrent.futures import Future
 from contextlib import aclosing
 from dataclasses import dataclass
+from functools import partial
 
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError
+from .event_loop import start_coroutine
 from .node import MAX_BULK_BYTES, REQUEST_TIMEOUT_SECONDS, Node, NodeError, limit_duration
 from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
 from .session import BARRIER_BLOCKS, Session, check_min_height, parse_cursor
@@ -29,32 +32,39 @@ _Connection = tuple[Node, AsyncGenerator[BlockEvents, None]]
 class EventStream:
     """The events of one shard or account, with failover. Its finalization closes the connection."""
 
-    def __init__(self, session: Session, shard: int, query: Json, from_height: int) -> None:
+    def __init__(self, session: Session, shard: int, query: Json) -> None:
         self._session, self._shard, self._query = session, shard, query
-        self._from_height = from_height
         self._connection: _Connection | None = None
-        self.next_block: BlockEvents | None = None
+        self._last_block = BlockEvents(0, [])
 
-    async def peek_block(self, timeout_seconds: float) -> BlockEvents:
-        """Return `next_block`, after reading it if necessary. Skipped heights have no events."""
-        session = self._session
+    async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
+        """Return the first block from `from_height` on. Skipped heights have no events."""
+        session, block = self._session, self._last_block
+        if block.height >= from_height:
+            return block
+        # A failed or cancelled read leaves no connection, whose position would be unknown.
+        connection, self._connection = self._connection, None
         with apply_deadline(timeout_seconds):
-            if not self.next_block and self._connection:
+            if connection:
                 try:
                     async with limit_duration(timeout_seconds):
-                        self.next_block = await self._read_block(self._connection)
+                        while block.height < from_height:
+                            block = await self._read_block(connection)
                 except (NodeError, ProofError, *SHAPE_ERRORS):
-                    session.pool.demote_node(self._connection[0])
-            if not self.next_block:
+                    session.pool.demote_node(connection[0])
+            if block.height < from_height:
                 hedge_delay = HEDGE_DELAY_SECONDS + BARRIER_BLOCKS * session.block_interval_seconds
-                self._connection, self.next_block = await session.pool.call_any(
-                    self._connect_to_node, timeout_seconds, self._shard, hedge_delay
+                connect = partial(self._connect_to_node, from_height)
+                connection, block = await session.pool.call_any(
+                    connect, timeout_seconds, self._shard, hedge_delay
                 )
-        self._from_height = self.next_block.height + 1
-        return self.next_block
+        self._connection, self._last_block = connection, block
+        return block
 
-    async def _connect_to_node(self, node: Node) -> tuple[_Connection, BlockEvents]:
-        connection = (node, _iter_blocks(node, self._query, self._from_height))
+    async def _connect_to_node(
+        self, from_height: int, node: Node
+    ) -> tuple[_Connection, BlockEvents]:
+        connection = (node, _iter_blocks(node, self._query, from_height))
         return connection, await self._read_block(connection)
 
     async def _read_block(self, connection: _Connection) -> BlockEvents:
@@ -66,20 +76,36 @@ class EventStream:
         return block
 
 
-async def read_next_block(streams: list[EventStream], timeout_seconds: float) -> BlockEvents:
-    """Return the lowest unread block that is complete in all `streams`."""
-    tasks = [asyncio.create_task(stream.peek_block(timeout_seconds)) for stream in streams]
-    try:
-        blocks = await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-    merged = BlockEvents(min(block.height for block in blocks), [])
-    for stream, block in zip(streams, blocks, strict=True):
-        if block.height == merged.height:
-            merged.events.extend(block.events)
-            stream.next_block = None
-    return merged
+class EventIterator(Iterator[BlockEvents]):
+    """The merged blocks of `streams`. A call that raises any exception keeps the position."""
+
+    def __init__(
+        self, streams: list[EventStream], from_height: int, timeout_seconds: float
+    ) -> None:
+        self._streams, self._timeout_seconds = streams, timeout_seconds
+        self._from_height = from_height
+        self._read: Future[BlockEvents] | None = None
+
+    def __next__(self) -> BlockEvents:
+        # A read outlives an interruption, so that frequent signals cannot prevent its progress.
+        if not self._read or (self._read.done() and self._read.exception()):
+            self._read = start_coroutine(self._read_block(self._from_height))
+        block = self._read.result()
+        self._from_height, self._read = block.height + 1, None
+        return block
+
+    async def _read_block(self, from_height: int) -> BlockEvents:
+        """Return the lowest block from `from_height` on that is complete in all streams."""
+        reads = (stream.peek_block(from_height, self._timeout_seconds) for stream in self._streams)
+        tasks = [asyncio.create_task(read) for read in reads]
+        try:
+            blocks = await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        height = min(block.height for block in blocks)
+        events = [event for block in blocks if block.height == height for event in block.events]
+        return BlockEvents(height, events)
 
 
 async def _iter_blocks(

@@ -52,6 +52,10 @@ class Genesis:
         offset = (shard - self._first_registrar) % self.shard_count
         return format_account_id(self._first_registrar + offset)
 
+    def select_registrar(self, payment_id: UUID) -> str:
+        """Return the registrar account that every retry of an opening under `payment_id` uses."""
+        return self.get_registrar_account(payment_id.int % (1 << 16) % self.shard_count)
+
     def has_window_ended(self, payment_id: UUID, timestamp_ms: int) -> bool:
         """Return whether `payment_id` is too old to execute after a block with `timestamp_ms`."""
         return timestamp_ms > get_created_ms(payment_id) + self.payment_id_window_ms

@@ -6,7 +6,9 @@ from uuid import UUID
 
 from blake3 import blake3
 
-CHECK_DIGIT_COUNT = 6
+CHECK_DIGIT_COUNT = 8
+# Release 0.2.0 printed this many check digits, which cover only the id.
+ID_ONLY_CHECK_DIGIT_COUNT = 6
 ULID_DIGITS = str.maketrans("ABCDEFGHJKMNPQRSTVWXYZ", "abcdefghijklmnopqrstuv")
 
 
@@ -21,13 +23,27 @@ def get_created_ms(payment_id: UUID) -> int:
     return payment_id.int >> 80
 
 
-def format_payment_id(payment_id: UUID) -> str:
-    """Append a period and check digits, as the wallet does, for an id that a person will copy."""
-    return f"{payment_id}.{blake3(str(payment_id).encode()).hexdigest()[:CHECK_DIGIT_COUNT]}"
+def derive_successor_id(payment_id: UUID, window_ms: int) -> UUID:
+    """Return the id whose window starts where that of `payment_id` ends.
+
+    It keeps the last two bytes, which select the registrar of an opening.
+    """
+    random_bytes = blake3(payment_id.bytes).digest(8) + payment_id.bytes[-2:]
+    return create_payment_id(get_created_ms(payment_id) + window_ms, random_bytes)
 
 
-def parse_payment_id(payment_id: UUID | str) -> UUID:
-    """Accept a UUID, or the text of a UUID or ULID with optional check digits."""
+def format_payment_id(payment_id: UUID, sender: str | None = None) -> str:
+    """Append a period and the check digits of `sender` and the id, for a person to copy.
+
+    Without `sender` they cover only the id, and the wallet never reports that id as unused.
+    """
+    text = f"{sender.upper()} {payment_id}" if sender else str(payment_id)
+    digit_count = CHECK_DIGIT_COUNT if sender else ID_ONLY_CHECK_DIGIT_COUNT
+    return f"{payment_id}.{blake3(text.encode()).hexdigest()[:digit_count]}"
+
+
+def parse_payment_id(payment_id: UUID | str, sender: str | None = None) -> UUID:
+    """Accept a UUID, or the text of a UUID or ULID with optional check digits of `sender`."""
     if isinstance(payment_id, UUID):
         return payment_id
     text, period, check_digits = payment_id.partition(".")
@@ -36,6 +52,8 @@ def parse_payment_id(payment_id: UUID | str) -> UUID:
         parsed = UUID(int=int(text.upper().translate(ULID_DIGITS), 32)) if is_ulid else UUID(text)
     except ValueError:
         raise ValueError(f"payment_id is {payment_id!r}, expected a UUIDv7 or ULID") from None
-    if period and format_payment_id(parsed) != f"{parsed}.{check_digits.lower()}":
-        raise ValueError(f"the check digits of payment_id {payment_id} do not match; check the id")
+    valid_texts = (format_payment_id(parsed, sender), format_payment_id(parsed))
+    if period and f"{parsed}.{check_digits.lower()}" not in valid_texts:
+        message = f"the check digits of payment_id {payment_id} do not match sender {sender}"
+        raise ValueError(f"{message}; check the id and the sender")
     return parsed

@@ -20,6 +20,8 @@ from .transactions import (
     parse_account_id,
 )
 
+# The current payment set, and four past ones.
+MAX_ABSENCES_PER_SHARD = 5
 NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
@@ -126,22 +128,24 @@ class ProofVerifier(HeaderVerifier):
                 item["chunk"], item["leaves"], item["path"], credits
             )
         }
-        for absence in proof["absences"][: self._genesis.shard_count]:
-            for key, status in self._verify_absence(keys, absence):
+        for absence in proof["absences"][: MAX_ABSENCES_PER_SHARD * self._genesis.shard_count]:
+            for key, status in self._verify_absence(keys, absence, response.get("height", 0)):
                 statuses.setdefault(key, status)
         return [statuses.get(key) or PaymentStatus("unknown") for key in keys]
 
     def _verify_absence(
-        self, keys: Sequence[PaymentKey], proof: Json
+        self, keys: Sequence[PaymentKey], proof: Json, response_height: int
     ) -> Iterator[tuple[PaymentKey, PaymentStatus]]:
         summary = self.verify_shard(proof["shard_id"], proof["shard"])
         keys = [key for key in keys if self._genesis.get_shard(key[0]) == proof["shard_id"]]
         heights = summary.payments.find_heights(keys, bytes.fromhex(proof["records"]))
         for key, height in zip(keys, heights, strict=True):
+            is_final = self._genesis.has_window_ended(key[1], summary.block.timestamp_ms)
+            if summary.block.height < response_height and (height is not None or not is_final):
+                continue  # A past set proves only expiry.
             if height is not None:
                 yield key, PaymentStatus("pending", height - 1)
             elif get_created_ms(key[1]) >= summary.payments.pruned_before_ms:
-                is_final = self._genesis.has_window_ended(key[1], summary.block.timestamp_ms)
                 yield key, PaymentStatus("expired" if is_final else "pending", summary.block.height)
 
     def _verify_outcomes(

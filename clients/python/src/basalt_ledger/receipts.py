@@ -1,4 +1,4 @@
-"""Proved outcomes."""
+"""Results of look-ups."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -40,3 +40,15 @@ class PaymentStatus:
     state: ExecutedState | Literal["pending", "expired", "unknown"]
     height: int = 0
     receipt: Receipt | None = None
+
+
+@dataclass(frozen=True)
+class Period:
+    """The heights of a statement, with the balances in minor units before and after them."""
+
+    from_height: int
+    to_height: int
+    is_unfinished: bool
+    """Whether the period extends beyond the latest block, so that it may gain entries."""
+    opening_balances: dict[str, int]
+    closing_balances: dict[str, int]

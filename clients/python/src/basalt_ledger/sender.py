@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .errors import RejectedError, UnavailableError
 from .genesis import Genesis
+from .keys import FIELD_PRIME
 from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
 from .session import Session
 from .transactions import (
@@ -19,7 +20,6 @@ from .transactions import (
     parse_transaction_id,
 )
 
-FIELD_PRIME = (1 << 255) - 19
 CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME) % FIELD_PRIME
 
 

@@ -13,6 +13,7 @@ from uuid import UUID
 from .encoding import Json
 from .errors import ProofError, UnavailableError
 from .genesis import Genesis
+from .keys import KeyChecks
 from .node import MAX_BULK_BYTES, Node, NodeError
 from .node_pool import HEDGE_DELAY_SECONDS, NodePool, apply_deadline
 from .payment_set import PaymentKey
@@ -48,6 +49,7 @@ class Session:
         self.genesis, self.verifier, self.pool = genesis, verifier, pool
         self.read_timeout_seconds = read_timeout_seconds
         self.block_interval_seconds = genesis.block_interval_ms / 1000
+        self.key_checks = KeyChecks()
         self._head_lock = asyncio.Lock()
         self._confirmation_locks: dict[Node, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._head_expires_at = -math.inf
@@ -140,30 +142,38 @@ class Session:
 
     async def fetch_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:
         """Look up at most 4,096 `keys`. `unknown` has no proof, so further nodes are asked."""
-        min_height, statuses = self.min_height, [PaymentStatus("unknown")] * len(keys)
-        payments = [{"from": sender, "payment_id": str(payment_id)} for sender, payment_id in keys]
+        statuses = [PaymentStatus("unknown")] * len(keys)
 
-        async def fetch_from_node(node: Node) -> Node:
+        def list_unknown_indexes() -> list[int]:
+            return [index for index, status in enumerate(statuses) if status.state == "unknown"]
+
+        async def fetch_from_node(node: Node) -> None:
+            indexes, min_height = list_unknown_indexes(), self.min_height
+            open_keys = [keys[index] for index in indexes]
+            payments = [{"from": key[0], "payment_id": str(key[1])} for key in open_keys]
             request, query = {"payments": payments}, {"min_height": min_height, "proof": True}
             response = await node.fetch_json("payments/status", request, MAX_BULK_BYTES, **query)
-            for index, status in enumerate(self.verifier.verify_payments(keys, response)):
+            proved = self.verifier.verify_payments(open_keys, response)
+            for index, status in zip(indexes, proved, strict=True):
                 if status.state == "pending":
                     check_min_height(status.height, min_height)
                 if status.state != "unknown":
                     statuses[index] = status
-            if any(status.state == "unknown" for status in statuses):
-                raise NodeError.from_problem({"code": "not_retained", "detail": "unknown payment"})
-            return node
-
-        try:
-            node = await self.call_any(fetch_from_node, self.genesis.get_shard(keys[0][0]), 1)
-        except UnavailableError as error:
-            if error.code != "not_retained":
-                raise
-        else:
             overdue_height = min_height - MAX_CREDIT_DELAY_BLOCKS
-            if any(item.state == "debited" and item.height < overdue_height for item in statuses):
+            if any(item.state == "debited" and item.height < overdue_height for item in proved):
                 self.pool.demote_node(node)  # It may be withholding the proof of a credit.
+            if list_unknown_indexes():
+                raise NodeError.from_problem({"code": "not_retained", "detail": "unknown payment"})
+
+        # One request reads only a few past payment sets, so it is repeated while it decides any id.
+        open_count = len(keys) + 1
+        while 0 < len(list_unknown_indexes()) < open_count:
+            open_count = len(list_unknown_indexes())
+            try:
+                await self.call_any(fetch_from_node, self.genesis.get_shard(keys[0][0]), 1)
+            except UnavailableError as error:
+                if error.code != "not_retained":
+                    raise
         return statuses
 
     async def fetch_receipt(self, transaction_id: str) -> tuple[Receipt, Json]:
@@ -183,20 +193,17 @@ class Session:
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
 
-    async def fetch_statement_page(
-        self, account_id: str, bounds: Json, cursor: str | None
-    ) -> tuple[list[Json], str | None]:
-        """Return entries in descending order, and the cursor of the next page."""
+    async def fetch_statement_page(self, account_id: str, bounds: Json, cursor: str | None) -> Json:
+        """Return a page with entries in descending order."""
         min_height = self.min_height
 
-        async def fetch_from_node(node: Node) -> tuple[list[Json], str | None]:
-            page = await node.fetch_json(
+        async def fetch_from_node(node: Node) -> Json:
+            page: Json = await node.fetch_json(
                 f"accounts/{account_id}/statement",
                 min_height=min_height,
                 cursor=cursor,
                 order="descending",
-                limit=MAX_STATEMENT_ENTRIES,
-                **bounds,
+                **{"limit": MAX_STATEMENT_ENTRIES, **bounds},
             )
             check_min_height(page["height"], min_height)
             from_height = bounds["from_time_ms"] is None and bounds["from_height"]
@@ -206,6 +213,6 @@ class Session:
             next_cursor = page.get("next_cursor")
             if cursor and next_cursor and parse_cursor(next_cursor) >= parse_cursor(cursor):
                 raise ProofError(f"next_cursor {next_cursor} does not advance from {cursor}")
-            return list(page["entries"]), next_cursor
+            return page | {"entries": list(page["entries"])}
 
         return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))

@@ -20,7 +20,13 @@ from .nonce_attempts import prove_never_executes
 from .receipts import PaymentStatus, Receipt
 from .sender import find_rule_violation, has_wrong_signature
 from .session import Session
-from .transactions import Attempt, Transaction, format_transaction_id, parse_transaction_id
+from .transactions import (
+    Attempt,
+    RotateKey,
+    Transaction,
+    format_transaction_id,
+    parse_transaction_id,
+)
 
 Result = Receipt | BasaltError
 
@@ -36,6 +42,14 @@ class Submission:
         self.sender = attempt.sender.upper()
         self.signed_bytes = bytes.fromhex(attempt.transaction_hex + attempt.signature_hex)
         self.last_error: NodeError | None = None
+        self._is_key_suspect = False
+
+    def record_error(self, error: NodeError | None) -> None:
+        """Keep a node's latest answer. A refused key stays the suspected cause after the expiry."""
+        self.last_error = error
+        if error and error.code in ("invalid_signature", "unknown_sender"):
+            self._is_key_suspect = True
+            self._session.key_checks.remove_key(self.sender)
 
     async def submit_until_final(self, timeout_seconds: float) -> Result:
         session, interval = self._session, self._session.block_interval_seconds
@@ -76,7 +90,7 @@ class Submission:
         try:
             return await self._submit_to_node(node)
         except NodeError as error:
-            self.last_error = error
+            self.record_error(error)
             # A read that fails here must not replace the node's error or delay the next node.
             with suppress(UnavailableError):
                 if error.code and (result := await self._find_result(error)):
@@ -132,6 +146,8 @@ class Submission:
             if receipt.operation != self._decode_transaction().operation:
                 message = f"payment id {self.payment_id} conflicts with transaction {receipt.id}"
                 return PaymentConflictError(f"{message}, which has other terms", receipt)
+        if isinstance(receipt.operation, RotateKey):
+            self._session.key_checks.remove_key(self.sender)
         if receipt.decline_reason:
             return RejectedError(receipt.decline_reason, receipt)
         return None if receipt.state == "debited" else receipt
@@ -145,11 +161,10 @@ class Submission:
 
     async def _explain_expiry(self) -> BasaltError:
         message = f"transaction {self.attempt.id} can never execute"
+        if self._is_key_suspect and await has_wrong_signature(self._session, self.attempt):
+            return RejectedError(f"account {self.sender} is not opened or has another key")
         if self.last_error is None:
             return NotAcceptedError(message)
-        is_key_suspect = self.last_error.code in ("invalid_signature", "unknown_sender")
-        if is_key_suspect and await has_wrong_signature(self._session, self.attempt):
-            return RejectedError(f"account {self.sender} is not opened or has another key")
         return NotAcceptedError(f"{message}; last node response: {self.last_error}")
 
     def _decode_transaction(self) -> Transaction:

@@ -2,6 +2,7 @@
 
 import json
 import re
+import secrets
 import struct
 import zlib
 from dataclasses import asdict, dataclass
@@ -12,6 +13,7 @@ from uuid import UUID
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .encoding import Domain, Json, Reader, compute_hash, encode_varint
+from .keys import SECRET_KEY_PREFIX, AmbiguousPublicKey, create_key_file, read_key_file
 
 MAX_REFERENCE_BYTES = 64
 PUBLIC_KEY_BYTES = 32
@@ -57,8 +59,18 @@ class SigningKey:
 
     @classmethod
     def from_file(cls, path: str | Path) -> Self:
-        """Read a file that `basalt key generate` wrote."""
-        return cls(bytes.fromhex(Path(path).read_text()))
+        """Read a file that `generate_file` or `basalt key generate` of any release wrote."""
+        seed, is_ambiguous = read_key_file(path)
+        key = cls(seed)
+        if is_ambiguous:
+            key.public_key = AmbiguousPublicKey(key.public_key)
+        return key
+
+    @classmethod
+    def generate_file(cls, path: str | Path) -> Self:
+        """Create a random key and its file, which must not exist."""
+        create_key_file(path, seed := secrets.token_bytes(32))
+        return cls(seed)
 
     @classmethod
     def from_test_seed(cls, seed: int, account_id: str) -> Self:
@@ -99,6 +111,11 @@ class _KeyOperation:
     def __post_init__(self) -> None:
         if len(self.public_key) != PUBLIC_KEY_BYTES:
             raise ValueError(f"public_key has {len(self.public_key)} bytes, expected 32")
+        if isinstance(self.public_key, AmbiguousPublicKey):
+            raise ValueError(
+                "the key's file appears to hold a public key, expected a secret key; only if "
+                f"release 0.2.0 or earlier generated it, prefix its digits with {SECRET_KEY_PREFIX}"
+            )
 
 
 class OpenAccount(_KeyOperation):

@@ -6,12 +6,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use basalt_files::{CsvReader, NetworkNode, format_amount};
 use basalt_genesis::{
     CommitteePolicy, GenesisPlan, Host, OpeningState, UserAccounts, ValidatorPlan,
 };
-use basalt_types::{Amount, ChainSpec, CurrencyId, Parameters, PublicKey, ShardId, ValidatorId};
+use basalt_types::{Amount, ChainSpec, CurrencyId, Parameters, ShardId, ValidatorId};
 use clap::{Args, Subcommand};
 use rayon::prelude::*;
 
@@ -48,7 +48,7 @@ pub struct CreateArguments {
     balances_path: Option<PathBuf>,
     /// Ed25519 public key that may open accounts, in hexadecimal
     #[arg(long, value_name = "KEY")]
-    registrar_key: PublicKey,
+    registrar_key: String,
     /// Number of shards
     #[arg(long = "shards", value_name = "N")]
     shard_count: u16,
@@ -67,7 +67,9 @@ impl GenesisCommand {
 }
 
 fn create_bundle(arguments: CreateArguments) -> Result<()> {
-    let CreateArguments { name, registrar_key, shard_count, .. } = arguments;
+    let CreateArguments { name, shard_count, .. } = arguments;
+    let registrar_key =
+        basalt_files::parse_public_key(&arguments.registrar_key).context("--registrar-key")?;
     let bundle = Bundle { directory: &arguments.output_directory };
     let genesis_path = bundle.genesis_path();
     ensure!(!genesis_path.exists(), "{} exists; choose another --output", genesis_path.display());

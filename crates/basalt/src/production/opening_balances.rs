@@ -21,7 +21,9 @@ pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
             treasury: AccountId::default(),
         };
         currency.supply = row.parse_with("supply", |text| parse_amount(text, &currency))?;
-        plans.push(CurrencyPlan { currency, treasury_key: row.parse("treasury_key")? });
+        let treasury_key = basalt_files::parse_public_key(row.get("treasury_key"))
+            .with_context(|| format!("{}: line {}: treasury_key", path.display(), row.line()))?;
+        plans.push(CurrencyPlan { currency, treasury_key });
     }
     ensure!(
         (1..=MAX_CURRENCY_COUNT).contains(&plans.len()),

@@ -2,7 +2,8 @@
 
 use std::{fs, time::UNIX_EPOCH};
 
-use basalt_types::PaymentId;
+use basalt_api::{PaymentIdText, PaymentKey};
+use basalt_types::{AccountId, PaymentId};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -32,7 +33,7 @@ pub fn assert_unknown(workspace: &Workspace, arguments: &str, expected: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn opens_funds_and_rotates_an_account() {
-    let network = Network::start(NetworkOptions::default()).await;
+    let mut network = Network::start(NetworkOptions::default()).await;
     let workspace = &network.workspace;
     let public_key = workspace.run_command("key generate old.key");
     assert_eq!(workspace.run_command("key show old.key"), public_key);
@@ -48,7 +49,14 @@ async fn opens_funds_and_rotates_an_account() {
         "credited"
     );
 
-    run_json(workspace, &format!("account rotate-key {account} --key old.key --new-key new.key"));
+    let rotation = format!("account rotate-key {account} --key old.key --new-key");
+    workspace.write_file("public.key", workspace.run_command("key show new.key"));
+    assert_failure(workspace, &format!("{rotation} public.key"), "appears to hold a public key");
+    workspace.assert_failure("key show public.key", "appears to hold a public key");
+    let secret_key = fs::read_to_string(workspace.resolve_path("new.key")).unwrap();
+    let opening = format!("account open --public-key {secret_key}");
+    assert_failure(workspace, &opening, "--public-key: this is a secret key");
+    run_json(workspace, &format!("{rotation} new.key"));
     let transfer = format!("transfer --from {account} --to 2");
     assert_failure(
         workspace,
@@ -72,6 +80,23 @@ async fn opens_funds_and_rotates_an_account() {
     let api_url = network.ledger.nodes[0].api_url();
     let without_test_keys = format!("balance 1 --genesis net/genesis.json --node {api_url}");
     workspace.assert_failure(&without_test_keys, "two check digits");
+
+    // The remaining node cannot know that its head is the latest, nor that the id is unused.
+    network.kill_nodes(1..8);
+    let (workspace, payment_id) = (&network.workspace, funding["payment_id"].as_str().unwrap());
+    assert_failure(
+        workspace,
+        "trial-balance --output stale.csv --retry-seconds 1",
+        "confirmed to be the latest",
+    );
+    network.kill_nodes([0]);
+    let repeat =
+        format!("transfer --from 0 --to {account} --amount 12.50 --payment-id {payment_id}");
+    assert_unknown(
+        &network.workspace,
+        &format!("{repeat} --timeout 1"),
+        "no node gave a valid answer",
+    );
 }
 
 /// `funding` paid 12.50 to the new `account`, which then spent 2.00.
@@ -83,6 +108,9 @@ fn check_periods(workspace: &Workspace, account: &str, funding: &Value) {
         ("--from-date 2000-01-01 --to-date 2999-12-31".into(), json!(["0", 2, "1050"])),
         ("--to-date 2000-01-01".into(), json!(["0", 0, "0"])),
     ] {
+        let text = workspace.run_command(&format!("statement {account} {period} {NETWORK}"));
+        let marks = ["UNFINISHED", "Closing balance"].map(|mark| text.contains(mark));
+        assert_eq!(marks, [period.contains("2999"), !period.contains("2999")], "{text}");
         let statement = run_json(workspace, &format!("statement {account} {period}"));
         let [opening, closing] =
             ["opening_balances", "closing_balances"].map(|name| &statement[name]["USD"]);
@@ -96,6 +124,8 @@ fn check_trial_balance(workspace: &Workspace, account: &str, funding: &Value) {
     let totals =
         run_json(workspace, &format!("trial-balance --output trial.csv --height {height}"));
     assert_eq!(&totals["height"], height);
+    let latest = run_json(workspace, "trial-balance --output latest.csv");
+    assert!(latest["height"].as_u64() > height.as_u64());
     let csv = fs::read_to_string(workspace.resolve_path("trial.csv")).unwrap();
     assert!(csv.contains(&format!("\nbalance,{account},USD,12.50,\n")));
 }
@@ -144,7 +174,25 @@ async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid(
     let public_key = workspace.run_command("key generate new.key");
     let opening =
         format!("account open --public-key {public_key} --payment-id {payment_id} {NETWORK}");
-    assert_eq!(workspace.run_command(&opening), workspace.run_command(&opening));
+    let accounts = ["", "", "--shard 0", "--shard 1"]
+        .map(|shard| workspace.run_command(&format!("{opening} {shard}")));
+    assert!(accounts.iter().all(|account| *account == accounts[0]), "{accounts:?}");
+
+    let [paid_text, unused_text] = [payment_id, unused_id]
+        .map(|payment_id| PaymentIdText::from_key(PaymentKey { from: AccountId(0), payment_id }));
+    for command in ["status", "transfer --to 0 --amount 1"] {
+        let arguments = format!("{command} --from 1 --payment-id {paid_text}");
+        assert_failure(workspace, &arguments, "check the id and the sender");
+    }
+    let status = run_json(workspace, &format!("status --from 0 --payment-id {unused_text}"));
+    assert_eq!(status["state"], "pending");
+
+    let old_id = PaymentId::new(now_ms - 9_000_000, [3; 10]);
+    let order = format!("transfer --from 0 --to 3 --amount 1 --payment-id {old_id}");
+    assert_failure(workspace, &order, "too old");
+    let receipts = [0, 1].map(|_| run_json(workspace, &format!("{order} --use-successor")));
+    assert_eq!(receipts[0]["id"], receipts[1]["id"]);
+    assert_eq!(network.ledger.get_balance_changes([3]).await, [100]);
 
     let mut mistyped_id = first["id"].as_str().unwrap().to_owned();
     mistyped_id.replace_range(40..41, if &mistyped_id[40..41] == "0" { "1" } else { "0" });

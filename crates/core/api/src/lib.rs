@@ -13,6 +13,7 @@ mod id_text;
 pub mod limits;
 mod node;
 mod payment;
+mod payment_id;
 mod problem;
 mod proof;
 mod query;
@@ -38,6 +39,9 @@ pub use id_text::TransactionIdText;
 pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};
 pub use payment::{
     PaymentKey, PaymentResponse, PaymentStatus, PaymentStatusRequest, PaymentStatusResponse,
+};
+pub use payment_id::{
+    PaymentIdError, PaymentIdText, derive_successor_id, has_window_ended, select_registrar,
 };
 pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
 pub use proof::{

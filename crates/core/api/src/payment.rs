@@ -5,7 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{OperationJson, PaymentsProof, TransactionState, TransactionStatus, schema};
+use crate::{
+    OperationJson, PaymentIdError, PaymentIdText, PaymentsProof, TransactionState,
+    TransactionStatus, schema,
+};
 
 /// Names one payment.
 #[derive(
@@ -21,14 +24,29 @@ use crate::{OperationJson, PaymentsProof, TransactionState, TransactionStatus, s
     BorshSerialize,
     BorshDeserialize,
 )]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, try_from = "PaymentKeyText")]
 pub struct PaymentKey {
     /// The sender.
     #[schema(value_type = schema::AccountId)]
     pub from: AccountId,
     /// The sender's id of the payment.
-    #[schema(value_type = schema::PaymentId)]
+    #[schema(value_type = schema::PaymentIdText)]
     pub payment_id: PaymentId,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PaymentKeyText {
+    from: AccountId,
+    payment_id: PaymentIdText,
+}
+
+impl TryFrom<PaymentKeyText> for PaymentKey {
+    type Error = PaymentIdError;
+
+    fn try_from(text: PaymentKeyText) -> Result<Self, PaymentIdError> {
+        text.payment_id.verify_key(text.from)
+    }
 }
 
 impl PaymentKey {

@@ -112,7 +112,8 @@ pub struct AbsenceProof {
     /// The shard.
     #[schema(value_type = u16)]
     pub shard_id: ShardId,
-    /// Proves the payment set at the height of the response, or at a later one.
+    /// Proves the payment set at the height of the response, or at a later one. For ids that
+    /// have been pruned, it proves an earlier set, from after the end of their window.
     pub shard: ShardProof,
     /// The set's multiproof of all requested payments of the shard, used or not.
     #[serde(with = "hex::serde::no_prefix")]
@@ -138,6 +139,6 @@ pub struct PaymentsProof {
     pub chunks: Vec<OutcomesProof>,
     /// The destinations' chunks that cover the batches of credited cross-shard transfers.
     pub credits: Vec<ChunkProof>,
-    /// For each shard with `pending` or `expired` payments, the proof that they are unused.
+    /// For each shard with `pending` or `expired` payments, the proofs that they are unused.
     pub absences: Vec<AbsenceProof>,
 }

@@ -23,6 +23,7 @@ define_text_schema! {
     Amount, "^[0-9]+$", "An unsigned 64-bit number of minor units.";
     Nonce, "^[0-9]+$", "An unsigned 64-bit number that a sender uses once.";
     PaymentId, "^([0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|[0-7][0-9A-Za-z]{25})$", "A UUIDv7, or on input a ULID. Its first 48 bits are its creation time in milliseconds.";
+    PaymentIdText, "^([0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|[0-7][0-9A-Za-z]{25})([.][0-9a-fA-F]{6,8})?$", "A payment id, optionally followed by a period and the check digits of the id and its sender.";
     Hash, "^[0-9a-fA-F]{64}$", "A BLAKE3 hash.";
     PublicKey, "^[0-9a-fA-F]{64}$", "An Ed25519 public key.";
     Signature, "^[0-9a-fA-F]{128}$", "An Ed25519 signature.";

@@ -76,6 +76,12 @@ impl PublicKey {
     pub fn is_usable(&self) -> bool {
         CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
     }
+
+    /// Holds for the public key of every secret key, but for only 1 in 16 random values.
+    pub fn has_prime_order(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| !point.is_small_order() && point.is_torsion_free())
+    }
 }
 
 /// The claim that `signature` is `public_key`'s signature of `digest`.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use basalt_types::{GenesisError, Hash};
 
-use crate::CsvError;
+use crate::{CsvError, key_file::SECRET_KEY_PREFIX};
 
 /// A file that cannot be read, written or parsed.
 #[derive(Debug, thiserror::Error)]
@@ -31,8 +31,14 @@ pub enum FileErrorKind {
         "the key file has mode {mode:04o}, which gives other users access; run chmod 600 on it"
     )]
     KeyPermissions { mode: u32 },
-    #[error("a key file must contain exactly 64 hexadecimal digits")]
+    #[error("expected a secret key file as `basalt key generate` writes it")]
     KeyFormat,
+    #[error(
+        "the file appears to hold a public key, expected a secret key from `basalt key generate`; \
+         only if release 0.2.0 or earlier generated this file, insert {SECRET_KEY_PREFIX} before \
+         its digits"
+    )]
+    KeyAmbiguous,
     #[error("the file exists, and a key file is never overwritten")]
     KeyExists,
     #[error("version is {version}, expected {expected}")]

@@ -1,4 +1,7 @@
-//! Private key files: 64 hexadecimal digits and a newline, with mode 0600.
+//! Secret key files, and public keys in arguments.
+//!
+//! A key file has mode 0600 and one line: [`SECRET_KEY_PREFIX`] and 64 hexadecimal digits. Releases
+//! up to 0.2.0 wrote only the digits, which is also the text of a public key.
 
 use std::{
     fmt,
@@ -8,7 +11,7 @@ use std::{
     path::Path,
 };
 
-use basalt_types::{BlsSecretKey, SecretKey};
+use basalt_types::{BlsSecretKey, PublicKey, SecretKey};
 
 use crate::{
     FileError, FileErrorKind, WithPath,
@@ -16,6 +19,28 @@ use crate::{
 };
 
 const MAX_KEY_FILE_BYTES: u64 = 1024;
+pub(crate) const SECRET_KEY_PREFIX: &str = "basalt-secret-key-2:";
+
+/// Text that is not a public key. No variant quotes the text, which may be a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum PublicKeyError {
+    #[error("this is a secret key; `basalt key show FILE` prints its public key")]
+    SecretKey,
+    #[error("expected a public key of 64 hexadecimal digits, as `basalt key show FILE` prints it")]
+    Malformed,
+    #[error("this is not an Ed25519 public key; it is mistyped, or it is a secret key")]
+    NotOnCurve,
+}
+
+/// Parses a public key that a person has supplied.
+pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
+    if text.contains(SECRET_KEY_PREFIX) {
+        return Err(PublicKeyError::SecretKey);
+    }
+    let key: PublicKey = text.trim().parse().map_err(|_| PublicKeyError::Malformed)?;
+    if key.has_prime_order() { Ok(key) } else { Err(PublicKeyError::NotOnCurve) }
+}
 
 /// The 32 secret bytes from which an Ed25519 or a BLS key is expanded.
 #[derive(Clone, PartialEq, Eq)]
@@ -37,16 +62,32 @@ impl KeySeed {
         BlsSecretKey::from_seed(&self.0)
     }
 
-    /// Reads a key file. Fails if its mode gives the group or other users any access.
+    /// Reads a key file to sign with it. Fails if its mode gives the group or other users any access.
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        Self::read_seed(path, true)
+    }
+
+    /// Like [`Self::read_file`], for a key that is about to get control of an account. Fails if the
+    /// file may hold a public key, because anyone would then know the secret.
+    pub fn read_unambiguous_file(path: &Path) -> Result<Self, FileError> {
+        Self::read_seed(path, false)
+    }
+
+    fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
         let file = File::open(path).with_path(path)?;
         let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
-        let (mut digits, mut seed) = (Vec::new(), [0; 32]);
-        file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut digits).with_path(path)?;
-        if hex::decode_to_slice(digits.trim_ascii(), &mut seed).is_err() {
+        let (mut bytes, mut seed) = (Vec::new(), [0; 32]);
+        file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes).with_path(path)?;
+        let marked_digits = bytes.trim_ascii().strip_prefix(SECRET_KEY_PREFIX.as_bytes());
+        if hex::decode_to_slice(marked_digits.unwrap_or(bytes.trim_ascii()), &mut seed).is_err() {
             return Err(FileErrorKind::KeyFormat).with_path(path);
         }
-        if mode & 0o077 != 0 {
+        let is_ambiguous = marked_digits.is_none() && PublicKey(seed).has_prime_order();
+        let is_exposed = mode & 0o077 != 0;
+        if is_ambiguous && (is_exposed || !accepts_ambiguous) {
+            return Err(FileErrorKind::KeyAmbiguous).with_path(path);
+        }
+        if is_exposed {
             return Err(FileErrorKind::KeyPermissions { mode }).with_path(path);
         }
         Ok(Self(seed))
@@ -54,7 +95,7 @@ impl KeySeed {
 
     /// Atomically creates and syncs a key file with mode 0600. Fails if `path` exists.
     pub fn create_file(&self, path: &Path) -> Result<(), FileError> {
-        let text = hex::encode(self.0) + "\n";
+        let text = format!("{SECRET_KEY_PREFIX}{}\n", hex::encode(self.0));
         let file = write_temporary_file(path, text.as_bytes(), 0o600).with_path(path)?;
         let result = file.persist_noclobber(path).map_err(|failure| match failure.error.kind() {
             ErrorKind::AlreadyExists => FileErrorKind::KeyExists,
@@ -85,6 +126,37 @@ mod tests {
         let error = KeySeed::generate().create_file(&path).unwrap_err();
         assert!(matches!(error.kind, FileErrorKind::KeyExists), "{error}");
         assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
+    }
+
+    #[test]
+    fn opens_every_unmarked_secret_key_but_never_takes_a_public_key_as_a_new_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut ambiguous_count) = (directory.path().join("account.key"), 0);
+        let write_file = |text: String, mode| {
+            fs::write(&path, text + "\n").unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        };
+        for seed in (0..=255).map(|byte| KeySeed([byte; 32])) {
+            let (digits, public_key) = (hex::encode(seed.0), seed.to_secret_key().get_public_key());
+            write_file(digits.clone(), 0o600);
+            assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
+            let is_ambiguous = KeySeed::read_unambiguous_file(&path).is_err();
+            assert_eq!(parse_public_key(&digits).is_ok(), is_ambiguous);
+            ambiguous_count += usize::from(is_ambiguous);
+
+            let marked = format!("{SECRET_KEY_PREFIX}{digits}");
+            assert_eq!(parse_public_key(&marked), Err(PublicKeyError::SecretKey));
+            write_file(marked, 0o600);
+            assert_eq!(KeySeed::read_unambiguous_file(&path).unwrap(), seed);
+
+            assert_eq!(parse_public_key(&public_key.to_string()), Ok(public_key));
+            for mode in [0o600, 0o644] {
+                write_file(public_key.to_string(), mode);
+                let error = KeySeed::read_unambiguous_file(&path).unwrap_err();
+                assert!(matches!(error.kind, FileErrorKind::KeyAmbiguous), "{error}");
+            }
+        }
+        assert!((1..32).contains(&ambiguous_count), "ambiguous_count={ambiguous_count}");
     }
 
     #[test]

@@ -19,5 +19,5 @@ pub use disk::{
 };
 pub use encoding_rs::Encoding;
 pub use error::{FileError, FileErrorKind, WithPath};
-pub use key_file::KeySeed;
+pub use key_file::{KeySeed, PublicKeyError, parse_public_key};
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

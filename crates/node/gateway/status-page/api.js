@@ -8,7 +8,7 @@ export const chain = { genesis: null, height: 1, nodeTimeMs: 0 };
 const PROBLEM_MESSAGES = {
   account_not_found: "This account has not been opened.",
   transaction_not_found: "No transaction with this id has executed. Check the id.",
-  malformed_request: "This id is mistyped: its check digits or its format are wrong. Check the id.",
+  malformed_request: "This id is mistyped: its check digits or its format are wrong. Check the id, and the sender of a payment.",
   not_retained: "No node retains this part of the history, so the answer is unknown. Use an archive's status page.",
   history_unavailable: "The nodes that retain this part of the history do not answer. Try again later.",
   shard_unavailable: "No node that stores this account's shard answers. Try again later.",

@@ -6,7 +6,8 @@ import { createElement, createUserText, formatAmount, formatTime, getElement } f
 const STATEMENT_PAGE_SIZE = 10;
 const ACCOUNT_PATTERN = /^BP\d\d-\d+$/i;
 const TRANSACTION_PATTERN = /^[0-9a-f]{96}([0-9a-f]{8})?$/i;
-const PAYMENT_PATTERN = /^(?:(BP\d\d-\d+)[\s/]+)?([0-9a-f-]{36}|[0-9a-z]{26})(?:\.[0-9a-f]{6})?$/i;
+const PAYMENT_PATTERN = /^(?:(BP\d\d-\d+)[\s/]+)?((?:[0-9a-f-]{36}|[0-9a-z]{26})(?:\.[0-9a-z]*)?)$/i;
+const SENDER_CHECK_DIGITS_PATTERN = /\.[0-9a-f]{8}$/i;
 
 const STATE_DESCRIPTIONS = {
   pending: "Pending: not executed so far",
@@ -59,9 +60,14 @@ async function describePayment(sender, paymentId) {
   if (!sender) throw new Error(`A payment id belongs to its sender. Enter both, such as BP95-1 ${paymentId}`);
   const response = await fetchJson(`accounts/${sender}/payments/${paymentId}`, { min_height: chain.height });
   if (response.id) return describeTransaction(response);
-  // A mistyped payment id is unused too, so this must not read as a permission to pay again.
-  const future = response.state === "expired" ? "it is too old to be used now" : "it can still be used";
-  return createMessage(`${response.from} has not used this payment id, and ${future}. Check the id and the sender.`, "secondary");
+  // A mistyped payment id is unused too, so that must not read as a permission to pay again.
+  const isChecked = SENDER_CHECK_DIGITS_PATTERN.test(paymentId);
+  const warning = isChecked ? "" : " This id has no check digits that cover the sender. Check the id and the sender.";
+  const pending = `Pending: ${response.from} has not used this payment id through height ${response.height}. The payment may be in flight, so repeat it only with this id.`;
+  const expired = isChecked
+    ? `Expired: ${response.from} never used this payment id, and never can.`
+    : `Nothing is recorded for ${response.from} under this payment id.`;
+  return createMessage((response.state === "expired" ? expired : pending) + warning, "secondary");
 }
 
 function describeEntry(entry) {

@@ -317,7 +317,7 @@ impl SnapshotStore {
 
     /// Returns the payment set of the snapshot at `height`, unless some of it is missing or corrupt.
     /// The parts of a downloaded snapshot become pages one at a time, which bounds the memory.
-    pub(crate) fn load_payments(&self, height: Height) -> Result<Option<PaymentSet>> {
+    pub fn load_payments(&self, height: Height) -> Result<Option<PaymentSet>> {
         let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
         let SnapshotIndex { summary, parts, page_descriptors: None, .. } = &snapshot.index else {
             return self.open_pages(&snapshot, true);

@@ -28,6 +28,9 @@ pub enum ClientError {
     /// A batch stopped early. Its journal has every attempt that may have executed.
     #[error("the batch was interrupted: {0}")]
     BatchInterrupted(Box<dyn std::error::Error + Send + Sync>),
+    /// The ids before `next_id` have expired, and the later ones were not looked up.
+    #[error("payment id {payment_id} has too many expired successors; continue with {next_id}")]
+    TooManySuccessors { payment_id: PaymentId, next_id: PaymentId },
     /// The arguments of [`crate::Client::new`] are unusable.
     #[error("invalid client configuration: {0}")]
     Configuration(String),
@@ -47,7 +50,10 @@ pub enum Rejection {
     PaymentConflict { payment_id: PaymentId, id: TransactionId, operation: Box<Operation> },
     #[error("payment id {payment_id} is too old, and was never used; check the id")]
     PaymentIdExpired { payment_id: PaymentId },
-    #[error("payment id {payment_id} has a creation time in the future; expected a UUIDv7 or ULID")]
+    #[error(
+        "payment id {payment_id} has a creation time over 5 minutes after the latest block; \
+         expected a UUIDv7 or ULID from a correct clock"
+    )]
     PaymentIdTooEarly { payment_id: PaymentId },
     #[error("invalid operation: {0}")]
     InvalidOperation(String),
@@ -71,7 +77,9 @@ impl ClientError {
         match self {
             Self::Rejected(_) | Self::Configuration(_) => Disposition::Rejected,
             Self::NotAccepted { .. } | Self::Unavailable { .. } => Disposition::NotAccepted,
-            Self::Unknown { .. } | Self::BatchInterrupted(_) => Disposition::Unknown,
+            Self::Unknown { .. } | Self::BatchInterrupted(_) | Self::TooManySuccessors { .. } => {
+                Disposition::Unknown
+            }
         }
     }
 }

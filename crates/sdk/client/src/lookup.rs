@@ -2,7 +2,7 @@
 
 use basalt_api::{
     ErrorCode, PaymentKey, Problem, TransactionQuery, TransactionResponse, TransactionState,
-    WaitStage, limits::MAX_STATUS_PAYMENTS,
+    WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
 };
 use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+/// Six weeks of the default id window.
+const MAX_SUCCESSOR_COUNT: usize = 1024;
 
 /// What is proved about one payment id of one sender.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +58,24 @@ impl Client {
             Ok(self.fetch_payments(from, &[payment_id]).await?.remove(0))
         })
         .await
+    }
+
+    /// Returns the id under which to send an order whose first id was `payment_id`: the first of
+    /// that id and its [successors](derive_successor_id) that is not proved to have expired. Every
+    /// process gets an id of the same sequence, of which at most one executes.
+    pub async fn resolve_payment_id(
+        &self,
+        from: AccountId,
+        payment_id: PaymentId,
+    ) -> Result<PaymentId, ClientError> {
+        let mut candidate = payment_id;
+        for _ in 0..MAX_SUCCESSOR_COUNT {
+            if self.get_payment(from, candidate).await? != PaymentStatus::Expired {
+                return Ok(candidate);
+            }
+            candidate = derive_successor_id(&self.spec, candidate);
+        }
+        Err(ClientError::TooManySuccessors { payment_id, next_id: candidate })
     }
 
     /// Returns the status of any transaction, which is `Unknown` if no node retains the history.
@@ -145,57 +165,73 @@ impl Client {
         from: AccountId,
         payment_ids: &[PaymentId],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let keys =
+            Vec::from_iter(payment_ids.iter().map(|&payment_id| PaymentKey { from, payment_id }));
         let lookups = Vec::from_iter(
-            payment_ids.chunks(MAX_STATUS_PAYMENTS).map(|ids| self.fetch_payment_group(from, ids)),
+            keys.chunks(MAX_STATUS_PAYMENTS).map(|keys| self.fetch_payment_group(keys)),
         );
         stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_concat().await
     }
 
-    /// Asks further nodes while a status is `Unknown`, because that claim has no proof.
-    async fn fetch_payment_group(
+    /// Repeats the look-up of the `Unknown` ones among `keys` for as long as that decides any,
+    /// because one request reads only a few past payment sets.
+    pub(crate) async fn fetch_payment_group(
         &self,
-        from: AccountId,
-        payment_ids: &[PaymentId],
+        keys: &[PaymentKey],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let keys =
-            &Vec::from_iter(payment_ids.iter().map(|&payment_id| PaymentKey { from, payment_id }));
-        let (min_height, statuses) =
-            (self.verifier.get_min_height(), &Mutex::new(vec![PaymentStatus::Unknown; keys.len()]));
-        let request = |node| async move {
-            let query =
-                basalt_api::PaymentStatusQuery { min_height: Some(min_height), proof: Some(true) };
-            let response = NodeClient::get_payment_statuses(node, keys, query).await?;
-            check_min_height(response.height, Some(min_height))?;
-            let proved = self.verifier.verify_payments(keys, response)?;
-            if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
-                self.pool.demote_node(node);
+        let statuses = Mutex::new(vec![PaymentStatus::Unknown; keys.len()]);
+        let shard = keys.first().map(|key| self.spec.get_shard(key.from));
+        let mut open_count = keys.len();
+        loop {
+            let options =
+                build_call_options(shard, self.options.read_timeout, self.get_block_interval());
+            let request = |node| self.fetch_unknown_payments(node, keys, &statuses);
+            let result = self.pool.call_any(options, request).await.map_err(ClientError::from);
+            let remaining_count = list_unknown_indexes(&statuses.lock()).len();
+            match result {
+                Err(error) if error.get_code() != Some(ErrorCode::NotRetained) => {
+                    return Err(error);
+                }
+                Err(_) if remaining_count < open_count => open_count = remaining_count,
+                _ => return Ok(statuses.into_inner()),
             }
-            let mut statuses = statuses.lock();
-            for (status, proved) in statuses
-                .iter_mut()
-                .zip(proved)
-                .filter(|(_, proved)| *proved != PaymentStatus::Unknown)
-            {
-                *status = proved;
-            }
-            if statuses.contains(&PaymentStatus::Unknown) {
-                return Err(NodeError::Problem(Problem::new(
-                    ErrorCode::NotRetained,
-                    "a payment is unknown",
-                )));
-            }
-            Ok(())
-        };
-        let options = build_call_options(
-            Some(self.spec.get_shard(from)),
-            self.options.read_timeout,
-            self.get_block_interval(),
-        );
-        match self.pool.call_any(options, request).await.map_err(ClientError::from) {
-            Err(error) if error.get_code() != Some(ErrorCode::NotRetained) => Err(error),
-            _ => Ok(std::mem::take(&mut statuses.lock())),
         }
     }
+
+    /// Fails while a status is `Unknown`, so that further nodes are asked: that claim has no proof.
+    async fn fetch_unknown_payments(
+        &self,
+        node: &NodeClient,
+        keys: &[PaymentKey],
+        statuses: &Mutex<Vec<PaymentStatus>>,
+    ) -> Result<(), NodeError> {
+        let (indexes, min_height) =
+            (list_unknown_indexes(&statuses.lock()), self.verifier.get_min_height());
+        let keys = Vec::from_iter(indexes.iter().map(|&index| keys[index]));
+        let query =
+            basalt_api::PaymentStatusQuery { min_height: Some(min_height), proof: Some(true) };
+        let response = node.get_payment_statuses(&keys, query).await?;
+        check_min_height(response.height, Some(min_height))?;
+        let proved = self.verifier.verify_payments(&keys, response)?;
+        if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
+            self.pool.demote_node(node);
+        }
+        let mut statuses = statuses.lock();
+        for (index, status) in indexes.into_iter().zip(proved) {
+            if status != PaymentStatus::Unknown {
+                statuses[index] = status;
+            }
+        }
+        if statuses.contains(&PaymentStatus::Unknown) {
+            let problem = Problem::new(ErrorCode::NotRetained, "a payment is unknown");
+            return Err(NodeError::Problem(problem));
+        }
+        Ok(())
+    }
+}
+
+fn list_unknown_indexes(statuses: &[PaymentStatus]) -> Vec<usize> {
+    (0..statuses.len()).filter(|&index| statuses[index] == PaymentStatus::Unknown).collect()
 }
 
 /// Returns whether the node may be withholding the proof of a credit.

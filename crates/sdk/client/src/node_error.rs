@@ -85,7 +85,7 @@ impl NodeError {
     /// Returns whether the same request may succeed later on the same node.
     pub fn is_temporary(&self) -> bool {
         match self {
-            Self::Problem(problem) => problem.code.is_retryable(),
+            Self::Problem(problem) => problem.code.is_retryable() && problem.retryable,
             Self::Http(status) => status.is_server_error() || matches!(status.as_u16(), 408 | 429),
             Self::Connect(_) | Self::Transport(_) => true,
             Self::Certificate(_) | Self::Configuration(_) | Self::InvalidResponse(_) => false,

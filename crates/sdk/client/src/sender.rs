@@ -1,27 +1,28 @@
 //! Senders, and the preparation of their transactions with payment ids.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::UNIX_EPOCH,
-};
+use std::time::UNIX_EPOCH;
 
-use basalt_api::{AccountResponse, TransactionState};
+use basalt_api::{AccountResponse, PaymentKey, TransactionState, has_window_ended};
+use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{AccountId, Height, Operation, PaymentId, ReplayKey, SecretKey, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{Client, ClientError, Rejection, client::HEDGE_DELAY, deadline::apply_deadline};
+use crate::{
+    Client, ClientError, PaymentStatus, Rejection, client::HEDGE_DELAY, deadline::apply_deadline,
+};
 
 /// A generated id's creation time is at most this far after the latest verified block.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
-/// A supplied id that is further in the future is a mistake, such as a random UUID.
-const MAX_SUPPLIED_LEAD_MS: u64 = 600_000;
 
 /// An account with its signing key. Any number of tasks and processes may send from one account.
 #[derive(Debug)]
 pub struct Sender {
     account: AccountId,
     pub(crate) secret_key: SecretKey,
-    is_key_checked: AtomicBool,
+    /// `None` while the key may be wrong.
+    key_checked_at: Mutex<Option<Instant>>,
 }
 
 /// A transaction whose outcome can be proved later. Persist it before submitting it, unless its
@@ -37,12 +38,17 @@ pub struct Attempt {
 impl Sender {
     /// Creates a sender.
     pub fn new(account: AccountId, secret_key: SecretKey) -> Self {
-        Self { account, secret_key, is_key_checked: AtomicBool::new(false) }
+        Self { account, secret_key, key_checked_at: Mutex::default() }
     }
 
     /// The sending account.
     pub fn account(&self) -> AccountId {
         self.account
+    }
+
+    /// Makes the next payment read the account before it is signed.
+    pub(crate) fn invalidate_key_check(&self) {
+        *self.key_checked_at.lock() = None;
     }
 
     fn check_account(&self, state: Option<AccountResponse>) -> Result<AccountResponse, Rejection> {
@@ -62,7 +68,8 @@ impl Client {
         &self,
         sender: &Sender,
     ) -> Result<AccountResponse, ClientError> {
-        Ok(sender.check_account(self.get_account(sender.account).await?)?)
+        let result = sender.check_account(self.get_account(sender.account).await?);
+        Ok(result.inspect_err(|_| sender.invalidate_key_check())?)
     }
 
     /// Gives each of `operations` a new payment id and an expiry height. It submits nothing.
@@ -80,7 +87,8 @@ impl Client {
     }
 
     /// Prepares an attempt with the caller's `payment_id`. Of all attempts with one sender and
-    /// id, from any process, at most one executes, and each returns that one's outcome.
+    /// id, from any process, at most one executes, and each returns that one's outcome. An opening
+    /// whose id another registrar account has used is a repeat of that account's payment.
     pub async fn prepare_payment(
         &self,
         sender: &Sender,
@@ -90,8 +98,13 @@ impl Client {
         let from = sender.account;
         self.validate_operation(from, &operation)?;
         apply_deadline(self.options.read_timeout, async {
+            if matches!(operation, Operation::OpenAccount { .. })
+                && let Some(registrar) = self.find_used_registrar(from, payment_id).await?
+            {
+                return Ok(self.build_attempt(registrar, payment_id, operation));
+            }
             let rejection = match self.refresh_for_signing(sender).await {
-                Ok(()) => self.check_creation_time(payment_id).err(),
+                Ok(()) => self.check_supplied_id(payment_id).await.err(),
                 Err(ClientError::Rejected(rejection)) => Some(rejection),
                 Err(error) => return Err(error),
             };
@@ -111,13 +124,53 @@ impl Client {
         .await
     }
 
+    /// Returns the registrar account that has used `payment_id`, preferring `from`.
+    async fn find_used_registrar(
+        &self,
+        from: AccountId,
+        payment_id: PaymentId,
+    ) -> Result<Option<AccountId>, ClientError> {
+        self.get_head_height().await?;
+        let registrars =
+            self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard));
+        let mut keys = Vec::from_iter(registrars.map(|from| PaymentKey { from, payment_id }));
+        keys.sort_by_key(|key| key.from != from);
+        let statuses = self.fetch_payment_group(&keys).await?;
+        let index = statuses.iter().position(|status| matches!(status, PaymentStatus::Executed(_)));
+        Ok(index.map(|index| keys[index].from))
+    }
+
+    /// Like [`Self::check_creation_time`], but also refuses an id from a fast local clock. Only a
+    /// further block distinguishes that from a halted chain.
+    async fn check_supplied_id(&self, payment_id: PaymentId) -> Result<(), Rejection> {
+        self.check_creation_time(payment_id)?;
+        let is_early = || {
+            payment_id.get_created_ms() > self.get_verified_timestamp_ms() + MAX_PAYMENT_ID_LEAD_MS
+        };
+        if is_early()
+            && self.wait_for_height(self.get_verified_height().next()).await.is_ok()
+            && is_early()
+        {
+            return Err(Rejection::PaymentIdTooEarly { payment_id });
+        }
+        Ok(())
+    }
+
     /// Reads a recent head, without a read barrier.
     ///
-    /// A new sender's account is read at the same time, and is not required. It reveals a wrong key
-    /// before anything is signed; afterward, only the expiry proves that the signature has no effect.
+    /// Once per `max_staleness`, the sender's account is read at the same time, and is not required.
+    /// It reveals a wrong or replaced key before anything is signed; afterward, only the expiry
+    /// proves that the signature has no effect.
     pub(crate) async fn refresh_for_signing(&self, sender: &Sender) -> Result<(), ClientError> {
+        let is_check_due = {
+            let mut checked_at = sender.key_checked_at.lock();
+            let is_due = checked_at.is_none_or(|time| time.elapsed() >= self.options.max_staleness);
+            // Concurrent payments do not wait for the repeated check of a key that was right.
+            *checked_at = checked_at.map(|time| if is_due { Instant::now() } else { time });
+            is_due
+        };
         let is_key_suspect = async {
-            !sender.is_key_checked.load(Ordering::Relaxed)
+            is_check_due
                 && apply_deadline(HEDGE_DELAY, self.get_recent_account(sender.account))
                     .await
                     .is_ok_and(|state| sender.check_account(state).is_err())
@@ -128,10 +181,18 @@ impl Client {
             if is_key_suspect {
                 self.get_sender_account(sender).await?;
             }
-            sender.is_key_checked.store(true, Ordering::Relaxed);
+            if is_check_due {
+                *sender.key_checked_at.lock() = Some(Instant::now());
+            }
             Ok(())
         })
         .await
+    }
+
+    /// Returns a new payment id after reading a recent head, which corrects the local clock.
+    pub async fn create_payment_id(&self) -> Result<PaymentId, ClientError> {
+        self.get_recent_height().await?;
+        Ok(self.generate_payment_id())
     }
 
     /// Returns a random id whose creation time is the local time, corrected by the chain's.
@@ -145,12 +206,12 @@ impl Client {
     pub(crate) fn check_creation_time(&self, payment_id: PaymentId) -> Result<(), Rejection> {
         let (created_at_ms, chain_ms) =
             (payment_id.get_created_ms(), self.get_verified_timestamp_ms());
-        if chain_ms > created_at_ms + self.spec.parameters().get_payment_id_window_ms() {
+        if has_window_ended(&self.spec, payment_id, chain_ms) {
             return Err(Rejection::PaymentIdExpired { payment_id });
         }
         // The chain's time lags during a halt, so the local clock must agree.
         let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        if created_at_ms > chain_ms.max(local_ms) + MAX_SUPPLIED_LEAD_MS {
+        if created_at_ms > chain_ms.max(local_ms) + MAX_PAYMENT_ID_LEAD_MS {
             return Err(Rejection::PaymentIdTooEarly { payment_id });
         }
         Ok(())
@@ -183,6 +244,15 @@ impl Client {
     ) -> Result<(), Rejection> {
         let attempt = self.build_attempt(from, self.generate_payment_id(), operation.clone());
         basalt_runtime::validate_transaction(&self.spec, &attempt.transaction)
-            .map_err(|error| Rejection::InvalidOperation(error.to_string()))
+            .map_err(|error| Rejection::InvalidOperation(error.to_string()))?;
+        match operation {
+            Operation::OpenAccount { public_key } | Operation::RotateKey { public_key }
+                if !public_key.has_prime_order() =>
+            {
+                let cause = "public_key belongs to no secret key; it may itself be a secret key";
+                Err(Rejection::InvalidOperation(cause.to_owned()))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -81,6 +81,9 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let (chain_id, transaction) = (*self.spec.chain_id(), &attempt.transaction);
         let signed = transaction.clone().sign(&chain_id, &sender.secret_key);
+        if matches!(transaction.operation, Operation::RotateKey { .. }) {
+            sender.invalidate_key_check();
+        }
         let submission = Submission {
             client: self,
             sender,

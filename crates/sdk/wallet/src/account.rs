@@ -3,15 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use basalt_api::AccountResponse;
-use basalt_files::KeySeed;
-use basalt_types::{Operation, PublicKey, ShardId};
+use basalt_api::{AccountResponse, PaymentIdText, PaymentKey, select_registrar};
+use basalt_files::{KeySeed, parse_public_key};
+use basalt_types::{Operation, ShardId};
 use clap::{Args, Subcommand};
 
 use crate::{
     output::Output,
-    payment_id::PaymentIdText,
-    wallet::{NetworkArguments, Wallet, build_receipt_output},
+    wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
 };
 
 #[derive(Debug, Args)]
@@ -32,16 +31,16 @@ enum AccountCommand {
 struct OpenArguments {
     /// The public key of the new account, as `basalt key` prints it
     #[arg(long, value_name = "HEX")]
-    public_key: PublicKey,
-    /// The shard of the new account [default: random by public key]
+    // Parsed later, because a usage error would quote a secret key.
+    public_key: String,
+    /// The shard of the new account [default: selected by the payment id]
     #[arg(long)]
     shard: Option<ShardId>,
     /// The registrar's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
-    #[arg(long, value_name = "ID")]
-    payment_id: Option<PaymentIdText>,
+    #[command(flatten)]
+    payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -53,13 +52,12 @@ struct RotateKeyArguments {
     /// The current key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The new key file
+    /// The new secret key file
     // A file rather than a public key: a mistyped public key would lock the account for ever.
     #[arg(long, value_name = "FILE")]
     new_key: PathBuf,
-    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
-    #[arg(long, value_name = "ID")]
-    payment_id: Option<PaymentIdText>,
+    #[command(flatten)]
+    payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -81,15 +79,25 @@ pub async fn run_account_command(arguments: AccountArguments) -> anyhow::Result<
 
 async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
-    let (public_key, shard_count) = (arguments.public_key, wallet.spec().shard_count());
-    let key_prefix = u16::from_le_bytes([public_key.0[0], public_key.0[1]]);
-    let shard = arguments.shard.unwrap_or(ShardId(key_prefix % shard_count));
-    ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
-    let registrar_account = wallet.spec().get_registrar_account(shard);
+    let public_key = parse_public_key(&arguments.public_key).context("--public-key")?;
+    let (spec, mut payment) = (wallet.spec(), arguments.payment);
+    let registrar_account = match (arguments.shard, &payment.payment_id) {
+        (Some(shard), _) => {
+            let shard_count = spec.shard_count();
+            ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
+            spec.get_registrar_account(shard)
+        }
+        (None, Some(text)) => select_registrar(spec, text.get_unverified_id()),
+        (None, None) => {
+            let payment_id = wallet.client.create_payment_id().await?;
+            let from = select_registrar(spec, payment_id);
+            payment.payment_id = Some(PaymentIdText::from_key(PaymentKey { from, payment_id }));
+            from
+        }
+    };
     let registrar = wallet.load_sender(registrar_account, arguments.key.as_deref())?;
-    let receipt = wallet
-        .execute_operation(&registrar, arguments.payment_id, Operation::OpenAccount { public_key })
-        .await?;
+    let operation = Operation::OpenAccount { public_key };
+    let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
     Ok(build_receipt_output(wallet.spec(), account.to_string(), &receipt))
 }
@@ -97,10 +105,11 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
 async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
-    let public_key = KeySeed::read_file(&arguments.new_key)?.to_secret_key().get_public_key();
+    let public_key =
+        KeySeed::read_unambiguous_file(&arguments.new_key)?.to_secret_key().get_public_key();
     let sender = wallet.load_sender(account, arguments.key.as_deref())?;
     let receipt = wallet
-        .execute_operation(&sender, arguments.payment_id, Operation::RotateKey { public_key })
+        .execute_operation(&sender, &arguments.payment, Operation::RotateKey { public_key })
         .await?;
     Ok(build_receipt_output(
         wallet.spec(),

@@ -16,7 +16,7 @@ pub struct KeyArguments {
 
 #[derive(Debug, Subcommand)]
 enum KeyCommand {
-    /// Create a private key file and print its public key
+    /// Create a secret key file and print its public key
     Generate {
         /// The file to create; an existing file is never overwritten
         file: PathBuf,
@@ -35,7 +35,7 @@ pub fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
             seed.create_file(&file)?;
             seed
         }
-        KeyCommand::Show { file } => KeySeed::read_file(&file)?,
+        KeyCommand::Show { file } => KeySeed::read_unambiguous_file(&file)?,
     };
     let public_key = seed.to_secret_key().get_public_key();
     Ok(Output::new(public_key.to_string(), &json!({ "public_key": public_key })))

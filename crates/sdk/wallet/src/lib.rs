@@ -3,7 +3,6 @@
 mod account;
 mod key;
 mod output;
-mod payment_id;
 mod payout;
 mod receipt;
 mod statement;

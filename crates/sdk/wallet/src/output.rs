@@ -5,14 +5,12 @@ use std::{
     process::ExitCode,
 };
 
-use basalt_api::Disposition;
+use basalt_api::{Disposition, PaymentIdText, PaymentKey};
 use basalt_client::{ClientError, Rejection};
 use basalt_types::{Amount, Currency};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
-
-use crate::payment_id::PaymentIdText;
 
 /// The context of a look-up's error, after which the payment may have executed.
 #[derive(Debug, thiserror::Error)]
@@ -51,9 +49,9 @@ impl Output {
             Some(error) => error.get_disposition(),
             None => Disposition::Rejected,
         };
-        let payment_id = match client_error {
+        let payment_key = match client_error {
             Some(ClientError::Unknown { attempt, .. }) => {
-                attempt.transaction.replay_key.get_payment_id()
+                PaymentKey::from_transaction(&attempt.transaction)
             }
             _ => None,
         };
@@ -72,14 +70,14 @@ impl Output {
             "disposition": disposition,
             "message": message,
             "id": id,
-            "payment_id": payment_id,
+            "payment_id": payment_key.map(|key| key.payment_id),
             "decline_reason": decline_reason,
         }});
         let mut output = Self::new(format!("error: {message}"), &value);
         if disposition != Disposition::Unknown {
             return output.with_exit_status(ExitStatus::Failure);
         }
-        if let Some(id) = payment_id.map(PaymentIdText::from) {
+        if let Some(id) = payment_key.map(PaymentIdText::from_key) {
             output.text += &format!("\nRepeat the command only with --payment-id {id}");
         }
         output.with_exit_status(ExitStatus::OutcomeUnknown)

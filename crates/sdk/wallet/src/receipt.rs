@@ -3,7 +3,9 @@
 use std::{fs, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, anyhow};
-use basalt_api::{TransactionIdText, TransactionResponse, TransactionState};
+use basalt_api::{
+    PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
+};
 use basalt_client::verify_receipt;
 use basalt_files::{WithPath, read_genesis, write_json};
 use basalt_types::ChainSpec;
@@ -11,7 +13,6 @@ use clap::{Args, Subcommand};
 
 use crate::{
     output::{Output, UnknownOutcome},
-    payment_id::PaymentIdText,
     status::{describe_status, describe_transaction, find_transaction},
     wallet::{NetworkArguments, NetworkPath, Wallet, build_receipt_output},
 };
@@ -68,7 +69,10 @@ pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<
         describe_transaction(&spec, receipt.id, &receipt.status, Some(&receipt.operation));
     let mut text = format!("{description}\nTransaction {}", receipt.id);
     if let Some(payment_id) = receipt.payment_id {
-        text += &format!("\nPayment id {}", PaymentIdText::from(payment_id));
+        text += &format!(
+            "\nPayment id {}",
+            PaymentIdText::from_key(PaymentKey { from: receipt.id.from, payment_id })
+        );
     }
     text += &format!("\nProved on chain {}", spec.chain_id());
     Ok(build_receipt_output(&spec, text, &receipt))

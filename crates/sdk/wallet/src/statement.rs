@@ -13,7 +13,9 @@ use clap::Args;
 use jiff::{SignedDuration, civil::Date};
 
 use crate::{
-    output::{Output, format_csv, format_money, format_table, format_time, format_variant},
+    output::{
+        Output, format_csv, format_money, format_table, format_time, format_variant, print_progress,
+    },
     wallet::{NetworkArguments, Wallet},
 };
 
@@ -43,12 +45,15 @@ pub struct StatementArguments {
     network: NetworkArguments,
 }
 
-/// Unlike `Date::from_str`, refuses a time of day instead of ignoring it.
-fn parse_date(text: &str) -> Result<Date, jiff::Error> {
-    Date::strptime("%F", text)
+/// Accepts only the form that a date is printed in. Parsers otherwise ignore a time of day, or
+/// read `31-01-27` as the year 31.
+fn parse_date(text: &str) -> Result<Date, &'static str> {
+    let date = text.parse::<Date>().ok().filter(|date| date.to_string() == text);
+    date.filter(|date| date.year() >= 1970)
+        .ok_or("expected YYYY-MM-DD from 1970 on, such as 2027-01-31")
 }
 
-/// Returns the Unix time at which the day `day_offset` days after `date` starts, or 0 if earlier.
+/// Returns the Unix time at which the day `day_offset` days after `date` starts.
 fn compute_day_start_ms(date: Date, day_offset: i64) -> u64 {
     let elapsed = date.duration_since(Date::constant(1970, 1, 1))
         + SignedDuration::from_hours(24 * day_offset);
@@ -89,6 +94,10 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
     let pages = StatementPages::new((&wallet.client).into(), account, arguments.build_query()?);
     wallet.get_opened_account(account).await?;
     let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await?;
+    let notice = format!(
+        "UNFINISHED: the period has not ended, and the latest height is {}\n",
+        statement.height
+    );
     let mut rows = Vec::with_capacity(statement.entries.len());
     for entry in &statement.entries {
         let currency = wallet.parse_currency(&entry.currency)?;
@@ -104,6 +113,9 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
         rows.push((entry, cells));
     }
     let text = if arguments.csv {
+        if statement.is_unfinished {
+            print_progress(format_args!("{}", notice.trim_end()));
+        }
         let header = [
             "height",
             "direction",
@@ -143,11 +155,13 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
             cells
         });
         let StatementResponse { from_height, to_height, .. } = statement;
+        let (notice, last_name) =
+            if statement.is_unfinished { (&notice[..], "Current") } else { ("", "Closing") };
         format!(
-            "Account {account}, heights {from_height} to {to_height}\n{}{}{}",
+            "Account {account}, heights {from_height} to {to_height}\n{notice}{}{}{}",
             format_balances(&wallet, "Opening", statement.opening_balances.as_ref()),
             format_table(header, rows),
-            format_balances(&wallet, "Closing", statement.closing_balances.as_ref()),
+            format_balances(&wallet, last_name, statement.closing_balances.as_ref()),
         )
     };
     Ok(Output::new(text, &statement))
@@ -217,8 +231,7 @@ mod tests {
         let get_bounds =
             |text| [0, 1].map(|offset| compute_day_start_ms(parse_date(text).unwrap(), offset));
         assert_eq!(get_bounds("2027-01-08"), [1_799_366_400_000, 1_799_452_800_000]);
-        assert_eq!(get_bounds("1900-01-01"), [0, 0]);
-        for text in ["2027-01-08T12:00", "2027-02-30", "01/08/2027"] {
+        for text in ["2027-01-08T12:00", "2027-02-30", "01/08/2027", "31-01-27", "0027-01-31"] {
             assert!(parse_date(text).is_err(), "{text}");
         }
     }

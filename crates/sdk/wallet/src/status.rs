@@ -1,9 +1,12 @@
 //! `basalt status`.
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::{TransactionIdText, TransactionResponse, TransactionState, TransactionStatus};
+use basalt_api::{
+    PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
+    TransactionStatus,
+};
 use basalt_client::PaymentStatus;
-use basalt_types::{AccountId, ChainSpec, Operation, TransactionId};
+use basalt_types::{ChainSpec, Operation, TransactionId};
 use clap::Args;
 use serde_json::json;
 
@@ -12,7 +15,6 @@ use crate::{
         Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
         format_variant,
     },
-    payment_id::PaymentIdText,
     wallet::{NetworkArguments, Wallet, build_receipt_output},
 };
 
@@ -20,6 +22,8 @@ const NOT_RETAINED: &str = "no node retains that history; name an archive with -
 /// A mistyped id has never executed either, so it must not be reported as expired.
 const UNCHECKED_ID: &str =
     "nothing has executed under this id, which has no check digits; check the id";
+const UNCHECKED_PAYMENT_ID: &str = "this sender has not used this id so far, and the id has no check \
+    digits that cover the sender; check the id and the sender, or repeat the payment with this id";
 
 #[derive(Debug, Args)]
 pub struct StatusArguments {
@@ -40,9 +44,10 @@ pub async fn show_status(arguments: StatusArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     match (arguments.id, arguments.from.zip(arguments.payment_id)) {
         (Some(id), _) => show_transaction(&wallet, id).await.context(UnknownOutcome),
-        (None, Some((from, payment_id))) => {
+        (None, Some((from, text))) => {
             let from = wallet.parse_account_argument("--from", &from)?;
-            show_payment(&wallet, from, payment_id).await.context(UnknownOutcome)
+            let key = text.verify_key(from)?;
+            show_payment(&wallet, key, text.covers_sender()).await.context(UnknownOutcome)
         }
         (None, None) => show_network(&wallet).await,
     }
@@ -85,10 +90,10 @@ async fn show_transaction(wallet: &Wallet, text: TransactionIdText) -> anyhow::R
 
 async fn show_payment(
     wallet: &Wallet,
-    from: AccountId,
-    text: PaymentIdText,
+    PaymentKey { from, payment_id }: PaymentKey,
+    is_checked: bool,
 ) -> anyhow::Result<Output> {
-    let status = wallet.client.get_payment(from, text.id).await?;
+    let status = wallet.client.get_payment(from, payment_id).await?;
     let description = match &status {
         PaymentStatus::Executed(receipt) => {
             let operation = Some(&receipt.operation);
@@ -96,13 +101,13 @@ async fn show_payment(
             return Ok(build_receipt_output(wallet.spec(), text, receipt));
         }
         PaymentStatus::Unknown => bail!(NOT_RETAINED),
-        _ if !text.has_check_digits => bail!(UNCHECKED_ID),
+        _ if !is_checked => bail!(UNCHECKED_PAYMENT_ID),
         PaymentStatus::Pending { .. } => {
-            "pending; it has not executed, and may be sent again with this id"
+            "pending; it has not executed so far and may be in flight, so repeat it only with this id"
         }
         PaymentStatus::Expired => "expired; it has not executed and never will",
     };
-    let value = json!({"from": from, "payment_id": text.id, "state": status.get_state()});
+    let value = json!({"from": from, "payment_id": payment_id, "state": status.get_state()});
     Ok(Output::new(format!("Payment of {from}: {description}"), &value))
 }
 

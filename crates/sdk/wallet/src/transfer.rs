@@ -8,9 +8,8 @@ use clap::Args;
 
 use crate::{
     output::Output,
-    payment_id::PaymentIdText,
     status::describe_status,
-    wallet::{NetworkArguments, Wallet, build_receipt_output},
+    wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
 };
 
 #[derive(Debug, Args)]
@@ -33,9 +32,8 @@ pub struct TransferArguments {
     /// The sender's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
-    #[arg(long, value_name = "ID")]
-    payment_id: Option<PaymentIdText>,
+    #[command(flatten)]
+    payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -53,13 +51,18 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
         .parse_amount(&arguments.amount, currency)
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
     let sender = wallet.load_sender(from, arguments.key.as_deref())?;
+    arguments.payment.verify_key(from)?;
     // Accounts are never closed, so only a refusal needs the read barrier.
-    if wallet.client.get_recent_account(to).await?.is_none() {
-        wallet.get_opened_account(to).await?;
-    }
+    let recipient_check = async {
+        if wallet.client.get_recent_account(to).await?.is_none() {
+            wallet.get_opened_account(to).await?;
+        }
+        Ok(())
+    };
+    recipient_check.await.map_err(|error| arguments.payment.classify_error(error))?;
     let reference = arguments.reference.unwrap_or_default();
     let operation = Operation::Transfer { to, currency, amount, reference };
-    let receipt = wallet.execute_operation(&sender, arguments.payment_id, operation).await?;
+    let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
     let (money, status) =
         (wallet.format_money(amount, currency), describe_status(receipt.id, &receipt.status));
     let verb = if receipt.is_repeat { "Already sent" } else { "Sent" };

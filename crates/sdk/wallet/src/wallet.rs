@@ -6,17 +6,14 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::{AccountResponse, OperationJson};
-use basalt_client::{Client, ClientOptions, Endpoint, Receipt, Sender};
+use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
+use basalt_client::{Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender};
 use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_genesis};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
 use clap::Args;
 use serde_json::json;
 
-use crate::{
-    output::{Output, format_money, print_progress},
-    payment_id::PaymentIdText,
-};
+use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 
 #[derive(Debug, Args)]
 pub struct NetworkPath {
@@ -47,6 +44,31 @@ pub struct NetworkArguments {
     /// Stop retrying after this many seconds without progress
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
+}
+
+#[derive(Debug, Args)]
+pub struct PaymentArguments {
+    /// A UUIDv7 or ULID; a repeat with it does nothing and reports the first outcome [default: new]
+    #[arg(long, value_name = "ID")]
+    pub payment_id: Option<PaymentIdText>,
+    /// If the payment id has expired unused, continue with its successor; pass it in every repeat
+    #[arg(long, requires = "payment_id")]
+    use_successor: bool,
+}
+
+impl PaymentArguments {
+    /// Returns the supplied payment id of `from`, after verifying its check digits.
+    pub fn verify_key(&self, from: AccountId) -> anyhow::Result<Option<PaymentKey>> {
+        Ok(self.payment_id.as_ref().map(|text| text.verify_key(from)).transpose()?)
+    }
+
+    /// A failed read leaves open whether an earlier command has used the supplied payment id.
+    pub fn classify_error(&self, error: anyhow::Error) -> anyhow::Error {
+        match (error.downcast_ref(), &self.payment_id) {
+            (Some(ClientError::Unavailable { .. }), Some(_)) => error.context(UnknownOutcome),
+            _ => error,
+        }
+    }
 }
 
 pub struct Wallet {
@@ -160,19 +182,27 @@ impl Wallet {
     pub async fn execute_operation(
         &self,
         sender: &Sender,
-        payment_id: Option<PaymentIdText>,
+        payment: &PaymentArguments,
         operation: Operation,
     ) -> anyhow::Result<Receipt> {
-        let payment_id = payment_id.map(|text| text.id);
-        let execution =
-            self.client.execute_with_callback(sender, payment_id, operation, |attempt| {
-                if let Some(id) = attempt.transaction.replay_key.get_payment_id() {
-                    print_progress(format_args!("Payment id {}", PaymentIdText::from(id)));
+        let print_ids = |Attempt { transaction, .. }: &Attempt| {
+            if let Some(key) = PaymentKey::from_transaction(transaction) {
+                print_progress(format_args!("Payment id {}", PaymentIdText::from_key(key)));
+            }
+            let id = transaction.compute_id(self.spec().chain_id());
+            print_progress(format_args!("Submitting transaction {id}"));
+        };
+        let key = payment.verify_key(sender.account())?;
+        let execution = async {
+            let payment_id = match key {
+                Some(PaymentKey { from, payment_id }) if payment.use_successor => {
+                    Some(self.client.resolve_payment_id(from, payment_id).await?)
                 }
-                let id = attempt.transaction.compute_id(self.spec().chain_id());
-                print_progress(format_args!("Submitting transaction {id}"));
-            });
-        Ok(execution.await?)
+                key => key.map(|key| key.payment_id),
+            };
+            self.client.execute_with_callback(sender, payment_id, operation, print_ids).await
+        };
+        execution.await.map_err(|error| payment.classify_error(error.into()))
     }
 }
 

@@ -18,6 +18,7 @@ pub type Result<T> = std::result::Result<T, AuditError>;
 #[allow(missing_docs)]
 pub enum Record {
     Head { min_height: Height },
+    LatestHead,
     Block(Height),
     Checkpoint(Height),
     Chunk(ShardId, Height),
@@ -28,6 +29,9 @@ impl fmt::Display for Record {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Head { min_height } => write!(formatter, "a head of height {min_height} or more"),
+            Self::LatestHead => formatter.write_str(
+                "a head that is confirmed to be the latest (pass --height during a halt)",
+            ),
             Self::Block(height) => write!(formatter, "block {height}"),
             Self::Checkpoint(height) => write!(formatter, "checkpoint {height}"),
             Self::Chunk(shard, height) => write!(formatter, "chunk {height} of shard {shard}"),

@@ -77,7 +77,9 @@ impl NodePool {
     ) -> Result<Vec<T>> {
         let shard = match record {
             Record::Chunk(shard, _) | Record::Snapshot(shard, _) => Some(shard),
-            Record::Head { .. } | Record::Block(_) | Record::Checkpoint(_) => None,
+            Record::Head { .. } | Record::LatestHead | Record::Block(_) | Record::Checkpoint(_) => {
+                None
+            }
         };
         let permits =
             shard.map_or(&self.chain_permits, |shard| &self.shard_permits[shard.as_index()]);

@@ -2,6 +2,8 @@
 
 use std::{fmt, io::Write, path::Path, sync::Arc};
 
+use basalt_api::HeadQuery;
+use basalt_client::NodeClient;
 use basalt_files::{AtomicFile, WithPath, format_amount};
 use basalt_runtime::ShardState;
 use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Hash, Height};
@@ -9,9 +11,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use crate::download::{download_base, download_state_to_memory};
+use crate::node_pool::reject_response;
 use crate::supply::{CurrencySums, check_supply, sum_balances};
 use crate::tasks::{count_cores, run_blocking};
-use crate::{CurrencySupply, NodePool, Result};
+use crate::{CurrencySupply, NodePool, Record, Result};
 
 const CSV_HEADER: &str = "kind,account,currency,amount,debit_height\n";
 
@@ -63,8 +66,11 @@ pub async fn export_trial_balance(
 ) -> Result<TrialBalance> {
     let (spec, mut file) = (&pool.spec, AtomicFile::create(path)?);
     file.write_all(CSV_HEADER.as_bytes()).with_path(path)?;
-    let head_height = pool.fetch_head(height.unwrap_or_default().max(Height(1))).await?.height;
-    let (height, shards) = (height.unwrap_or(head_height), Vec::from_iter(spec.iter_shards()));
+    let height = match height {
+        Some(height) => pool.fetch_head(height.max(Height(1))).await.map(|_| height)?,
+        None => fetch_latest_height(pool).await?,
+    };
+    let shards = Vec::from_iter(spec.iter_shards());
     let base = download_base(pool, height, &shards).await?;
     let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec());
     let exports = stream::iter(summaries).map(async |(shard, summary)| -> Result<_> {
@@ -99,6 +105,19 @@ pub async fn export_trial_balance(
         timestamp_ms,
         supply,
     })
+}
+
+/// Returns the latest finalized height. The read barrier fails on an outdated node, and during a
+/// halt, when a node cannot know whether its head is the latest.
+async fn fetch_latest_height(pool: &NodePool) -> Result<Height> {
+    let request = |node: NodeClient| async move {
+        let head = node.get_head(HeadQuery::default()).await?;
+        pool.spec.verify_commit(&head.header.0, &head.commit.0).map_err(reject_response)?;
+        Ok(head.header.0.height)
+    };
+    let confirmed_height = pool.fetch_record(Record::LatestHead, request).await?;
+    // A faulty node may answer with an older head, so others are asked too.
+    Ok(pool.fetch_head(confirmed_height).await?.height)
 }
 
 /// Returns a row for each balance above zero.

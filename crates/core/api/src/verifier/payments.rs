@@ -2,19 +2,26 @@
 
 use std::collections::HashMap;
 
-use basalt_runtime::{TransactionError, validate_payment_time, verify_payment_records};
+use basalt_runtime::verify_payment_records;
 use basalt_trie::compute_root;
-use basalt_types::{ChainSpec, Height};
+use basalt_types::{ChainSpec, Height, PaymentId};
 
 use super::{ProofError, ProofVerifier, check_field, check_status};
 use crate::{
     AbsenceProof, OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
-    PaymentStatusResponse, PaymentsProof, TransactionState,
+    PaymentStatusResponse, PaymentsProof, TransactionState, has_window_ended,
 };
 
 impl AbsenceProof {
+    /// Returns whether the set has the record of `payment_id` if any block ever executes it.
+    pub fn is_decisive(&self, spec: &ChainSpec, payment_id: PaymentId) -> bool {
+        !self.shard.summary.0.payments.is_pruned(payment_id)
+            && has_window_ended(spec, payment_id, self.shard.header.0.timestamp_ms)
+    }
+
     /// Returns those of `keys` that belong to the shard and are unused through `height`, each as
-    /// `Pending` or `Expired`. The caller must verify [`Self::shard`].
+    /// `Pending` or `Expired`. A set below `height` proves only the latter. The caller must verify
+    /// [`Self::shard`].
     pub fn list_unused_payments(
         &self,
         spec: &ChainSpec,
@@ -22,24 +29,19 @@ impl AbsenceProof {
         height: Height,
     ) -> Result<Vec<(PaymentKey, TransactionState)>, ProofError> {
         let (header, set) = (&self.shard.header.0, &self.shard.summary.0.payments);
-        check_field("height", height <= header.height)?;
         let keys = keys.iter().filter(|key| spec.get_shard(key.from) == self.shard_id);
         let pairs = Vec::from_iter(keys.clone().map(|key| (key.from, key.payment_id)));
         let records = verify_payment_records(set, &pairs, &self.records)
             .map_err(|_| ProofError::Path { root_name: "the root of the payment set" })?;
         let unused = keys.zip(records).filter_map(|(key, record)| {
-            let state =
-                match (record, validate_payment_time(spec, key.payment_id, header.timestamp_ms)) {
-                    (Some(record), _) => {
-                        (record.height > height).then_some(TransactionState::Pending)?
-                    }
-                    (None, _) if set.is_pruned(key.payment_id) => return None,
-                    (None, Err(TransactionError::PaymentExpired { .. })) => {
-                        TransactionState::Expired
-                    }
-                    (None, _) => TransactionState::Pending,
-                };
-            Some((*key, state))
+            let is_pending = match record {
+                Some(record) => record.height > height,
+                None if self.is_decisive(spec, key.payment_id) => {
+                    return Some((*key, TransactionState::Expired));
+                }
+                None => !set.is_pruned(key.payment_id),
+            };
+            (is_pending && height <= header.height).then_some((*key, TransactionState::Pending))
         });
         Ok(unused.collect())
     }

@@ -7,6 +7,7 @@ mod node;
 mod packing;
 mod parts;
 mod proof;
+mod replay;
 mod rules;
 mod slice;
 mod view;

@@ -66,11 +66,17 @@ fn identify_client(
     let mut entries = values.flat_map(|value| value.as_bytes().rsplit(|&byte| byte == b','));
     while trusted_proxies.contains(&address.to_canonical())
         && let Some(entry) = entries.next()
-        && let Ok(forwarded_address) = String::from_utf8_lossy(entry).trim().parse()
+        && let Some(forwarded_address) =
+            parse_forwarded_address(String::from_utf8_lossy(entry).trim())
     {
         address = forwarded_address;
     }
     address.into()
+}
+
+/// Some proxies append the client's port.
+fn parse_forwarded_address(text: &str) -> Option<IpAddr> {
+    text.parse().or_else(|_| text.parse().map(|address: std::net::SocketAddr| address.ip())).ok()
 }
 
 #[cfg(test)]
@@ -85,6 +91,8 @@ mod tests {
             ("192.0.2.9", "192.0.2.7", "192.0.2.9"),
             ("127.0.0.1", "192.0.2.6, 192.0.2.7", "192.0.2.7"),
             ("::ffff:127.0.0.1", "192.0.2.6,192.0.2.7, 192.0.2.1", "192.0.2.7"),
+            ("127.0.0.1", "192.0.2.7:4711", "192.0.2.7"),
+            ("127.0.0.1", "[2001:db8::1]:4711", "2001:db8::"),
             ("127.0.0.1", "192.0.2.7, unknown", "127.0.0.1"),
             ("127.0.0.1", "2001:db8:1:2:3:4:5:6", "2001:db8:1:2::"),
         ] {

@@ -38,6 +38,7 @@ pub(super) async fn stream_events(
     check_shard(&gateway.spec, shard)?;
     let last_event_id = headers
         .get("last-event-id")
+        .filter(|value| !value.is_empty())
         .map(|value| String::from_utf8_lossy(value.as_bytes()).parse::<Cursor>());
     let cursor = last_event_id.transpose()?.or(query.cursor);
     let cursor = match cursor.or(query.from_height.map(Cursor::from_height_start)) {
@@ -81,7 +82,12 @@ pub(super) async fn stream_events(
 }
 
 fn build_event(name: &str, data: &impl Serialize) -> Event {
-    Event::default()
-        .event(name)
-        .data(serde_json::to_string(data).expect("event data is serializable"))
+    let mut json = serde_json::to_string(data).expect("event data is serializable");
+    // Some line readers also split at these characters, which JSON need not escape.
+    for separator in ['\u{85}', '\u{2028}', '\u{2029}'] {
+        if json.contains(separator) {
+            json = json.replace(separator, &format!("\\u{:04x}", u32::from(separator)));
+        }
+    }
+    Event::default().event(name).data(json)
 }

@@ -3,29 +3,30 @@
 use axum::{extract::State, response::Response};
 use basalt_api::limits::MAX_STATUS_PAYMENTS;
 use basalt_api::{
-    PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusRequest, PaymentStatusResponse,
-    TransactionQuery, TransactionState, routes, schema,
+    ErrorCode, PaymentIdText, PaymentResponse, PaymentStatusQuery, PaymentStatusRequest,
+    PaymentStatusResponse, TransactionQuery, TransactionState, routes, schema,
 };
-use basalt_types::{AccountId, PaymentId};
+use basalt_types::AccountId;
 use futures::future::OptionFuture;
 
-use super::codec::{ApiResult, Body, Format, Path, Query};
+use super::codec::{ApiError, ApiResult, Body, Format, Path, Query};
 use super::{GatewayState, transactions::resolve_wait};
 use crate::concurrency::check_item_count;
 
 /// Look up a payment by its sender and id
 #[utoipa::path(get, path = routes::PAYMENT, tag = "payments",
-    params(("id" = schema::AccountId, Path, example = "BP95-1"), ("payment_id" = schema::PaymentId, Path), TransactionQuery),
+    params(("id" = schema::AccountId, Path, example = "BP95-1"), ("payment_id" = schema::PaymentIdText, Path), TransactionQuery),
     responses((status = 200, description = "The status",
         content((PaymentResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_payment(
     State(gateway): GatewayState,
-    Path((from, payment_id)): Path<(AccountId, PaymentId)>,
+    Path((from, text)): Path<(AccountId, PaymentIdText)>,
     Query(query): Query<TransactionQuery>,
     format: Format,
 ) -> ApiResult<Response> {
-    let (key, wait) = (PaymentKey { from, payment_id }, resolve_wait(&query));
+    let key = text.verify_key(from).map_err(ApiError::from_parse_error)?;
+    let (payment_id, wait) = (key.payment_id, resolve_wait(&query));
     let view = gateway.select_head(query.min_height).await?.view;
     let (view, findings) = gateway.wait_for_payment(key, view, wait, None).await;
     let payment = findings.get_status(&key)?;
@@ -51,6 +52,14 @@ pub(super) async fn get_payment_statuses(
     check_item_count("payments", request.payments.len(), MAX_STATUS_PAYMENTS)?;
     let view = gateway.select_head(query.min_height).await?.view;
     let findings = gateway.find_payments(&request.payments, &view).await;
+    // `unknown` would suggest missing history, although a repeat of the request makes progress.
+    let results = || request.payments.iter().map(|key| findings.get_status(key));
+    if results().all(|result| result.is_err())
+        && let Some(problem) =
+            results().filter_map(Result::err).find(|problem| problem.code == ErrorCode::Overloaded)
+    {
+        return Err(problem.into());
+    }
     let get_status = |key| findings.get_status(key).unwrap_or(TransactionState::Unknown.into());
     let payments = request.payments.iter().map(get_status).collect();
     let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(findings));

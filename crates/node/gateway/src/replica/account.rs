@@ -13,11 +13,12 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::past_payments::PastPaymentCache;
 use super::{Audience, BULK_QUERY_TIMEOUT, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
-/// Time without a read after which a replayed subtree is freed.
-const PAST_STATE_LIFETIME: Duration = Duration::from_secs(30);
+/// Time without a read after which a replayed subtree or payment set is freed.
+pub(super) const PAST_STATE_LIFETIME: Duration = Duration::from_secs(30);
 /// The cached subtrees together take about as much memory as one state.
 const CACHED_SUBTREE_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_SUBTREE_COUNT).unwrap();
 
@@ -106,32 +107,37 @@ impl PastSubtree {
     }
 }
 
-/// Recently replayed subtrees, each at one height.
-pub(crate) struct PastStateCache(Mutex<LruCache<SubtreeKey, PastSubtree>>);
+/// Recently replayed subtrees and payment sets, each at one height.
+pub(crate) struct PastStateCache {
+    subtrees: Mutex<LruCache<SubtreeKey, PastSubtree>>,
+    pub(super) payments: PastPaymentCache,
+}
 
 impl PastStateCache {
-    /// Creates the cache and the task that frees unused subtrees.
+    /// Creates the cache and the task that frees unused entries.
     pub fn start() -> Arc<Self> {
-        let cache = Arc::new(Self(Mutex::new(LruCache::new(CACHED_SUBTREE_COUNT))));
+        let subtrees = Mutex::new(LruCache::new(CACHED_SUBTREE_COUNT));
+        let cache = Arc::new(Self { subtrees, payments: PastPaymentCache::default() });
         let weak_cache = Arc::downgrade(&cache);
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(PAST_STATE_LIFETIME).await;
                 let Some(cache) = weak_cache.upgrade() else { return };
                 while cache.pop_expired().is_some() {}
+                cache.payments.remove_expired();
             }
         });
         cache
     }
 
     fn pop_expired(&self) -> Option<(SubtreeKey, PastSubtree)> {
-        let mut subtrees = self.0.lock();
+        let mut subtrees = self.subtrees.lock();
         let is_expired = subtrees.peek_lru()?.1.used_at.elapsed() >= PAST_STATE_LIFETIME;
         is_expired.then(|| subtrees.pop_lru())?
     }
 
     fn find_reply(&self, replica: &Replica, query: &AccountQuery) -> Option<AccountReply> {
-        self.0.lock().get_mut(&query.get_subtree_key(replica)?)?.build_reply(replica, query)
+        self.subtrees.lock().get_mut(&query.get_subtree_key(replica)?)?.build_reply(replica, query)
     }
 
     fn build_reply(
@@ -154,12 +160,12 @@ impl PastStateCache {
         let Some(key) = query.get_subtree_key(replica) else { return Ok(None) };
         let (store, spec, pointer) = (replica.get_store(), &replica.spec, query.summary.last_chunk);
         let reply_with_roots = |roots| -> Result<_, StoreError> {
-            let cached = self.0.lock().pop(&key).map(|subtree| subtree.replay);
+            let cached = self.subtrees.lock().pop(&key).map(|subtree| subtree.replay);
             let replay = store.replay_subtree(spec, key.1.clone(), cached, pointer.height)?;
             Ok(replay.and_then(|replay| {
                 let mut subtree = PastSubtree { replay, roots, used_at: Instant::now() };
                 let reply = subtree.build_reply(replica, query)?;
-                let _evicted = self.0.lock().push(key.clone(), subtree);
+                let _evicted = self.subtrees.lock().push(key.clone(), subtree);
                 Some(reply)
             }))
         };
@@ -182,7 +188,7 @@ impl PastStateCache {
     ) -> Result<Option<Vec<Hash>>, StoreError> {
         let (log, pointer) = (replica.get_store().subtree_roots(), query.summary.last_chunk);
         if let Some((_, subtree)) =
-            self.0.lock().iter().find(|(_, subtree)| subtree.replay.last_chunk() == pointer)
+            self.subtrees.lock().iter().find(|(_, subtree)| subtree.replay.last_chunk() == pointer)
         {
             return Ok(Some(subtree.roots.clone()));
         }

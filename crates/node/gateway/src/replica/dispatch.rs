@@ -10,8 +10,8 @@ use tokio::time::timeout;
 
 use super::{
     AccountQuery, BlockQuery, ChunkQuery, CreditDetailsQuery, EventsQuery, OutcomesQuery,
-    PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind, SnapshotListQuery, SnapshotPartQuery,
-    StatementQuery, SubmitQuery, read_block,
+    PastPaymentSetQuery, PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind,
+    SnapshotListQuery, SnapshotPartQuery, StatementQuery, SubmitQuery, read_block,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -64,6 +64,7 @@ impl Gateway {
             QueryKind::CreditDetails => self.answer_query::<CreditDetailsQuery>(request).await,
             QueryKind::PaymentOutcomes => self.answer_query::<PaymentOutcomesQuery>(request).await,
             QueryKind::PaymentSet => self.answer_query::<PaymentSetQuery>(request).await,
+            QueryKind::PastPaymentSet => self.answer_query::<PastPaymentSetQuery>(request).await,
             QueryKind::SnapshotList => self.answer_query::<SnapshotListQuery>(request).await,
             QueryKind::SnapshotPart => self.answer_query::<SnapshotPartQuery>(request).await,
         }

@@ -7,6 +7,7 @@ mod coverage;
 mod dispatch;
 mod events;
 mod outcomes;
+mod past_payments;
 mod payment_set;
 mod statement;
 mod submit;
@@ -32,6 +33,7 @@ pub(crate) use archive::{
 pub(crate) use dispatch::encode_query;
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 pub(crate) use outcomes::{OutcomesQuery, PaymentOutcomesQuery, ProvedChunk};
+pub(crate) use past_payments::PastPaymentSetQuery;
 pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
 pub(crate) use submit::{Admission, SubmitQuery};
@@ -63,6 +65,7 @@ pub(crate) enum QueryKind {
     CreditDetails,
     PaymentOutcomes,
     PaymentSet,
+    PastPaymentSet,
 }
 
 /// The nodes that a query goes to.

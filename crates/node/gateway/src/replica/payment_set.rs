@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use basalt_api::{PaymentKey, Problem, limits::MAX_STATUS_PAYMENTS};
+use basalt_runtime::PaymentSet;
 use basalt_types::Height;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -26,6 +27,18 @@ pub(crate) struct PaymentSetReply {
     pub records: Vec<u8>,
 }
 
+impl PaymentSetReply {
+    /// Proves `keys` in `set`. May read files.
+    pub(super) fn new(
+        chunk_height: Height,
+        set: &PaymentSet,
+        keys: &[PaymentKey],
+    ) -> Result<Self, Problem> {
+        let keys = Vec::from_iter(keys.iter().map(|key| (key.from, key.payment_id)));
+        Ok(Self { chunk_height, records: set.prove_records(&keys).map_err(report_internal_error)? })
+    }
+}
+
 impl Query for PaymentSetQuery {
     const KIND: QueryKind = QueryKind::PaymentSet;
     type Reply = PaymentSetReply;
@@ -44,11 +57,7 @@ impl Query for PaymentSetQuery {
             (state.summary().last_chunk.height, state.payments().clone())
         });
         let (chunk_height, set) = state.await?;
-        let build_reply = move || {
-            let keys = Vec::from_iter(self.keys.iter().map(|key| (key.from, key.payment_id)));
-            let records = set.prove_records(&keys).map_err(report_internal_error)?;
-            Ok(PaymentSetReply { chunk_height, records })
-        };
+        let build_reply = move || PaymentSetReply::new(chunk_height, &set, &self.keys);
         gateway.limits.disk_reads.run_blocking(build_reply).await
     }
 }

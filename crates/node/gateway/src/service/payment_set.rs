@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState};
-use basalt_runtime::{TransactionError, validate_payment_time};
-use basalt_types::ShardId;
+use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState, has_window_ended};
+use basalt_types::{Height, PaymentId, ShardId};
 
-use crate::{Gateway, chain_view::BlockView, replica::PaymentSetQuery, routing::Route};
+use crate::replica::{PastPaymentSetQuery, PaymentSetQuery};
+use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 impl Gateway {
     /// Returns those of `keys` that are unused as of `view`, with their states and their proof.
@@ -34,9 +34,7 @@ impl Gateway {
                     // The proof's block may be later than `view`, and past further windows.
                     let timestamp_ms = view.finalized.block.header.timestamp_ms;
                     for (key, state) in &mut unused {
-                        let result =
-                            validate_payment_time(&self.spec, key.payment_id, timestamp_ms);
-                        if !matches!(result, Err(TransactionError::PaymentExpired { .. })) {
+                        if !has_window_ended(&self.spec, key.payment_id, timestamp_ms) {
                             *state = TransactionState::Pending;
                         }
                     }
@@ -44,6 +42,36 @@ impl Gateway {
                 }
                 Err(_) => route.reject_reply(),
             }
+        }
+        Err(route.build_problem())
+    }
+
+    /// Returns the proof of all `keys` in a past set that decides `payment_id`, and those of
+    /// `keys` that it proves to have expired.
+    pub(super) async fn fetch_past_absence(
+        self: &Arc<Self>,
+        shard: ShardId,
+        keys: &[PaymentKey],
+        payment_id: PaymentId,
+    ) -> Result<(AbsenceProof, Vec<(PaymentKey, TransactionState)>), Problem> {
+        let query = PastPaymentSetQuery { keys: keys.to_vec(), payment_id };
+        let mut route = Route::new(self, shard);
+        while let Some(reply) = route.fetch_next_reply(&query).await {
+            let shard_proof = match self.load_view(reply.chunk_height).await {
+                Ok(view) => view.prove_shard(shard),
+                Err(problem) => {
+                    route.record_problem(problem);
+                    continue;
+                }
+            };
+            let proof =
+                AbsenceProof { shard_id: shard, shard: shard_proof, records: reply.records };
+            if proof.is_decisive(&self.spec, payment_id)
+                && let Ok(expired) = proof.list_unused_payments(&self.spec, keys, Height(u64::MAX))
+            {
+                return Ok((proof, expired));
+            }
+            route.reject_reply();
         }
         Err(route.build_problem())
     }

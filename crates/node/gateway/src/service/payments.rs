@@ -1,14 +1,14 @@
 //! The status of payments by sender and id.
 //!
-//! The shard's payment set proves that an id is unused. The transaction that used an id comes from
-//! the history index, which outlasts the set.
+//! The shard's payment set proves that an id is unused; for a pruned id, a past set does. The
+//! transaction that used an id comes from the history index, which outlasts the set.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use basalt_api::{
-    AbsenceProof, Encoded, OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey, PaymentStatus,
-    PaymentsProof, Problem, TransactionState,
+    AbsenceProof, Encoded, ErrorCode, OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey,
+    PaymentStatus, PaymentsProof, Problem, TransactionState,
 };
 use basalt_types::{Height, ShardId, Transaction};
 use futures::future::join_all;
@@ -16,6 +16,9 @@ use futures::future::join_all;
 use super::status::{StatusBuilder, Wait};
 use crate::replica::{PaymentOutcomesQuery, ProvedChunk};
 use crate::{Gateway, chain_view::BlockView, index::Execution, routing::Route};
+
+/// Each past set that a request needs may cost a replay and a proof of all the shard's keys.
+const MAX_PAST_SETS_PER_SHARD: usize = 4;
 
 /// The statuses of some payments as of one block, with the parts of their proof.
 #[derive(Default)]
@@ -99,7 +102,7 @@ impl Gateway {
     async fn find_shard_payments(
         self: &Arc<Self>,
         shard: ShardId,
-        mut keys: Vec<PaymentKey>,
+        keys: Vec<PaymentKey>,
         view: &Arc<BlockView>,
     ) -> PaymentFindings {
         let mut findings = PaymentFindings::default();
@@ -114,9 +117,11 @@ impl Gateway {
                 findings.statuses.extend(keys.iter().map(|key| (*key, Err(problem.clone()))));
             }
         }
-        keys.retain(|key| !findings.statuses.contains_key(key));
-
-        let mut query = PaymentOutcomesQuery { chunk_height: view.get_chunk_height(shard), keys };
+        let open_keys = keys.iter().filter(|key| !findings.statuses.contains_key(key));
+        let mut query = PaymentOutcomesQuery {
+            chunk_height: view.get_chunk_height(shard),
+            keys: open_keys.copied().collect(),
+        };
         let (mut route, mut builder) = (Route::new(self, shard), StatusBuilder::new(self, view));
         while !query.keys.is_empty()
             && let Some(reply) = route.fetch_next_reply(&query).await
@@ -143,8 +148,43 @@ impl Gateway {
             query.keys.retain(|key| !findings.statuses.contains_key(key));
         }
         let problem = route.build_problem();
-        findings.statuses.extend(query.keys.into_iter().map(|key| (key, Err(problem.clone()))));
+        findings.statuses.extend(query.keys.iter().map(|key| (*key, Err(problem.clone()))));
+        // A replica that is ahead of `view` may have pruned once more.
+        let bound_ms = view.summaries[shard.as_index()].payments.next_pruned_before_ms;
+        query.keys.retain(|key| key.payment_id.get_created_ms() < bound_ms);
+        Box::pin(self.add_past_absences(&mut findings, shard, &keys, query.keys)).await;
         findings
+    }
+
+    /// Replaces the errors of those `open_keys` that a past set proves to have expired. An id that
+    /// such a set has keeps the error of the search for its transaction. The newest id is first,
+    /// because history is pruned from its start.
+    async fn add_past_absences(
+        self: &Arc<Self>,
+        findings: &mut PaymentFindings,
+        shard: ShardId,
+        keys: &[PaymentKey],
+        open_keys: Vec<PaymentKey>,
+    ) {
+        let mut open_keys = HashSet::<PaymentKey>::from_iter(open_keys);
+        let detail = format!("a request reads at most {MAX_PAST_SETS_PER_SHARD} past payment sets");
+        let mut problem = Problem::new(ErrorCode::Overloaded, detail);
+        for _ in 0..MAX_PAST_SETS_PER_SHARD {
+            let Some(newest_id) = open_keys.iter().map(|key| key.payment_id).max() else { return };
+            match self.fetch_past_absence(shard, keys, newest_id).await {
+                Ok((proof, expired)) => {
+                    let expired = expired.into_iter().filter(|(key, _)| open_keys.contains(key));
+                    findings.statuses.extend(expired.map(|(key, state)| (key, Ok(state.into()))));
+                    open_keys.retain(|key| !proof.is_decisive(&self.spec, key.payment_id));
+                    findings.absences.push(proof);
+                }
+                Err(cause) => {
+                    problem = cause;
+                    break;
+                }
+            }
+        }
+        findings.statuses.extend(open_keys.into_iter().map(|key| (key, Err(problem.clone()))));
     }
 
     async fn add_executions(

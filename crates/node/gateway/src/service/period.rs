@@ -62,6 +62,17 @@ impl Gateway {
     }
 }
 
+/// Returns whether `query` names a height above `height`, or a time after the block of `view`.
+pub(super) fn is_period_unfinished(
+    query: &StatementQuery,
+    view: &BlockView,
+    height: Height,
+) -> bool {
+    query.from_height.max(query.to_height) > Some(height)
+        || query.from_time_ms.max(query.until_time_ms)
+            > Some(view.finalized.block.header.timestamp_ms)
+}
+
 fn check_order<T: Ord + std::fmt::Display>(
     (start_name, start): (&str, Option<T>),
     (end_name, end): (&str, Option<T>),

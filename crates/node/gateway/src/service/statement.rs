@@ -12,7 +12,7 @@ use basalt_api::{
 };
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
-use super::events::describe_gap;
+use super::{events::describe_gap, period::is_period_unfinished};
 use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
 use crate::{Gateway, routing::Route};
 
@@ -50,11 +50,14 @@ impl Gateway {
             query.cursor = query.cursor.filter(|cursor| *cursor < start).or(Some(start));
         }
         let reply = self.fetch_statement_page(query.clone(), view.height()).await?;
+        // A period is resolved at `view`, even if the replica is ahead of it.
+        let height = to_height.map_or(reply.last_height, |_| view.height());
         let mut response = StatementResponse {
             account,
-            height: reply.last_height,
+            height,
             from_height,
             to_height: to_height.unwrap_or(reply.last_height),
+            is_unfinished: is_period_unfinished(&parameters, &view, height),
             opening_balances: None,
             closing_balances: None,
             entries: Vec::with_capacity(reply.entries.len()),

@@ -4,7 +4,8 @@
 //! random second replica, a refusal as invalid is examined, and a refusal as congested moves the
 //! replica behind the others.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
@@ -12,7 +13,8 @@ use basalt_api::{
     TransactionStatus,
 };
 use basalt_runtime::{
-    TransactionError, validate_expiry, validate_payment_time, validate_transaction,
+    MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_payment_time,
+    validate_transaction,
 };
 use basalt_types::{Height, SignedTransaction};
 use futures::future::join_all;
@@ -185,10 +187,11 @@ impl Gateway {
             .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
         if let Some((payment_id, timestamp_ms)) =
             signed.transaction.replay_key.get_payment_id().zip(timestamp_ms)
-            && let Err(error @ TransactionError::PaymentTooEarly { .. }) =
+            && let Err(TransactionError::PaymentTooEarly { created_ms, .. }) =
                 validate_payment_time(&self.spec, payment_id, timestamp_ms)
         {
-            return Err(Problem::new(ErrorCode::PaymentTooEarly, error));
+            let block_count = signed.transaction.expiry_height.count_blocks_since(known_height);
+            return Err(self.build_early_problem(created_ms, timestamp_ms, block_count));
         }
         match validate_expiry(&self.spec, signed.transaction.expiry_height, known_height.next()) {
             Err(TransactionError::ExpiryTooFar { .. }) => {
@@ -200,6 +203,27 @@ impl Gateway {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The problem is retryable if the id's window opens within the transaction's remaining
+    /// `block_count` blocks. The chain's time lags during a halt, so the local clock counts too.
+    fn build_early_problem(&self, created_ms: u64, timestamp_ms: u64, block_count: u64) -> Problem {
+        let detail = format!(
+            "payment_id has a creation time {} s after the latest block, expected at most {} s; \
+             use a UUIDv7 or ULID from a correct clock",
+            (created_ms - timestamp_ms) / 1000,
+            MAX_PAYMENT_ID_LEAD_MS / 1000
+        );
+        let (problem, parameters) =
+            (Problem::new(ErrorCode::PaymentTooEarly, detail), self.spec.parameters());
+        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let delay_ms =
+            created_ms.saturating_sub(timestamp_ms.max(local_ms) + MAX_PAYMENT_ID_LEAD_MS);
+        let block_count = block_count.min(parameters.max_expiry_blocks.into());
+        if delay_ms > block_count * u64::from(parameters.block_interval_ms) {
+            return Problem { retryable: false, retry_after_ms: None, ..problem };
+        }
+        Problem { retry_after_ms: problem.retry_after_ms.max(delay_ms.try_into().ok()), ..problem }
     }
 
     /// Examines the suspect transactions, if there are any, and returns the height of the results.

@@ -4,6 +4,7 @@ mod cluster;
 mod coalitions;
 mod history;
 mod limits;
+mod past_payments;
 mod past_reads;
 mod payments;
 mod periods;

@@ -1,10 +1,10 @@
 //! Repeats, conflicts and look-ups of payment ids.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use basalt_api::TransactionState::{Credited, Declined, Expired, Pending, Refused};
 use basalt_api::{
-    BatchResponse, BinaryBatch, Disposition, ErrorCode, PaymentKey, PaymentResponse,
+    BatchResponse, BinaryBatch, Disposition, ErrorCode, PaymentIdText, PaymentKey, PaymentResponse,
     PaymentStatusRequest, PaymentStatusResponse, Problem, ProofVerifier, TransactionState, routes,
 };
 use basalt_runtime::VerifiedTransaction;
@@ -20,7 +20,7 @@ use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, send_request};
 /// The block at height `h` has the timestamp `1000 * h`.
 const WINDOW_BLOCKS: usize = 20;
 
-fn start_gateways() -> Cluster {
+pub fn start_gateways() -> Cluster {
     let parameters = Parameters {
         max_expiry_blocks: MAX_EXPIRY_BLOCKS,
         payment_id_window_ms: Some(WINDOW_BLOCKS as u64 * 1000),
@@ -34,20 +34,26 @@ fn start_gateways() -> Cluster {
     cluster
 }
 
-fn create_key(from: u64, number: u16) -> PaymentKey {
+pub fn create_key(from: u64, number: u16) -> PaymentKey {
     let mut random_bytes = [0; 10];
     random_bytes[8..].copy_from_slice(&number.to_be_bytes());
     PaymentKey { from: AccountId(from), payment_id: PaymentId::new(1000, random_bytes) }
 }
 
-fn sign_payment(cluster: &Cluster, key: PaymentKey, amount: u64) -> Arc<VerifiedTransaction> {
+pub fn sign_payment(cluster: &Cluster, key: PaymentKey, amount: u64) -> Arc<VerifiedTransaction> {
     let transfer =
         cluster.ledger.build_transaction(key.from, 0, build_transfer(AccountId(3), amount));
     let transfer = Transaction { replay_key: key.payment_id.into(), ..transfer };
     cluster.ledger.sign_with_key(transfer, &derive_account_key(key.from))
 }
 
-async fn get_proved_state(
+pub fn finalize_until_pruned(cluster: &mut Cluster, key: PaymentKey) {
+    while !cluster.ledger.states[0].summary().payments.is_pruned(key.payment_id) {
+        cluster.finalize_blocks(1);
+    }
+}
+
+pub async fn get_proved_state(
     cluster: &Cluster,
     node: usize,
     key: PaymentKey,
@@ -67,8 +73,8 @@ async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
     cluster.finalize_block(&[first], &[]);
     for is_pruned in [false, true] {
         cluster.finalize_blocks(1);
-        while is_pruned && get_proved_state(&cluster, 0, create_key(2, 1)).await.is_ok() {
-            cluster.finalize_blocks(WINDOW_BLOCKS);
+        if is_pruned {
+            finalize_until_pruned(&mut cluster, key);
         }
         let [repeat, conflict] = [50, 51].map(|amount| sign_payment(&cluster, key, amount));
         for node in [0, OBSERVER] {
@@ -148,6 +154,45 @@ async fn refuses_an_id_outside_its_window() {
             .await
             .unwrap_err();
         assert_eq!((problem.code, problem.disposition), (code, disposition));
+    }
+}
+
+#[tokio::test]
+async fn an_early_id_is_retryable_only_if_the_transaction_can_outlast_the_delay() {
+    let (cluster, now_ms) = (start_gateways(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let uuid_v4 = "f47ac10b-58cc-4372-a567-0e02b2c3d479".parse().unwrap();
+    // The chain's time is decades behind, as after a long halt.
+    for (payment_id, expected) in [
+        (PaymentId::new(now_ms, [0; 10]), true),
+        (PaymentId::new(now_ms + 3_600_000, [0; 10]), false),
+        (uuid_v4, false),
+    ] {
+        let payment = sign_payment(&cluster, PaymentKey { payment_id, ..create_key(2, 0) }, 50);
+        let problem = cluster.submit_transaction(OBSERVER, &payment, "").await.unwrap_err();
+        assert_eq!((problem.code, problem.retryable), (ErrorCode::PaymentTooEarly, expected));
+    }
+}
+
+#[tokio::test]
+async fn verifies_the_check_digits_of_the_id_and_the_sender() {
+    let (mut cluster, key) = (start_gateways(), create_key(2, 0));
+    cluster.finalize_block(&[sign_payment(&cluster, key, 50)], &[]);
+    cluster.finalize_blocks(1);
+    let text = PaymentIdText::from_key(key).to_string();
+    for (from, text, expected) in [
+        (key.from, text.clone(), Ok(Credited)),
+        (AccountId(3), text.clone(), Err(ErrorCode::MalformedRequest)),
+        (key.from, text.replacen("-8000-", "-8001-", 1), Err(ErrorCode::MalformedRequest)),
+    ] {
+        let path = format!("/v1/accounts/{from}/payments/{text}");
+        let response = cluster.get_json::<PaymentResponse>(OBSERVER, &path).await;
+        let state = response.map(|response| response.payment.status.state);
+        assert_eq!(state.map_err(|problem| problem.code), expected, "{path}");
+        let body = serde_json::json!({"payments": [{"from": from, "payment_id": text}]});
+        let request = cluster.client.post(cluster.format_url(OBSERVER, routes::PAYMENT_STATUS));
+        let response = send_request::<PaymentStatusResponse>(request.json(&body)).await;
+        let state = response.map(|response| response.payments[0].status.state);
+        assert_eq!(state.map_err(|problem| problem.code), expected, "{body}");
     }
 }
 

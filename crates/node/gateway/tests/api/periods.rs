@@ -1,11 +1,11 @@
 //! Statements of a range of heights or times, with opening and closing balances.
 
-use basalt_api::ErrorCode;
+use basalt_api::{ErrorCode, StatementResponse, routes};
 use basalt_runtime::testing::OPENING_BALANCE;
 
-use crate::history::{get_statement, list_entries};
+use crate::history::{ACCOUNT, get_statement, list_entries};
 use crate::retention::{finalize_debits, prune_replicas};
-use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
+use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
 
 /// Heights 2 to 8 each debit their number. Their times are 2, 3, 4, 65, 66, 67 and 68 seconds.
 fn start_gateways_with_halt() -> Cluster {
@@ -69,4 +69,42 @@ async fn refuses_a_period_that_starts_in_pruned_history() {
         let result = get_statement(&cluster, 0, period).await;
         assert_eq!(get_error_code(result), ErrorCode::NotRetained, "{period}");
     }
+}
+
+#[tokio::test]
+async fn marks_a_period_that_has_not_ended() {
+    let cluster = start_gateways_with_halt();
+    for (period, expected) in [
+        ("balances=true", false),
+        ("to_height=8", false),
+        ("to_height=9", true),
+        ("from_height=9", true),
+        ("until_time_ms=68000", false),
+        ("until_time_ms=68001", true),
+        ("from_time_ms=68001", true),
+    ] {
+        let page = get_statement(&cluster, OBSERVER, period).await.unwrap();
+        assert_eq!(page.is_unfinished, expected, "{period}");
+    }
+}
+
+#[tokio::test]
+async fn a_lagging_node_names_the_height_at_which_it_resolved_the_period() {
+    let mut cluster = start_gateways_with_halt();
+    cluster.nodes[OBSERVER].is_paused = true;
+    finalize_debits(&mut cluster, 9..=12);
+    let path = format!(
+        "{}?min_height=8&from_height=9&to_height=10",
+        routes::format_statement_path(ACCOUNT)
+    );
+    let request = cluster.client.get(cluster.format_url(OBSERVER, &path));
+    let request = tokio::spawn(send_request::<StatementResponse>(request));
+    while cluster.network.lock().queried_nodes.is_empty() {
+        tokio::task::yield_now().await;
+    }
+    cluster.nodes[OBSERVER].is_paused = false;
+    finalize_debits(&mut cluster, 13..=13);
+    let page = request.await.unwrap().unwrap();
+    assert_eq!((page.height.0, page.to_height.0, page.entries.len()), (8, 8, 0));
+    assert!(page.is_unfinished);
 }

@@ -5,6 +5,7 @@ mod mock_chain;
 mod mock_node;
 mod reads;
 mod same_block;
+mod stored_attempts;
 mod submissions;
 mod transport;
 mod vectors;

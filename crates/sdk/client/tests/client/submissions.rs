@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use basalt_api::{Disposition, ErrorCode, TransactionState};
+use basalt_api::{Disposition, ErrorCode, TransactionState, derive_successor_id};
 use basalt_client::{ClientError, ClientOptions, PaymentStatus, Rejection, Sender};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
-use basalt_types::{DeclineReason, Height, PaymentId};
+use basalt_types::{DeclineReason, Height, Operation, PaymentId};
 
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, RETRY_AFTER, SENDER, create_sender};
 
@@ -155,6 +155,52 @@ async fn rejects_an_unused_payment_id_outside_its_window_before_submitting() {
         );
     }
     assert!(network.submissions.lock().is_empty());
+}
+
+#[tokio::test]
+async fn workers_move_an_expired_order_to_one_successor_id() {
+    let (network, transfer) = (MockNetwork::new(), build_transfer(RECIPIENT, 7));
+    let first_id = network.create_payment_id(1);
+    let execute_order = async || {
+        let client = network.create_client(&[Honest]).await;
+        let payment_id = client.resolve_payment_id(SENDER, first_id).await.unwrap();
+        client.execute_payment(&create_sender(), payment_id, transfer.clone()).await.unwrap()
+    };
+    network.chain.lock().pass_payment_window();
+    let mut receipts = futures::future::join_all([execute_order(), execute_order()]).await;
+    receipts.push(execute_order().await);
+    let expected = derive_successor_id(network.chain.lock().ledger.spec(), first_id);
+    assert!(receipts.iter().all(|receipt| receipt.payment_id == Some(expected)), "{receipts:?}");
+    assert_eq!(network.get_received_amount(), 7);
+}
+
+#[tokio::test]
+async fn rejects_an_id_from_a_fast_local_clock_before_submitting() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    // The mock chain's time is decades before the local time.
+    let payment_id =
+        PaymentId::new(network.create_payment_id(1).get_created_ms() + 420_000, [0; 10]);
+    let result =
+        client.execute_payment(&create_sender(), payment_id, build_transfer(RECIPIENT, 7)).await;
+    let expected = Rejection::PaymentIdTooEarly { payment_id };
+    assert!(
+        matches!(&result, Err(ClientError::Rejected(cause)) if *cause == expected),
+        "{result:?}"
+    );
+    assert!(network.submissions.lock().is_empty());
+}
+
+#[tokio::test]
+async fn long_lived_sender_learns_of_a_replaced_key_before_signing() {
+    let (network, sender) = (MockNetwork::new(), create_sender());
+    let options = ClientOptions { max_staleness: Duration::ZERO, ..Default::default() };
+    let client = network.create_client_with(&[Honest], options).await;
+    client.execute_operation(&sender, build_transfer(RECIPIENT, 7)).await.unwrap();
+    let public_key = derive_account_key(RECIPIENT).get_public_key();
+    client.execute_operation(&create_sender(), Operation::RotateKey { public_key }).await.unwrap();
+    let result = client.prepare_attempts(&sender, vec![build_transfer(RECIPIENT, 7)]).await;
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::WrongKey { .. }))), "{result:?}");
 }
 
 #[tokio::test]

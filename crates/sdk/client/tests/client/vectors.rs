@@ -2,7 +2,9 @@
 
 use std::{env, fs};
 
-use basalt_api::{Encoded, PaymentKey, TransactionJson};
+use basalt_api::{
+    Encoded, PaymentIdText, PaymentKey, TransactionJson, derive_successor_id, select_registrar,
+};
 use basalt_client::verify_receipt;
 use basalt_types::*;
 use serde_json::{Value, json};
@@ -84,6 +86,11 @@ fn build_vectors() -> Value {
         "shard_0_chunks": chunks,
         "payments": payments,
         "payment_lookup": {"payments": keys, "response": chain.get_payments(&keys)},
+        "derived_ids": {
+            "text": PaymentIdText::from_key(keys[0]).to_string(),
+            "successor": derive_successor_id(&spec, keys[0].payment_id),
+            "registrar": select_registrar(&spec, keys[0].payment_id),
+        },
         "same_block_credits": build_credit_vectors(),
     })
 }

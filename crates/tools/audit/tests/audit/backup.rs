@@ -209,7 +209,7 @@ fn falsify_record(store: &Store, record: Record) {
             shard.snapshots().put_part(height, 0, &bytes).unwrap();
             shard.snapshots().finish(height).unwrap();
         }
-        Record::Head { .. } => unreachable!("a backup stores no head"),
+        Record::Head { .. } | Record::LatestHead => unreachable!("a backup stores no head"),
     }
 }
 

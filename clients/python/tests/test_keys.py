@@ -1,0 +1,27 @@
+"""Secret and public keys cannot take each other's role."""
+
+import pytest
+
+from basalt_ledger import OpenAccount, RotateKey, SigningKey
+from basalt_ledger.keys import has_prime_order
+
+
+def test_generates_a_private_file_once(tmp_path):
+    key = SigningKey.generate_file(path := tmp_path / "account.key")
+    assert path.stat().st_mode & 0o777 == 0o600
+    with pytest.raises(FileExistsError):
+        SigningKey.generate_file(path)
+    assert RotateKey(SigningKey.from_file(path).public_key).public_key == key.public_key
+
+
+def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_path):
+    path, seeds = tmp_path / "account.key", [bytes([byte]) * 32 for byte in range(256)]
+    for seed in seeds:
+        path.write_text(seed.hex() + "\n")
+        public_key = SigningKey(seed).public_key
+        assert SigningKey.from_file(path).public_key == public_key
+        path.write_text(public_key.hex() + "\n")
+        for operation_type in (OpenAccount, RotateKey):
+            with pytest.raises(ValueError, match="appears to hold a public key"):
+                operation_type(SigningKey.from_file(path).public_key)
+    assert 0 < sum(map(has_prime_order, seeds)) < 32

@@ -1,0 +1,65 @@
+"""Orders that wait until their payment ids have left the payment set."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from basalt_ledger import (
+    Client,
+    NotAcceptedError,
+    RejectedError,
+    SigningKey,
+    Transfer,
+    create_payment_id,
+)
+from basalt_ledger.payment_ids import get_created_ms
+
+SENDER, RECIPIENT = "BP98-0", "BP95-1"
+
+
+def test_workers_pay_each_old_order_once(start_localnet):
+    localnet = start_localnet("--block-interval-ms=50", "--payment-id-window-ms=8000")
+    key = SigningKey.from_test_seed(localnet.network["test_accounts"]["seed"], SENDER)
+    client = Client.from_network_file(localnet.network_file)
+
+    def pay_order(first_id):
+        for _ in range(20):
+            with Client.from_network_file(localnet.network_file) as worker:
+                payment_id = worker.resolve_payment_id(SENDER, first_id)
+                transfer = Transfer(RECIPIENT, "USD", 1)
+                # The window of this id may end meanwhile.
+                with suppress(NotAcceptedError, RejectedError):
+                    attempt = worker.prepare_attempt(SENDER, key, transfer, payment_id=payment_id)
+                    return worker.submit_attempt(attempt)
+        pytest.fail(f"the order with first_id {first_id} is unpaid")
+
+    opening_balance = client.get_account(RECIPIENT).balances["USD"]
+    paid_id, unsent_id = client.generate_payment_id(), client.generate_payment_id()
+    receipt = pay_order(paid_id)
+    deadline = time.monotonic() + 300
+    while (
+        client.get_account(SENDER).shard_summary.payments.pruned_before_ms
+        <= get_created_ms(receipt.payment_id) + 1000
+    ):
+        assert time.monotonic() < deadline
+        client.wait_for_height(client.verified_height + 1)
+
+    payment_ids = [
+        receipt.payment_id,
+        unsent_id,
+        client.generate_payment_id(),
+        create_payment_id(1),
+    ]
+    states = [status.state for status in client.get_payments(SENDER, payment_ids)]
+    assert states == ["credited", "expired", "pending", "expired"]
+    with pytest.raises(RejectedError, match="too old, and was never used"):
+        client.prepare_attempt(SENDER, key, Transfer(RECIPIENT, "USD", 1), payment_id=unsent_id)
+
+    with ThreadPoolExecutor() as pool:
+        receipts = list(pool.map(pay_order, [paid_id, unsent_id] * 3))
+    assert {item.id for item in receipts[::2]} == {receipt.id}
+    assert len({item.id for item in receipts[1::2]}) == 1
+    client.wait_for_height(max(item.credit_height for item in receipts))
+    assert client.get_account(RECIPIENT).balances["USD"] == opening_balance + 2
