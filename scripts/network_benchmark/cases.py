@@ -30,14 +30,14 @@ CASES = {
         Case("healthy", seconds=600),
         Case("lossy", fault="lossy-regions"),
         Case("power-loss", seconds=120, fault="power-loss", fault_seconds=35),
-        Case("stragglers", fault="stragglers", fault_seconds=45, drain_seconds=10),
-        Case("region-cut", fault="region-cut", fault_seconds=30, drain_seconds=25),
-        Case("region-one-way", fault="region-one-way", fault_seconds=30, drain_seconds=25),
+        Case("stragglers", fault="stragglers", fault_seconds=45),
+        Case("region-cut", fault="region-cut", fault_seconds=30),
+        Case("region-one-way", fault="region-one-way", fault_seconds=30),
         Case("region-bandwidth", fault="region-bandwidth"),
         Case("hot-receiver", workload="hot-receiver"),
         Case("hot-sender", workload="hot-sender"),
-        Case("hot-shard", workload="hot-shard", drain_seconds=12),
-        Case("receipt-flood", rate=42_000, workload="receipt-flood", drain_seconds=15),
+        Case("hot-shard", workload="hot-shard"),
+        Case("receipt-flood", rate=42_000, workload="receipt-flood"),
         Case("stalled-shard", fault="stalled-shard", fault_seconds=25, drain_seconds=15),
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
         Case("capacity", seconds=120, rate=75_000, reads_per_second=0),
@@ -72,6 +72,13 @@ class ScheduledCase:
             return self.load_start - SETUP_SECONDS / 2, self.end
         start = self.load_start + FAULT_OFFSET_SECONDS
         return start, min(start + self.case.fault_seconds, self.load_end)
+
+    @property
+    def sampled_interval(self) -> tuple[float, float]:
+        """The time that the machines' metrics cover: the fault, or else the whole load."""
+        if self.case.fault_seconds is None:
+            return self.load_start, self.load_end
+        return self.fault_interval
 
 
 def parse_case(text: str) -> Case:

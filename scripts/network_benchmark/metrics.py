@@ -47,6 +47,7 @@ def compare_samples(before: Sample, after: Sample) -> dict[str, object]:
     seconds = after.unix_time - before.unix_time
     busy_core_count = (after.busy_cpu_seconds - before.busy_cpu_seconds) / seconds
     return {
+        "seconds": seconds,
         "node_seconds": len(urls) * seconds,
         "busy_share": busy_core_count / (os.cpu_count() or 1),
         "counters": counters,

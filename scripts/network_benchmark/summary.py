@@ -50,14 +50,14 @@ def print_report(report: dict[str, Any]) -> None:
     )
     names = ["debit_ms", "credit_ms", "certified_after_ms", "last_certificate_ms"]
     print("  p50/p99/max:", ", ".join(f"{n} {format_percentiles(report[n])}" for n in names))
-    for name in ("same_block_credit_rate", "incomplete_block_rate"):
+    for name in ("same_block_credit_rate", "incomplete_block_rate", "late_chunk_rate"):
         print(f"  {name}:", "unknown" if report.get(name) is None else f"{report[name]:.3%}")
     print(f"  worst 10 s: {report['worst_10s_credit_p99_ms']} ms")
     if (report.get("hot") or {}).get("scheduled"):
         print("  unrelated credit_ms", format_percentiles(report["unrelated"]["credit_ms"]))
 
 
-def print_metrics(machines: list[Any], transfer_count: int) -> None:
+def print_metrics(machines: list[Any], transfers_per_second: float) -> None:
     counters = sum_counters(machines)
     node_seconds = sum(machine["node_seconds"] for machine in machines)
 
@@ -73,6 +73,7 @@ def print_metrics(machines: list[Any], transfer_count: int) -> None:
         f" largest process {memory_bytes / 1e6:.0f} MB"
     )
     crossing_bytes = sum_family("basalt_network_cross_region_bytes")
+    transfer_count = transfers_per_second * statistics.median(m["seconds"] for m in machines)
     print(
         f"  machines busy: median {statistics.median(busy_shares):.0%},"
         f" most {max(busy_shares):.0%};"
@@ -86,7 +87,7 @@ def print_summary(directory: Path, binary_directory: Path) -> bool:
     has_passed = True
     for label in sorted({path.name.split(".")[0] for path in directory.rglob("*.json.gz")}):
         print(label)
-        transfer_count = 0
+        transfers_per_second = 0.0
         parts = sorted(directory.rglob(f"{label}.*.report.json"))
         # A partition that failed to start leaves an empty report and a nonzero exit status.
         if parts and all(part.stat().st_size for part in parts):
@@ -96,9 +97,9 @@ def print_summary(directory: Path, binary_directory: Path) -> bool:
             has_passed &= merge.returncode == 0
             report = json.loads(merged_path.read_text())
             print_report(report)
-            transfer_count = report["credited"] + report["declined"]
+            transfers_per_second = report["finalized_per_second"]
         if machines := read_results(directory, label, "metrics"):
-            print_metrics(machines, transfer_count)
+            print_metrics(machines, transfers_per_second)
         if starts := read_results(directory, label, "start"):
             for state in ("ready", "connected"):
                 seconds = max(start.get(state, float("inf")) for start in starts)

@@ -53,8 +53,7 @@ def signal_nodes(nodes: list[dict[str, Any]], signal_number: int) -> None:
 
 def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
     """Applies this machine's part of the fault, if any, and returns at the end of that part."""
-    start, end = scheduled.fault_interval
-    sleep_until(start)
+    _, end = scheduled.fault_interval
     match scheduled.case.fault, machine.host.role:
         case "stragglers", "cpu":
             command = [sys.executable, "-c", f"import time\nwhile time.time() < {end}: pass"]
@@ -76,10 +75,11 @@ def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
 def run_case(machine: Machine, scheduled: ScheduledCase) -> None:
     """Takes part in a case. A machine that boots within the case only starts its nodes."""
     if time.time() < scheduled.load_start:
-        sleep_until(scheduled.load_start)
+        start, end = scheduled.sampled_interval
+        sleep_until(start)
         before = take_sample(machine)
         apply_process_fault(machine, scheduled)
-        sleep_until(scheduled.load_end)
+        sleep_until(end)
         metrics = compare_samples(before, take_sample(machine))
         machine.write_result(scheduled.label, "metrics", metrics)
     elif time.time() < scheduled.end and scheduled.case.fault == "power-loss":

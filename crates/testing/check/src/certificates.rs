@@ -9,8 +9,9 @@ use crate::chain::{Block, Chain, ChunkHeader};
 use crate::committee::{MAX_YEARLY_RISK, hash_seed_input};
 use crate::network::{CommitteeSize, Genesis};
 use crate::report::require;
-use crate::values::Hash;
+use crate::values::{Hash, Height};
 
+const MAX_INCLUSION_DELAY_BLOCKS: u64 = 2;
 const MAX_SEED_BIAS_LEVEL: i32 = 268;
 /// Each bias level multiplies the accepted risk by this factor.
 const LEVEL_WEIGHT: f64 = 13.0 / 16.0;
@@ -28,7 +29,7 @@ fn derive_seed(grandparent: &Block, parent: &Block) -> Option<(Hash, i32)> {
     Some((hash, grandparent.seed.map_or(0, |_| bias_level)))
 }
 
-/// Checks the committee and the signers of `chunk`, and returns its size.
+/// Checks the committee and the signers of `chunk`, which executed at the height of `block`, and returns its size.
 fn check_chunk(
     genesis: &Genesis,
     block: &Block,
@@ -84,19 +85,42 @@ impl Chain {
         }
     }
 
+    /// Returns the execution height of `chunk`, which must be recent and above the shard's previous
+    /// chunk.
+    fn check_execution_height(
+        &self,
+        height: Height,
+        chunk: &ChunkHeader,
+        report: &Report,
+    ) -> Height {
+        let ChunkHeader { shard, delay_blocks, .. } = *chunk;
+        let execution_height = height.saturating_sub(delay_blocks);
+        let is_valid = delay_blocks <= MAX_INCLUSION_DELAY_BLOCKS
+            && (execution_height..height)
+                .all(|height| self.get_chunk_header(shard, height).is_none());
+        require!(
+            report,
+            P2,
+            is_valid,
+            "chunk {height} of shard {shard} has delay_blocks {delay_blocks}"
+        );
+        execution_height
+    }
+
     pub fn check_certificates(&self, genesis: &Genesis, report: &Report) {
         let (mut sizes_by_level, mut seat_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
-        let check_block = |block: &Block| {
-            Vec::from_iter(
-                block.chunks.iter().map(|chunk| check_chunk(genesis, block, chunk, report)),
-            )
-        };
-        let block_sizes: Vec<_> = self.blocks.par_iter().map(check_block).collect();
-        for (block, sizes) in self.blocks.iter().zip(block_sizes) {
-            for size in sizes.into_iter().filter(|_| block.seed.is_some()) {
-                sizes_by_level.entry(block.seed_bias_level).or_default().insert(size);
-                seat_counts.push(size.seat_count);
-            }
+        let chunks = self
+            .blocks
+            .par_iter()
+            .flat_map_iter(|block| block.chunks.iter().map(move |chunk| (block.height, chunk)));
+        let sizes = chunks.filter_map(|(height, chunk)| {
+            let block = self.get_block(self.check_execution_height(height, chunk, report))?;
+            let size = check_chunk(genesis, block, chunk, report);
+            block.seed.map(|_| (block.seed_bias_level, size))
+        });
+        for (bias_level, size) in sizes.collect::<Vec<_>>() {
+            sizes_by_level.entry(bias_level).or_default().insert(size);
+            seat_counts.push(size.seat_count);
         }
         // Every size that a level has permitted once is open to an adversary at each such height.
         let fault_threshold = genesis.compute_fault_threshold();

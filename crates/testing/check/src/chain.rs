@@ -21,6 +21,9 @@ const STALL_BLOCKS: u64 = 4;
 pub struct ChunkHeader {
     pub shard: usize,
     pub hash: Hash,
+    /// Number of blocks from the chunk's execution to its block.
+    #[serde(default)]
+    pub delay_blocks: u64,
     pub account_count: u64,
     pub transaction_count: usize,
     pub seat_count: u32,
@@ -55,7 +58,7 @@ impl Chain {
         Ok(Self { heights, blocks })
     }
 
-    fn get_block(&self, height: Height) -> Option<&Block> {
+    pub fn get_block(&self, height: Height) -> Option<&Block> {
         self.blocks.get(height.checked_sub(*self.heights.start())? as usize)
     }
 
@@ -66,6 +69,12 @@ impl Chain {
     pub fn get_chunk_header(&self, shard: usize, height: Height) -> Option<&ChunkHeader> {
         let chunks = &self.get_block(height)?.chunks;
         chunks.binary_search_by_key(&shard, |chunk| chunk.shard).ok().map(|index| &chunks[index])
+    }
+
+    /// Returns the height at which the chunk of `shard` in the block at `height` executed.
+    pub fn get_execution_height(&self, shard: usize, height: Height) -> Height {
+        let header = self.get_chunk_header(shard, height);
+        height.saturating_sub(header.map_or(0, |header| header.delay_blocks))
     }
 
     /// Returns the number of accounts in `shard` after the last fetched chunk below `height`.

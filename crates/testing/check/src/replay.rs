@@ -194,8 +194,10 @@ impl ShardModel<'_> {
             "chunk {height} of shard {shard} differs from its block"
         );
         self.check_reads_below(height);
-        let (same_block_batches, inbox_batches): (Vec<_>, Vec<_>) =
-            chunk.applied_batches.iter().partition(|batch| batch.debit_height == height);
+        // A batch that was final when the chunk executed may fund its transactions.
+        let execution_height = self.context.chain.get_execution_height(shard, height);
+        let (inbox_batches, same_block_batches): (Vec<_>, Vec<_>) =
+            chunk.applied_batches.iter().partition(|batch| batch.debit_height < execution_height);
         inbox_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
         chunk.transactions.iter().for_each(|executed| self.apply_transaction(height, executed));
         same_block_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
@@ -306,13 +308,15 @@ impl ShardModel<'_> {
     fn use_payment_id(&mut self, key: PaymentKey, usage: FirstUse) {
         let ReplayContext { network, chain, .. } = self.context;
         let window = network.genesis.parameters.get_payment_window(key.payment_id);
-        let parent_timestamp_ms = chain.get_timestamp_ms(usage.height - 1);
-        require!(
-            self.report,
-            P6,
-            parent_timestamp_ms.is_none_or(|timestamp_ms| window.contains(&timestamp_ms)),
-            "{key:?} has {usage:?} with parent_timestamp_ms {parent_timestamp_ms:?}, outside its window {window:?}"
-        );
+        for height in [chain.get_execution_height(self.replay.shard, usage.height), usage.height] {
+            let parent_timestamp_ms = chain.get_timestamp_ms(height.saturating_sub(1));
+            require!(
+                self.report,
+                P6,
+                parent_timestamp_ms.is_none_or(|timestamp_ms| window.contains(&timestamp_ms)),
+                "{key:?} has {usage:?} with parent_timestamp_ms {parent_timestamp_ms:?}, outside its window {window:?}"
+            );
+        }
         if let Some(answers) = self.history.payments.get_mut(&key) {
             answers.first_use.get_or_insert(usage);
         }
@@ -341,9 +345,9 @@ impl ShardModel<'_> {
         let Payment { to, currency, amount } = payment;
         let destination = to.get_shard(self.shard_count);
         let is_unknown = execution.decline_reason == Some(DeclineReason::UnknownRecipient);
-        if let Some(count) =
-            self.context.chain.get_account_count_before(destination, execution.height)
-        {
+        let chain = self.context.chain;
+        let execution_height = chain.get_execution_height(self.replay.shard, execution.height);
+        if let Some(count) = chain.get_account_count_before(destination, execution_height) {
             require!(
                 self.report,
                 P6,

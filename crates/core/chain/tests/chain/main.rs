@@ -3,6 +3,7 @@
 mod blocks;
 mod duties;
 mod fixture;
+mod late;
 mod participation;
 mod repair;
 mod seed_bias;

@@ -4,6 +4,7 @@ mod execution;
 mod fixtures;
 mod grants;
 mod inbox;
+mod late;
 mod nonces;
 mod payments;
 mod random_chains;

@@ -1,6 +1,7 @@
 //! Each test alters a correct chain or history and compares the set of violated promises.
 
 mod fixture;
+mod late;
 mod payment_ids;
 mod same_block;
 

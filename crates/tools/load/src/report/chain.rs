@@ -15,6 +15,9 @@ use super::{
 pub struct BlockRecord {
     pub timestamp_ms: u64,
     pub omitted: Vec<ShardId>,
+    /// Number of chunks that missed their own block. Absent in reports before version 0.3.0.
+    #[serde(default)]
+    pub late_chunk_count: u64,
     pub transactions: u64,
     pub witness_bytes: u64,
     pub max_witness_bytes: u64,
@@ -30,6 +33,7 @@ impl BlockRecord {
         Self {
             timestamp_ms: block.header.timestamp_ms,
             omitted: shards.filter(|&shard| block.body.find_chunk(shard).is_none()).collect(),
+            late_chunk_count: chunks().filter(|chunk| chunk.header.delay_blocks > 0).count() as u64,
             transactions: chunks().map(|chunk| u64::from(chunk.header.transaction_count)).sum(),
             witness_bytes: witness_sizes().sum(),
             max_witness_bytes: witness_sizes().max().unwrap_or(0),
@@ -59,6 +63,7 @@ pub struct ChainSummary {
     pub block_count: usize,
     pub chain_transactions: u64,
     pub chunk_inclusion_rate: Option<f64>,
+    pub late_chunk_rate: Option<f64>,
     pub incomplete_block_rate: Option<f64>,
     pub max_consecutive_omitted_chunks: u64,
     pub mean_block_interval_ms: Option<f64>,
@@ -76,6 +81,7 @@ impl ChainSummary {
         let seat_counts = Histogram::merge_all(records().map(|block| &block.seat_counts));
         let included_count = seat_counts.count_values();
         let omitted_count: u64 = records().map(|block| block.omitted.len() as u64).sum();
+        let late_count = records().map(|block| block.late_chunk_count).sum();
         let incomplete_count = records().filter(|block| !block.omitted.is_empty()).count();
         let chain_transactions = records().map(|block| block.transactions).sum();
         let witness_bytes = records().map(|block| block.witness_bytes).sum();
@@ -85,6 +91,7 @@ impl ChainSummary {
             block_count: blocks.len(),
             chain_transactions,
             chunk_inclusion_rate: compute_ratio(included_count, included_count + omitted_count),
+            late_chunk_rate: compute_ratio(late_count, included_count),
             incomplete_block_rate: compute_ratio(incomplete_count as u64, blocks.len() as u64),
             max_consecutive_omitted_chunks: count_consecutive_omissions(blocks),
             mean_block_interval_ms: compute_mean_interval_ms(blocks),
@@ -131,6 +138,7 @@ mod tests {
             let record = BlockRecord {
                 timestamp_ms: 1_010 * height,
                 omitted: omitted.iter().copied().map(ShardId).collect(),
+                late_chunk_count: if height > 3 { 2 } else { 1 },
                 transactions: 10,
                 witness_bytes: 8_000,
                 max_witness_bytes: 3_000 + height,
@@ -141,6 +149,7 @@ mod tests {
         });
         let summary = ChainSummary::from_blocks(&blocks.collect());
         assert_eq!(summary.chunk_inclusion_rate, Some(0.7));
+        assert_eq!(summary.late_chunk_rate, Some(0.5));
         assert_eq!(summary.max_consecutive_omitted_chunks, 3);
         assert_eq!(summary.mean_block_interval_ms, Some(1_010.0));
         assert_eq!(summary.witness_bytes_per_transfer, Some(800.0));

@@ -216,6 +216,7 @@ impl fmt::Display for Report<'_> {
         write_row("same_block_credit_rate", &format_optional(self.same_block_credit_rate, 5))?;
         write_row("max_credit_delay_blocks", &self.max_credit_delay_blocks)?;
         write_row("chunk_inclusion_rate", &format_optional(chain.chunk_inclusion_rate, 5))?;
+        write_row("late_chunk_rate", &format_optional(chain.late_chunk_rate, 5))?;
         write_row("incomplete_block_rate", &format_optional(chain.incomplete_block_rate, 5))?;
         write_row("max_consecutive_omitted_chunks", &chain.max_consecutive_omitted_chunks)?;
         write_row("mean_block_interval_ms", &format_optional(chain.mean_block_interval_ms, 1))?;

@@ -1,0 +1,133 @@
+//! Chunks that a block includes after their execution height.
+
+use basalt_runtime::testing::{
+    OPENING_BALANCE, TestConfig, TestLedger, build_transfer, derive_account_key,
+};
+use basalt_runtime::{BuiltChunk, ExecutionError, HeaderError, TransactionError, validate_witness};
+use basalt_types::{AccountId, Amount, Height, ShardId, Transaction};
+
+const SOURCE: ShardId = ShardId(0);
+const DESTINATION: ShardId = ShardId(1);
+const SENDER: AccountId = AccountId(4);
+const RECIPIENT: AccountId = AccountId(5);
+
+/// Returns the chunks of the source and the destination at height 1. The second credits the first.
+fn build_credited_pair() -> (TestLedger, BuiltChunk, BuiltChunk) {
+    let fixture = TestLedger::default();
+    let transfers = [fixture.sign_transfer(SENDER, RECIPIENT, 7, 0)];
+    let mut chunks =
+        [SOURCE, DESTINATION].map(|id| fixture.build_chunk(id, &transfers, usize::MAX));
+    let batches = fixture.list_batches(&chunks);
+    fixture.offer_batches(&mut chunks, &batches);
+    let [source, destination] = chunks;
+    (fixture, source, destination)
+}
+
+#[test]
+fn credits_once_for_every_pair_of_inclusion_heights() {
+    for (source_height, destination_height) in (1..=3).flat_map(|a| (1..=3).map(move |b| (a, b))) {
+        let (mut fixture, source, destination) = build_credited_pair();
+        for height in 1..=3 {
+            let chunks = [(source_height, &source), (destination_height, &destination)];
+            let due = chunks.into_iter().filter(|&(due_height, _)| due_height == height);
+            for chunk in fixture.include_chunks(&Vec::from_iter(due.map(|(_, c)| c.clone()))) {
+                let heights = (chunk.header.height, chunk.header.get_execution_height());
+                assert_eq!(heights, (Height(height), Height(1)));
+            }
+        }
+        let credited_balance = Amount(OPENING_BALANCE.0 + 7);
+        let is_kept = source_height <= destination_height;
+        assert_eq!(fixture.get_balance(RECIPIENT) == credited_balance, is_kept);
+        let inbox = fixture.ledger().get_inbox(DESTINATION);
+        let heights =
+            Vec::from_iter(inbox.iter().map(|entry| (entry.id.height, entry.debit_height)));
+        assert_eq!(
+            heights,
+            Vec::from_iter((!is_kept).then_some((Height(1), Height(source_height))))
+        );
+        fixture.advance(&[]);
+        assert_eq!(fixture.get_balance(RECIPIENT), credited_balance);
+        assert_eq!(fixture.ledger().iter_pending_chunks().count(), 0);
+    }
+}
+
+#[test]
+fn a_late_chunk_leaves_the_later_batch_of_a_credited_source_in_the_inbox() {
+    let (mut fixture, source, destination) = build_credited_pair();
+    fixture.include_chunks(&[source]);
+    let transfers = [fixture.sign_transfer(SENDER, RECIPIENT, 100, 1)];
+    fixture.include_chunks(&[fixture.build_chunk(SOURCE, &transfers, usize::MAX)]);
+    fixture.include_chunks(&[destination]);
+    assert_eq!(fixture.get_balance(RECIPIENT), Amount(OPENING_BALANCE.0 + 7));
+    fixture.advance(&[]);
+    assert_eq!(fixture.get_balance(RECIPIENT), Amount(OPENING_BALANCE.0 + 107));
+}
+
+#[test]
+fn rejects_a_delay_of_three_blocks_and_a_chunk_that_executed_before_its_predecessor_was_final() {
+    let (mut fixture, source, _) = build_credited_pair();
+    let (mut header, expected) = (source.chunk.header.clone(), Height(2));
+    (0..3).for_each(|_| drop(fixture.include_chunks(&[])));
+    assert_eq!(header.set_inclusion_height(Height(4)), None);
+    (header.height, header.delay_blocks) = (Height(4), 3);
+    let error = HeaderError::ExecutionHeight {
+        execution_height: Height(1),
+        min_execution_height: expected,
+    };
+    assert_eq!(fixture.ledger().validate_header(fixture.spec(), &header), Err(error));
+
+    fixture.advance(&[]);
+    let mut header = fixture.build_chunk(SOURCE, &[], usize::MAX).chunk.header;
+    header.delay_blocks = 1;
+    let error = HeaderError::ExecutionHeight {
+        execution_height: Height(4),
+        min_execution_height: Height(5),
+    };
+    assert_eq!(fixture.ledger().validate_header(fixture.spec(), &header), Err(error));
+}
+
+#[test]
+fn executes_no_transaction_that_expires_before_the_last_inclusion_height() {
+    let mut fixture = TestLedger::default();
+    let candidates = [(0, 2), (1, 3)].map(|(nonce, expiry_height)| {
+        let transaction = fixture.build_transaction(SENDER, nonce, build_transfer(RECIPIENT, 1));
+        fixture.sign_with_key(
+            Transaction { expiry_height: Height(expiry_height), ..transaction },
+            &derive_account_key(SENDER),
+        )
+    });
+    let mut built = fixture.build_chunk(SOURCE, &candidates, usize::MAX);
+    assert_eq!(built.chunk.body.transactions, [candidates[1].signed.clone()]);
+
+    // The same witness, one height later.
+    fixture.include_chunks(&[]);
+    built.witness[1] = 2;
+    let error = TransactionError::Expired { expiry_height: Height(3), height: Height(4) };
+    let expected = ExecutionError::Transaction { index: 0, error };
+    assert_eq!(validate_witness(&fixture.context, &built.witness), Err(expected.into()));
+}
+
+#[test]
+fn an_omitted_source_keeps_its_grants_and_their_space_is_not_granted_again() {
+    let mut fixture = TestLedger::new(&TestConfig { shard_count: 3, ..TestConfig::default() });
+    let get_grant = |fixture: &TestLedger, source| {
+        u32::from(fixture.ledger().get_grants(fixture.spec(), ShardId(source))[1])
+    };
+    let held_grant = get_grant(&fixture, 0);
+    for _ in 0..3 {
+        // The destination declares a window of 2,000, whose free space the other two sources share.
+        let mut chunks = [1, 2].map(|shard| fixture.build_chunk(ShardId(shard), &[], usize::MAX));
+        chunks[0].chunk.header.credit_demands[1] = 2000;
+        let headers = chunks.each_ref().map(|built| &built.chunk.header);
+        let ledger = fixture.ledger().apply_headers(fixture.spec(), &headers).unwrap();
+        assert_eq!(u32::from(ledger.get_grants(fixture.spec(), SOURCE)[1]), get_grant(&fixture, 0));
+        assert_eq!(
+            held_grant + u32::from(ledger.get_grants(fixture.spec(), ShardId(2))[1]) * 2,
+            4000
+        );
+        fixture.advance_without(&[SOURCE], &[]);
+    }
+    assert_eq!(get_grant(&fixture, 0), held_grant);
+    fixture.advance_without(&[SOURCE], &[]);
+    assert_ne!(get_grant(&fixture, 0), held_grant, "a stalled source holds a grant for good");
+}
