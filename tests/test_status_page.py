@@ -222,3 +222,14 @@ def test_lookup_verifies_the_check_digits_of_a_payment(page):
         (f"BP92-2 {expired_id}", "Check the id and the sender"),
     ]:
         expect(submit_lookup(page, query)).to_contain_text(expected)
+
+
+def test_marks_late_chunks(page):
+    def delay_chunks(body):
+        for block in body["blocks"]:
+            block["transaction_counts"][1], block["delay_blocks"] = 0, [0, 1]
+        return body
+
+    edit_responses(page, "**/v1/blocks?*", delay_chunks)
+    late_cell = page.locator("#chunk-grid rect.secondary").first
+    expect(late_cell).to_contain_text(re.compile(r"Shard 1, .*executed at height \d+"))

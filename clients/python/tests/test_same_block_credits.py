@@ -39,3 +39,9 @@ def test_refuses_a_saved_receipt_of_a_credit_that_fell_back(vectors, genesis):
     for answers in vectors["same_block_credits"]["forged"]:
         with pytest.raises(ProofError):
             ProofVerifier(genesis).verify_receipt(json.dumps(answers["transaction"]))
+
+
+@pytest.mark.parametrize("verify_answers", [verify_lookup, verify_transaction])
+def test_reports_the_block_of_a_late_chunk_and_its_credit(vectors, genesis, verify_answers):
+    receipts = [verify_answers(genesis, answers) for answers in vectors["late_chunk"]]
+    assert [(item.debit_height, item.credit_height) for item in receipts] == [(3, None), (3, 4)]

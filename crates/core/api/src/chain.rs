@@ -49,6 +49,10 @@ pub struct IncludedChunkJson {
     pub transaction_count: u32,
     /// Number of credits sent to other shards.
     pub outgoing_credit_count: u32,
+    /// Number of blocks from the height at which the chunk executed to this block. The committee
+    /// and the quorum follow from the seed and the bias level of that earlier height.
+    #[serde(default)]
+    pub delay_blocks: u8,
     /// Size of the committee.
     pub seat_count: u16,
     /// Number of those seats that must endorse the chunk.
@@ -120,6 +124,9 @@ pub struct BlockSummary {
     pub round: Round,
     /// Number of executed transactions.
     pub transaction_counts: Vec<Option<u32>>,
+    /// Number of blocks from the height at which the chunk executed to this block.
+    #[serde(default)]
+    pub delay_blocks: Vec<Option<u8>>,
     /// Size of the witness.
     pub witness_bytes: Vec<Option<u32>>,
     /// Time from the start of the height to the certificate.
@@ -159,9 +166,13 @@ pub struct ReceiptBatchJson {
     /// Shard of the senders.
     #[schema(value_type = u16)]
     pub source_shard: ShardId,
-    /// Height of the chunk that debited the senders.
+    /// Height of the block whose chunk debited the senders.
     #[schema(value_type = u64)]
     pub debit_height: Height,
+    /// Height at which that chunk executed: up to 2 below `debit_height`.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub execution_height: Height,
     /// Sorted by account and currency.
     pub credits: Vec<CreditJson>,
 }

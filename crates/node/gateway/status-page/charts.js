@@ -99,18 +99,19 @@ export function drawChunkGrid(svg, heights, blocks) {
   const maxCount = Math.max(1, ...blocks.map((block) => Math.max(...block.transaction_counts)));
   blocks.forEach((block, column) => {
     block.transaction_counts.forEach((count, shard) => {
-      const isOmitted = count === null;
+      const [isOmitted, delayBlocks] = [count === null, block.delay_blocks[shard]];
       const cell = appendShape(svg, "rect", {
         x: getX(column),
         y: getY(shard),
         width: columnWidth - 1,
         height: rowHeight - 1,
-        class: isOmitted ? "error" : "primary",
-        "fill-opacity": isOmitted ? 1 : 0.25 + (0.75 * count) / maxCount,
+        class: isOmitted ? "error" : delayBlocks ? "secondary" : "primary",
+        "fill-opacity": isOmitted || delayBlocks ? 1 : 0.25 + (0.75 * count) / maxCount,
       });
       const description = isOmitted
         ? "omitted"
         : `${count} transactions, witness of ${block.witness_bytes[shard]} bytes` +
+          (delayBlocks ? `, executed at height ${block.height - delayBlocks}` : "") +
           (block.certified_after_ms[shard] ? `, certified after ${block.certified_after_ms[shard]} ms` : "");
       appendShape(cell, "title", {}, `Shard ${shard}, height ${block.height}: ${description}`);
     });

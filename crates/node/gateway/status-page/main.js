@@ -65,9 +65,12 @@ function renderCharts() {
   const heights = Array.from({ length: VISIBLE_BLOCK_COUNT }, (_, index) => blocks[0].height + index);
   const timeoutMs = chain.genesis.parameters.endorsement_timeout_ms;
   const threshold = { value: timeoutMs, label: `${timeoutMs} ms timeout` };
-  // An omitted chunk missed the timeout. A proposer that started the height late records 0.
-  const getCertificationTime = (timeMs) => (timeMs === null ? Infinity : timeMs || null);
-  const certificationTimes = blocks.map((block) => block.certified_after_ms.map(getCertificationTime));
+  // An omitted chunk missed the timeout. A proposer that started the height late records 0. A late
+  // chunk already counts as omitted at its execution height.
+  const getCertificationTime = (timeMs, isLate) => (timeMs === null ? Infinity : (!isLate && timeMs) || null);
+  const certificationTimes = blocks.map((block) =>
+    block.certified_after_ms.map((timeMs, shard) => getCertificationTime(timeMs, block.delay_blocks[shard] > 0)),
+  );
   const witnessSizes = blocks.map((block) => block.witness_bytes.map((bytes) => bytes && bytes / 1000));
   drawChunkGrid(getElement("chunk-grid"), heights, blocks);
   drawDistribution(getElement("endorsement-chart"), heights, certificationTimes, threshold);

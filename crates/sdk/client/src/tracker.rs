@@ -30,7 +30,8 @@ pub(crate) struct Tracker {
     /// The transactions that have not executed, in order of expiry.
     pending: BTreeMap<TransactionId, Option<Nonce>>,
     pending_by_nonce: HashMap<Nonce, TransactionId>,
-    uncredited: BTreeMap<BatchId, Vec<TransactionId>>,
+    /// The debited transactions, by their batch and the height of their block.
+    uncredited: BTreeMap<(BatchId, Height), Vec<TransactionId>>,
     statuses: Vec<(TransactionId, TransactionStatus)>,
 }
 
@@ -111,7 +112,7 @@ impl Tracker {
             );
             if let (TransactionState::Debited, Some(destination)) = (status.state, destination) {
                 self.uncredited
-                    .entry(BatchId { height, source, destination })
+                    .entry((chunk.header.get_batch_id(destination), height))
                     .or_default()
                     .push(id);
             }
@@ -121,13 +122,13 @@ impl Tracker {
 
     fn apply_block(&mut self, block: &Block) {
         let height = block.header.height;
-        let is_credited = |batch: &BatchId, _: &mut _| {
+        let is_credited = |(batch, _): &(BatchId, Height), _: &mut _| {
             let chunk = block.body.find_chunk(batch.destination);
             chunk.is_some_and(|chunk| chunk.header.covers_batch(*batch))
         };
-        for (batch, ids) in self.uncredited.extract_if(.., is_credited) {
+        for ((_, debit_height), ids) in self.uncredited.extract_if(.., is_credited) {
             let status =
-                TransactionStatus::from_outcome(Outcome::Applied, true, batch.height, Some(height));
+                TransactionStatus::from_outcome(Outcome::Applied, true, debit_height, Some(height));
             self.statuses.extend(ids.into_iter().map(|id| (id, status)));
         }
         while let Some(&id) = self.pending.keys().next().filter(|id| id.expiry_height <= height) {

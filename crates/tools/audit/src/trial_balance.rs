@@ -1,6 +1,6 @@
 //! The trial balance: every balance and every credit in flight at one height, as CSV.
 
-use std::{fmt, io::Write, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fmt, io::Write, path::Path, sync::Arc};
 
 use basalt_api::HeadQuery;
 use basalt_client::NodeClient;
@@ -84,13 +84,15 @@ pub async fn export_trial_balance(
         shard_sums.push(sums);
     }
     let batches = || base.in_flight.iter().map(|verified| verified.batch());
+    let inboxes = spec.iter_shards().flat_map(|shard| base.head.ledger().get_inbox(shard));
+    let debit_heights = &BTreeMap::from_iter(inboxes.map(|entry| (entry.id, entry.debit_height)));
     let rows = batches().flat_map(|batch| {
         batch.credits.iter().map(|credit| {
             format_row(
                 spec,
                 credit.account,
                 (credit.currency, credit.amount),
-                Some(batch.id.height),
+                Some(debit_heights[&batch.id]),
             )
         })
     });

@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use basalt_trie::compute_root;
 use basalt_types::{
-    AccountId, BatchId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash,
-    Height, Outcome, ShardId, ShardSummary, Transaction, TransactionId,
+    AccountId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash, Height,
+    Outcome, ShardId, ShardSummary, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 
@@ -189,7 +189,9 @@ impl ProofVerifier {
             transaction.operation.get_credit().map(|credit| self.spec.get_shard(credit.account));
         let credit_height = match destination {
             Some(destination) if destination != source => find_credit(destination)?
-                .filter(|credit| credit.covers_batch(BatchId { height, source, destination }))
+                .filter(|credit| {
+                    credit.covers_batch(debit.chunk_header.0.get_batch_id(destination))
+                })
                 .map(|credit| credit.height),
             _ => Some(height),
         };

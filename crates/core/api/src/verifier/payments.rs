@@ -35,6 +35,7 @@ impl AbsenceProof {
             .map_err(|_| ProofError::Path { root_name: "the root of the payment set" })?;
         let unused = keys.zip(records).filter_map(|(key, record)| {
             let is_pending = match record {
+                // A record has its execution height, which no block below it can include.
                 Some(record) => record.height > height,
                 None if self.is_decisive(spec, key.payment_id) => {
                     return Some((*key, TransactionState::Expired));

@@ -94,6 +94,7 @@ fn summarize_block(
             .iter()
             .map(|&chunk| Some(chunk?.header.transaction_count))
             .collect(),
+        delay_blocks: chunks.iter().map(|&chunk| Some(chunk?.header.delay_blocks)).collect(),
         witness_bytes: chunks.iter().map(|&chunk| Some(chunk?.witness_bytes)).collect(),
         certified_after_ms: chunks.iter().map(|&chunk| Some(chunk?.certified_after_ms)).collect(),
         absent_validators: block.body.acknowledgements.as_ref().map(|acknowledgements| {
@@ -115,9 +116,15 @@ pub(super) async fn get_block(
     format: Format,
 ) -> ApiResult<Response> {
     let finalized = gateway.load_block(height).await?;
-    Ok(format.build_response(finalized, |finalized| describe_block(&gateway, &finalized)))
+    let mut chunks = Vec::new();
+    for chunk in finalized.block.body.chunks.iter().filter(|_| format == Format::Json) {
+        let execution_block = gateway.load_block(chunk.header.get_execution_height()).await?.block;
+        chunks.push(describe_certified_chunk(&gateway, &execution_block.body, chunk));
+    }
+    Ok(format.build_response(finalized, |finalized| describe_block(&gateway, &finalized, chunks)))
 }
 
+/// `body` is that of the block at the execution height of `chunk`.
 fn describe_certified_chunk(
     gateway: &Gateway,
     body: &BlockBody,
@@ -138,6 +145,7 @@ fn describe_certified_chunk(
         account_count: chunk.header.account_count,
         transaction_count: chunk.header.transaction_count,
         outgoing_credit_count: chunk.header.credit_counts.iter().copied().map(u32::from).sum(),
+        delay_blocks: chunk.header.delay_blocks,
         seat_count: chunk.seat_count,
         quorum: table.round_up_size(chunk.seat_count).quorum,
         seats: members.map(|member| (member.validator, member.seat_count)).collect(),
@@ -151,9 +159,8 @@ fn describe_certified_chunk(
 fn describe_block(
     gateway: &Gateway,
     FinalizedBlock { block, commit }: &FinalizedBlock,
+    chunks: Vec<IncludedChunkJson>,
 ) -> BlockResponse {
-    let chunks =
-        block.body.chunks.iter().map(|chunk| describe_certified_chunk(gateway, &block.body, chunk));
     BlockResponse {
         height: block.header.height,
         hash: block.header.compute_hash(),
@@ -165,7 +172,7 @@ fn describe_block(
         seed: block.body.seed.map(|seed| seed.hash),
         seed_bias_level: block.body.seed.map_or(0, |seed| seed.bias_level),
         seed_reveal: block.body.seed_reveal,
-        chunks: chunks.collect(),
+        chunks,
         omitted_shards: gateway
             .spec
             .iter_shards()

@@ -51,7 +51,7 @@ pub(super) async fn get_payment_statuses(
     let (Body::Json(request) | Body::Binary(request)) = body;
     check_item_count("payments", request.payments.len(), MAX_STATUS_PAYMENTS)?;
     let view = gateway.select_head(query.min_height).await?.view;
-    let findings = gateway.find_payments(&request.payments, &view).await;
+    let (view, findings) = gateway.find_recent_payments(&request.payments, view).await;
     // `unknown` would suggest missing history, although a repeat of the request makes progress.
     let results = || request.payments.iter().map(|key| findings.get_status(key));
     if results().all(|result| result.is_err())

@@ -65,14 +65,23 @@ pub(super) async fn get_chunk(
     gateway.load_block(height).await?;
     let _permit = gateway.limits.downloads.acquire().await?;
     let (chunk, spec) = (gateway.load_chunk(shard, height).await?, gateway.spec.clone());
+    let mut debit_heights = Vec::new();
+    for batch in chunk.body.incoming.iter().filter(|_| format == Format::Json) {
+        debit_heights.push(gateway.find_debit_height(batch.id, &chunk.header).await?);
+    }
     // Encoding megabytes would delay the other tasks of the runtime.
-    let encode_chunk =
-        move || Ok(format.build_response(chunk, |chunk| describe_chunk(&spec, &chunk)));
+    let encode_chunk = move || {
+        Ok(format.build_response(chunk, |chunk| describe_chunk(&spec, &chunk, debit_heights)))
+    };
     Ok(gateway.limits.chunk_encodings.run_blocking(encode_chunk).await?)
 }
 
-fn describe_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> ChunkResponse {
-    let applied_batches = body.incoming.iter().map(|batch| {
+fn describe_chunk(
+    spec: &ChainSpec,
+    Chunk { header, body }: &Chunk,
+    debit_heights: Vec<Height>,
+) -> ChunkResponse {
+    let applied_batches = body.incoming.iter().zip(debit_heights).map(|(batch, debit_height)| {
         let credits = batch.credits.iter().map(|credit| CreditJson {
             account: credit.account,
             currency: get_currency_code(spec, credit.currency),
@@ -80,7 +89,8 @@ fn describe_chunk(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> ChunkResp
         });
         ReceiptBatchJson {
             source_shard: batch.id.source,
-            debit_height: batch.id.height,
+            debit_height,
+            execution_height: batch.id.height,
             credits: credits.collect(),
         }
     });

@@ -15,6 +15,9 @@ use crate::{Gateway, chain_view::BlockView, routing::Route};
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
+/// A debit's height, its shard and the recipient's shard.
+pub(super) type CreditKey = (Height, ShardId, ShardId);
+
 /// Recently requested blocks that are older than those of the chain view.
 pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
@@ -168,16 +171,36 @@ impl Gateway {
         Ok(ChunkProof { shard: view.prove_shard(shard), chunk_header })
     }
 
-    /// Returns the height at which `batch` was credited, if that is not above `view`.
-    pub(super) async fn find_credit_height(
+    /// Returns the height of the block that includes the source chunk of `batch`, which the chunk
+    /// with `credit_header` has applied.
+    pub(crate) async fn find_debit_height(
         self: &Arc<Self>,
         batch: BatchId,
+        credit_header: &ChunkHeader,
+    ) -> Result<Height, Problem> {
+        let last_height =
+            credit_header.version.get_last_inclusion_height(batch.height).min(credit_header.height);
+        for height in (batch.height.0..last_height.0).map(Height) {
+            if self.load_block(height).await?.block.body.find_chunk(batch.source).is_some() {
+                return Ok(height);
+            }
+        }
+        Ok(last_height)
+    }
+
+    /// Returns the height at which `destination` credited the transfers of the chunk of `source` at
+    /// `debit_height`, if that is not above `view`.
+    pub(super) async fn find_credit_height(
+        self: &Arc<Self>,
+        (debit_height, source, destination): CreditKey,
         view: &BlockView,
     ) -> Result<Option<Height>, Problem> {
-        if batch.source == batch.destination {
-            return Ok(Some(batch.height));
+        if source == destination {
+            return Ok(Some(debit_height));
         }
-        for height in (batch.height.0..=view.get_chunk_height(batch.destination).0).map(Height) {
+        let debit_block = self.load_block(debit_height).await?.block;
+        let batch = find_chunk_header(&debit_block, source)?.get_batch_id(destination);
+        for height in (debit_height.0..=view.get_chunk_height(destination).0).map(Height) {
             let block = self.load_block(height).await?.block;
             if block
                 .body

@@ -8,6 +8,14 @@ use basalt_types::{Height, PaymentId, ShardId};
 use crate::replica::{PastPaymentSetQuery, PaymentSetQuery};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
+/// What one replica's current payment set proves.
+pub(super) struct UnusedPayments {
+    pub unused: Vec<(PaymentKey, TransactionState)>,
+    pub proof: AbsenceProof,
+    /// The block of that set.
+    pub state_view: Arc<BlockView>,
+}
+
 impl Gateway {
     /// Returns those of `keys` that are unused as of `view`, with their states and their proof.
     pub(super) async fn find_unused_payments(
@@ -15,7 +23,7 @@ impl Gateway {
         shard: ShardId,
         keys: &[PaymentKey],
         view: &Arc<BlockView>,
-    ) -> Result<(Vec<(PaymentKey, TransactionState)>, Option<AbsenceProof>), Problem> {
+    ) -> Result<UnusedPayments, Problem> {
         let query =
             PaymentSetQuery { min_chunk_height: view.get_chunk_height(shard), keys: keys.to_vec() };
         let mut route = Route::new(self, shard);
@@ -29,7 +37,6 @@ impl Gateway {
                 records: reply.records,
             };
             match proof.list_unused_payments(&self.spec, keys, view.height()) {
-                Ok(unused) if unused.is_empty() => return Ok((unused, None)),
                 Ok(mut unused) => {
                     // The proof's block may be later than `view`, and past further windows.
                     let timestamp_ms = view.finalized.block.header.timestamp_ms;
@@ -38,7 +45,7 @@ impl Gateway {
                             *state = TransactionState::Pending;
                         }
                     }
-                    return Ok((unused, Some(proof)));
+                    return Ok(UnusedPayments { unused, proof, state_view });
                 }
                 Err(_) => route.reject_reply(),
             }

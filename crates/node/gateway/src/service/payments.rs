@@ -13,6 +13,7 @@ use basalt_api::{
 use basalt_types::{Height, ShardId, Transaction};
 use futures::future::join_all;
 
+use super::payment_set::UnusedPayments;
 use super::status::{StatusBuilder, Wait};
 use crate::replica::{PaymentOutcomesQuery, ProvedChunk};
 use crate::{Gateway, chain_view::BlockView, index::Execution, routing::Route};
@@ -27,6 +28,8 @@ pub(crate) struct PaymentFindings {
     chunks: Vec<(ShardId, ProvedChunk)>,
     credits: BTreeSet<(Height, ShardId)>,
     absences: Vec<AbsenceProof>,
+    /// A block at which a further look-up may find a status that is unknown at this one.
+    later_view: Option<Arc<BlockView>>,
 }
 
 impl PaymentFindings {
@@ -51,13 +54,30 @@ impl Gateway {
             )
         });
         let mut findings = PaymentFindings::default();
-        for PaymentFindings { statuses, chunks, credits, absences } in join_all(searches).await {
+        for PaymentFindings { statuses, chunks, credits, absences, later_view } in
+            join_all(searches).await
+        {
             findings.statuses.extend(statuses);
             findings.chunks.extend(chunks);
             findings.credits.extend(credits);
             findings.absences.extend(absences);
+            findings.later_view =
+                findings.later_view.into_iter().chain(later_view).max_by_key(|view| view.height());
         }
         findings
+    }
+
+    /// Like [`Self::find_payments`], at `view` or, if a late chunk requires it, at a later block.
+    pub(crate) async fn find_recent_payments(
+        self: &Arc<Self>,
+        keys: &[PaymentKey],
+        view: Arc<BlockView>,
+    ) -> (Arc<BlockView>, PaymentFindings) {
+        let mut findings = self.find_payments(keys, &view).await;
+        match findings.later_view.take() {
+            Some(view) => (view.clone(), Box::pin(self.find_payments(keys, &view)).await),
+            None => (view, findings),
+        }
     }
 
     /// Looks up `key` at each head from `view` on, until `wait` ends or the payment is still unused
@@ -70,7 +90,8 @@ impl Gateway {
         last_height: Option<Height>,
     ) -> (Arc<BlockView>, PaymentFindings) {
         loop {
-            let findings = self.find_payments(&[key], &view).await;
+            let findings;
+            (view, findings) = self.find_recent_payments(&[key], view).await;
             let state = findings.statuses[&key].as_ref().map(|payment| payment.status.state);
             let is_expired = state == Ok(TransactionState::Pending)
                 && last_height.is_some_and(|last| last <= view.height());
@@ -105,13 +126,20 @@ impl Gateway {
         keys: Vec<PaymentKey>,
         view: &Arc<BlockView>,
     ) -> PaymentFindings {
-        let mut findings = PaymentFindings::default();
+        let (mut findings, mut later_view) = (PaymentFindings::default(), None);
         match self.find_unused_payments(shard, &keys, view).await {
-            Ok((unused, absence)) => {
+            Ok(UnusedPayments { unused, proof, state_view }) => {
+                findings.absences.extend((!unused.is_empty()).then_some(proof));
                 findings
                     .statuses
                     .extend(unused.into_iter().map(|(key, state)| (key, Ok(state.into()))));
-                findings.absences.extend(absence);
+                // A chunk that executed through `view` may have become final after it. Its ids are
+                // then neither proved unused nor found at `view`.
+                let chunk_height = view.get_chunk_height(shard);
+                if chunk_height < view.height() && chunk_height < state_view.get_chunk_height(shard)
+                {
+                    later_view = Some(state_view);
+                }
             }
             Err(problem) => {
                 findings.statuses.extend(keys.iter().map(|key| (*key, Err(problem.clone()))));
@@ -147,7 +175,15 @@ impl Gateway {
             }
             query.keys.retain(|key| !findings.statuses.contains_key(key));
         }
-        let problem = route.build_problem();
+        findings.later_view = later_view.filter(|_| !query.keys.is_empty());
+        let problem = match &findings.later_view {
+            Some(later_view) => {
+                let detail =
+                    format!("the payment needs an answer at height {}", later_view.height());
+                Problem::new(ErrorCode::NodeBehind, detail)
+            }
+            None => route.build_problem(),
+        };
         findings.statuses.extend(query.keys.iter().map(|key| (*key, Err(problem.clone()))));
         // A replica that is ahead of `view` may have pruned once more.
         let bound_ms = view.summaries[shard.as_index()].payments.next_pruned_before_ms;

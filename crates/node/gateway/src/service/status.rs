@@ -10,11 +10,11 @@ use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
     TransactionStatus, WaitStage,
 };
-use basalt_types::{BatchId, Height, ShardId, TransactionId};
+use basalt_types::{Height, ShardId, TransactionId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::Confirmation;
+use super::{Confirmation, blocks::CreditKey};
 use crate::{
     Gateway, chain_view::BlockView, index::Execution, replica::ProvedChunk, routing::Route,
 };
@@ -26,7 +26,7 @@ pub(crate) type Wait = Option<(WaitStage, Instant)>;
 pub(super) struct StatusBuilder<'a> {
     gateway: &'a Arc<Gateway>,
     view: &'a BlockView,
-    credit_heights: HashMap<BatchId, Result<Option<Height>, Problem>>,
+    credit_heights: HashMap<CreditKey, Result<Option<Height>, Problem>>,
     timestamps: HashMap<Height, Option<u64>>,
 }
 
@@ -42,11 +42,11 @@ impl<'a> StatusBuilder<'a> {
     ) -> Result<TransactionStatus, Problem> {
         let mut credit_height = None;
         if let Some(destination) = destination {
-            let batch = BatchId { height, source, destination };
-            credit_height = match self.credit_heights.entry(batch) {
+            let key = (height, source, destination);
+            credit_height = match self.credit_heights.entry(key) {
                 Entry::Occupied(entry) => entry.get().clone()?,
                 Entry::Vacant(entry) => {
-                    entry.insert(self.gateway.find_credit_height(batch, self.view).await).clone()?
+                    entry.insert(self.gateway.find_credit_height(key, self.view).await).clone()?
                 }
             };
         }

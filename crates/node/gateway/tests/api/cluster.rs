@@ -7,7 +7,7 @@ use basalt_api::testing::finalize_chunks;
 use basalt_gateway::{Backend, Gateway, GatewaySetup, NodeHealth};
 use basalt_mempool::{AdmissionError, check_transactions};
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_runtime::{LedgerState, ShardState, VerifiedTransaction};
+use basalt_runtime::{BuiltChunk, LedgerState, ShardState, VerifiedTransaction};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{
     ChainSpec, Chunk, CreditDetails, FinalizedBlock, Height, PeerId, ShardId, SignedTransaction,
@@ -244,20 +244,25 @@ impl Cluster {
         omitted_shards: &[ShardId],
     ) {
         let candidates = [transactions, &std::mem::take(&mut self.network.lock().mempool)].concat();
+        let mut built_chunks = self.ledger.build_all_chunks(&candidates);
+        built_chunks.retain(|built| !omitted_shards.contains(&built.chunk.header.shard));
+        self.include_chunks(&built_chunks);
+    }
+
+    /// Finalizes a block with `built_chunks`, which may have been built at earlier heights.
+    pub fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) {
         let (parent_hash, mut pending_batches) =
             (self.ledger.context.parent_hash, self.ledger.batches.clone());
-        let built_chunks = self.ledger.advance_without(omitted_shards, &candidates);
-        let emitted = self.ledger.list_batches(&built_chunks);
+        let emitted = self.ledger.list_batches(built_chunks);
         pending_batches.extend(emitted.into_iter().map(|batch| (batch.batch().id, batch)));
-        let chunks = built_chunks.into_iter().map(|built| {
-            let batches = built
-                .chunk
+        let chunks = self.ledger.include_chunks(built_chunks).into_iter().map(|chunk| {
+            let batches = chunk
                 .body
                 .incoming
                 .iter()
                 .map(|batch| pending_batches[&batch.id].delivery().transfers.clone());
             let details = CreditDetails { batches: batches.collect() };
-            (Arc::new(built.chunk), details)
+            (Arc::new(chunk), details)
         });
         let chunks: Vec<_> = chunks.collect();
         let (included, signer_count) = (

@@ -3,6 +3,7 @@
 mod cluster;
 mod coalitions;
 mod history;
+mod late_chunks;
 mod limits;
 mod past_payments;
 mod past_reads;

@@ -12,7 +12,7 @@ use basalt_runtime::{
 };
 use basalt_trie::Trie;
 use basalt_types::*;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The mock's blocks are one second apart.
 const PAYMENT_WINDOW_BLOCKS: u64 = 100;
@@ -29,6 +29,7 @@ pub struct MockChain {
 #[derive(Clone)]
 pub struct FinalizedHeight {
     pub block: FinalizedBlock,
+    /// The latest chunk of each shard.
     pub chunks: Vec<Chunk>,
 }
 
@@ -97,11 +98,21 @@ impl MockChain {
         chunks.remove(1).chunk.header
     }
 
+    /// Finalizes a block without shard 0, and then one with the chunk that the first block omitted.
+    pub fn finalize_late_chunk(&mut self) {
+        let late_chunk = self.ledger.build_chunk(ShardId(0), &self.mempool, usize::MAX);
+        self.include_chunks(&[self.ledger.build_chunk(ShardId(1), &[], usize::MAX)]);
+        self.include_chunks(&[late_chunk, self.ledger.build_chunk(ShardId(1), &[], usize::MAX)]);
+    }
+
     fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) {
         self.mempool.clear();
         let parent_hash = self.ledger.context.parent_hash;
         let chunks = self.ledger.include_chunks(built_chunks);
         let block = finalize_chunks(&mut self.ledger, parent_hash, &chunks, self.signer_count);
+        let earlier_chunks = self.heights.last().into_iter().flat_map(|at| at.chunks.clone());
+        let latest = earlier_chunks.chain(chunks).map(|chunk| (chunk.header.shard, chunk));
+        let chunks = BTreeMap::from_iter(latest).into_values().collect();
         self.heights.push(FinalizedHeight { block, chunks });
     }
 
@@ -245,7 +256,7 @@ impl MockChain {
             (body.transactions[index].transaction.clone(), body.outcomes[index]);
         let destination = self.find_destination(&transaction.operation);
         let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
-            let batch = BatchId { height: header.height, source, destination };
+            let batch = header.get_batch_id(destination);
             let mut proofs = self.heights.iter().map(|at| at.prove_chunk(destination));
             proofs.find(|proof| proof.chunk_header.0.covers_batch(batch))
         });

@@ -1,4 +1,4 @@
-//! Proofs of credits in their debit's block, and of credits that fell back.
+//! Proofs of credits in their debit's block, of credits that fell back, and of late chunks.
 
 use basalt_api::{
     Encoded, PaymentKey, PaymentStatusResponse, ProofError, ProofVerifier, TransactionResponse,
@@ -12,7 +12,7 @@ use crate::mock_chain::MockChain;
 
 /// The answers about one payment, by transaction id and by payment id.
 #[derive(Clone, Serialize)]
-struct Answers {
+pub struct Answers {
     transaction: TransactionResponse,
     payment: PaymentKey,
     lookup: PaymentStatusResponse,
@@ -71,14 +71,35 @@ pub fn build_credit_vectors() -> CreditVectors {
     CreditVectors { valid: [kept, debited, get_answers(&chain, key)], forged }
 }
 
+/// Returns the proved heights of the debit and the credit.
+fn verify_answers(
+    Answers { transaction, payment, lookup }: Answers,
+) -> Result<(Option<Height>, Option<Height>), ProofError> {
+    let verifier = ProofVerifier::new(MockChain::new().ledger.spec().clone());
+    let result = verifier.verify_transaction(&transaction.id, &transaction);
+    assert_eq!(verifier.verify_payments(&[payment], &lookup), result);
+    result.map(|()| (transaction.status.debit_height, transaction.status.credit_height))
+}
+
+/// The answers about a payment that executed at height 2 and became final at height 3: before and
+/// after its credit.
+pub fn build_late_vectors() -> [Answers; 2] {
+    let mut chain = MockChain::new();
+    let key = add_payment(&mut chain, 1);
+    chain.finalize_late_chunk();
+    let debited = get_answers(&chain, key);
+    chain.finalize_blocks(1);
+    [debited, get_answers(&chain, key)]
+}
+
+#[test]
+fn reports_the_block_of_a_late_chunk_and_its_credit() {
+    let expected = [None, Some(Height(4))].map(|credit| Ok((Some(Height(3)), credit)));
+    assert_eq!(build_late_vectors().map(verify_answers), expected);
+}
+
 #[test]
 fn accepts_a_kept_credit_and_refuses_one_that_fell_back() {
-    let verifier = ProofVerifier::new(MockChain::new().ledger.spec().clone());
-    let verify_answers = |Answers { transaction, payment, lookup }: Answers| {
-        let result = verifier.verify_transaction(&transaction.id, &transaction);
-        assert_eq!(verifier.verify_payments(&[payment], &lookup), result);
-        result.map(|()| (transaction.status.debit_height, transaction.status.credit_height))
-    };
     let CreditVectors { valid, forged } = build_credit_vectors();
     let expected = [(2, Some(2)), (3, None), (3, Some(4))];
     assert_eq!(

@@ -92,6 +92,18 @@ async fn stored_attempt_with_a_nonce_executes_once_or_is_proved_to_have_lost_it(
 }
 
 #[tokio::test]
+async fn follows_an_attempt_with_a_nonce_through_a_late_chunk() {
+    let network = MockNetwork::new();
+    let attempt = network.build_nonce_attempt(7, 5);
+    network.queue_attempt(&attempt);
+    network.chain.lock().finalize_late_chunk();
+    network.chain.lock().finalize_blocks(1);
+    let client = network.create_client(&[Honest]).await;
+    let status = client.wait_for_outcomes(&[attempt]).await.unwrap()[0].status;
+    assert_eq!((status.debit_height, status.credit_height), (Some(Height(3)), Some(Height(4))));
+}
+
+#[tokio::test]
 async fn equal_payments_of_new_clients_all_execute_without_a_read_barrier_or_the_account() {
     let network = MockNetwork::new();
     let mut attempts = Vec::new();

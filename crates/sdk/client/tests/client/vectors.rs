@@ -9,7 +9,10 @@ use basalt_client::verify_receipt;
 use basalt_types::*;
 use serde_json::{Value, json};
 
-use crate::{mock_chain::MockChain, same_block::build_credit_vectors};
+use crate::{
+    mock_chain::MockChain,
+    same_block::{build_credit_vectors, build_late_vectors},
+};
 
 const VECTORS_FILE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/test-vectors.json");
@@ -91,6 +94,7 @@ fn build_vectors() -> Value {
             "successor": derive_successor_id(&spec, keys[0].payment_id),
             "registrar": select_registrar(&spec, keys[0].payment_id),
         },
+        "late_chunk": build_late_vectors(),
         "same_block_credits": build_credit_vectors(),
     })
 }
