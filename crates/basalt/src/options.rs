@@ -24,6 +24,9 @@ pub struct ChainOptions {
     /// Time after its creation during which a payment id can execute [default: 3600000]
     #[arg(long, value_name = "MS")]
     payment_id_window_ms: Option<u64>,
+    /// Blocks without an acknowledgement after which a replica is replaced [default: 600]
+    #[arg(long, value_name = "N")]
+    repair_after_blocks: Option<u64>,
     /// Seats per committee [default: the smallest safe number]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     seats: Option<u16>,
@@ -50,6 +53,12 @@ impl ChainOptions {
             .is_some_and(|window_ms| window_ms != plan.parameters.get_payment_id_window_ms())
         {
             plan.parameters.payment_id_window_ms = self.payment_id_window_ms;
+        }
+        if self
+            .repair_after_blocks
+            .is_some_and(|block_count| block_count != plan.parameters.get_repair_after_blocks())
+        {
+            plan.parameters.repair_after_blocks = self.repair_after_blocks;
         }
         if self.seats.is_some() || self.fault_threshold.is_some() {
             plan.committee = CommitteePolicy {

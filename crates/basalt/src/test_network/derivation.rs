@@ -91,6 +91,10 @@ fn check_equal(derived: &Genesis, reference: &Genesis) -> Result<()> {
             "--payment-id-window-ms",
             derived.parameters.payment_id_window_ms == reference.parameters.payment_id_window_ms,
         ),
+        (
+            "--repair-after-blocks",
+            derived.parameters.repair_after_blocks == reference.parameters.repair_after_blocks,
+        ),
         ("--block-interval-ms", derived.parameters == reference.parameters),
         ("committee size", derived.committee_sizes == reference.committee_sizes),
         ("version of basalt", derived == reference),

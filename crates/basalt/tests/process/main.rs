@@ -16,6 +16,7 @@ mod permissions;
 mod production;
 mod promises;
 mod proxy;
+mod repair;
 mod shutdown;
 mod testnet;
 mod transfers;

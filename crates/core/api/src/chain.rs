@@ -220,7 +220,7 @@ pub struct ChunkResponse {
 }
 
 /// One shard as of a finalized block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ShardOverview {
     /// The shard.
     #[schema(value_type = u16)]
@@ -239,6 +239,14 @@ pub struct ShardOverview {
     pub inbox_credit_count: u32,
     /// Whether transfers to the shard are suspended because its recent chunks were omitted.
     pub is_stalled: bool,
+    /// The validators that store the shard now.
+    #[serde(default)]
+    #[schema(value_type = Vec<u16>)]
+    pub replicas: Vec<ValidatorId>,
+    /// The validators that sync the shard in order to become its replicas.
+    #[serde(default)]
+    #[schema(value_type = Vec<u16>)]
+    pub learners: Vec<ValidatorId>,
 }
 
 /// All shards as of a finalized block.

@@ -6,7 +6,9 @@ use basalt_api::StoredHistory;
 use basalt_chain::CommitteeRules;
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
-use basalt_types::{ChainSpec, Chunk, FinalizedBlock, Hash, Height, ShardId, ValidatorId};
+use basalt_types::{
+    ChainSpec, Chunk, FinalizedBlock, Hash, Height, Placement, ShardId, ValidatorId,
+};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -18,7 +20,7 @@ use crate::concurrency::Limits;
 use crate::index::Indexer;
 use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
-use crate::replica::{PastStateCache, Replica};
+use crate::replica::{PastStateCache, ReplicaTable};
 use crate::service::BlockCache;
 
 /// The arguments of [`Gateway::start`].
@@ -47,7 +49,7 @@ pub struct Gateway {
     pub(crate) chain: ChainView,
     pub(crate) committee_rules: CommitteeRules,
     pub(crate) barrier: ReadBarrier,
-    pub(crate) replicas: BTreeMap<ShardId, Arc<Replica>>,
+    pub(crate) replicas: Arc<ReplicaTable>,
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
@@ -63,15 +65,11 @@ impl Gateway {
     /// Opens the history index and starts its threads. Missing parts of the index are rebuilt in
     /// the background. Must be called within a tokio runtime.
     pub fn start(setup: GatewaySetup) -> io::Result<Arc<Self>> {
-        let mut replicas = BTreeMap::new();
-        for shard in setup.store.iter_shards().map(|shard_store| shard_store.shard()) {
-            replicas.insert(shard, Arc::new(Replica::open(&setup, shard)?));
-        }
-        let indexes = replicas.values().map(|replica| replica.index.clone()).collect();
+        let replicas = Arc::new(ReplicaTable::open(&setup)?);
         let GatewaySetup { spec, backend, store, validator, region, .. } = setup;
         let metrics = Metrics::default();
         Ok(Arc::new(Self {
-            indexer: Indexer::start(indexes, Arc::downgrade(&store))?,
+            indexer: Indexer::start(&replicas)?,
             barrier: ReadBarrier::new(backend.clone()),
             chain: ChainView::default(),
             committee_rules: CommitteeRules::new(&spec, spec.get_validator_set(Height(0)).clone()),
@@ -101,9 +99,14 @@ impl Gateway {
         self.chain.advance_head(block, ledger);
     }
 
+    /// Reports the placement of the height after the next reported block.
+    pub fn report_placement(&self, placement: Arc<Placement>) {
+        self.replicas.set_placement(placement);
+    }
+
     /// Reports a finalized chunk that is already in the store. Does not block.
     pub fn report_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
-        if let Some(replica) = self.replicas.get(&chunk.header.shard) {
+        if let Some(replica) = self.replicas.find_stored(chunk.header.shard) {
             let replica = replica.clone();
             self.indexer.enqueue_job(move || replica.append_chunk(chunk, transaction_hashes));
         }
@@ -112,6 +115,11 @@ impl Gateway {
     /// Reports what the store holds of one kind of record.
     pub fn report_history(&self, history: StoredHistory) {
         self.history.lock().insert((history.shard, history.kind.clone()), history);
+    }
+
+    /// Reports that the node no longer follows `shard`.
+    pub fn report_closed_shard(&self, shard: ShardId) {
+        self.history.lock().retain(|(key, _), _| *key != Some(shard));
     }
 
     /// Ends event streams and makes [`Self::serve`] return.

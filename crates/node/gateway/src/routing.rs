@@ -215,13 +215,8 @@ impl<'a> Route<'a> {
 }
 
 fn iter_peer_replicas(gateway: &Gateway, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
-    gateway
-        .spec
-        .genesis_placement()
-        .get_replicas(shard)
-        .iter()
-        .copied()
-        .filter(|&peer| Some(peer) != gateway.validator)
+    let replicas = gateway.replicas.get_placement().get_replicas(shard).to_vec();
+    replicas.into_iter().filter(|&peer| Some(peer) != gateway.validator)
 }
 
 /// Bounds text from a peer, which a batch response may repeat for every item.

@@ -14,7 +14,7 @@ use basalt_runtime::ShardState;
 use basalt_types::{Height, PeerId, ShardId, SignedTransaction};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::sync::{
     mpsc::{self, error::TrySendError},
@@ -70,12 +70,15 @@ impl Phase {
     }
 }
 
+/// The views of the shards that the node follows. The event loop replaces them.
+pub(crate) type SharedShardViews = Arc<RwLock<BTreeMap<ShardId, SharedShardView>>>;
+
 pub(crate) struct NodeBackend {
     pub client_requests: mpsc::Sender<ClientRequest>,
     pub network: Network,
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
-    pub shard_views: BTreeMap<ShardId, SharedShardView>,
+    pub shard_views: SharedShardViews,
     pub phase: Arc<Mutex<Phase>>,
     /// Set once the gateway has registered its metrics.
     pub registry: OnceLock<Registry>,
@@ -122,7 +125,8 @@ impl Backend for NodeBackend {
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {
-        if let Some(shared_view) = self.shard_views.get(&shard)
+        let shared_view = self.shard_views.read().get(&shard).cloned();
+        if let Some(shared_view) = shared_view
             && let Some(view) = &*shared_view.read()
         {
             reader(view.height, &view.state);

@@ -4,11 +4,12 @@ use std::{collections::HashMap, pin::pin, time::Duration};
 
 use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
-use basalt_protocol::{Action, Input, Node, Priority, RequestId};
+use basalt_protocol::{Action, Event, Input, Node, Priority, RequestId};
 use basalt_store::StoreError;
 use basalt_types::{Height, ShardId, SignedTransaction, encoding};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::backend::SharedShardViews;
 use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
@@ -67,6 +68,7 @@ pub(crate) struct EventLoop {
     pub traffic_metrics: TrafficMetrics,
     pub client_requests: mpsc::Receiver<ClientRequest>,
     pub pending_replies: PendingReplies,
+    pub shard_views: SharedShardViews,
 }
 
 impl EventLoop {
@@ -147,7 +149,12 @@ impl EventLoop {
                 Action::ReadBarrier { request, height } => {
                     send_reply(self.pending_replies.read_barriers.remove(&request), height);
                 }
-                Action::Report(event) => self.reporter.report_event(event),
+                Action::Report(event) => {
+                    if matches!(event, Event::ShardOpened { .. } | Event::ShardClosed { .. }) {
+                        *self.shard_views.write() = self.node.get_shard_views();
+                    }
+                    self.reporter.report_event(event)
+                }
             }
         }
         has_sent

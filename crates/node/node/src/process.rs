@@ -108,7 +108,7 @@ impl RunningNode {
             client_requests: request_sender,
             network: network.clone(),
             observers,
-            shard_views: node.get_shard_views(),
+            shard_views: Arc::new(node.get_shard_views().into()),
             phase: Arc::default(),
             registry: OnceLock::new(),
         });
@@ -164,6 +164,7 @@ impl RunningNode {
             traffic_metrics,
             client_requests,
             pending_replies,
+            shard_views: backend.shard_views.clone(),
         };
         Ok(Self { event_loop, network_driver, api_server })
     }

@@ -33,6 +33,7 @@ impl Reporter {
         match event {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
+                self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_block(block, head.ledger().clone())
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {
@@ -41,6 +42,7 @@ impl Reporter {
             Event::HistorySurveyed(HistoryStatus { kind, shard, heights, gaps, .. }) => {
                 self.gateway.report_history(StoredHistory::new(kind.into(), shard, heights, gaps))
             }
+            Event::ShardClosed { shard } => self.gateway.report_closed_shard(shard),
             Event::Halted(_) => {
                 *self.phase.lock() = Phase::Halted;
                 self.metrics.record_readiness(false);
@@ -123,6 +125,8 @@ fn log_event(event: &Event) {
             let (first_height, last_height) = (heights.start().0, heights.end().0);
             warn!(kind, shard, first_height, last_height, "no peer has supplied missing history");
         }
+        Event::ShardOpened { shard } => info!(shard = shard.0, "shard assigned, syncing it"),
+        Event::ShardClosed { shard } => info!(shard = shard.0, "shard no longer assigned"),
         Event::SnapshotInstalled { shard, height } => {
             info!(shard = shard.0, height = height.0, "snapshot installed")
         }

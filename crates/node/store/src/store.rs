@@ -1,10 +1,10 @@
 //! The data directory of one node.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use basalt_types::encoding::decode;
-use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Hash, Height, ShardId};
+use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId};
+use parking_lot::Mutex;
 
 use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_log::SegmentLimits;
@@ -54,7 +54,10 @@ pub struct Store {
     blocks: RecordLog<Height, FinalizedBlock>,
     checkpoints: RecordLog<Height, Vec<u8>>,
     endorsed_chunks: RecordLog<(ShardId, ChunkPointer), Chunk>,
-    shards: BTreeMap<ShardId, ShardStore>,
+    /// Indexed by shard. An open shard stays open, so references to it need no lock.
+    shards: Vec<OnceLock<Box<ShardStore>>>,
+    /// Held while a shard is being opened.
+    shard_limits: Mutex<SegmentLimits>,
 }
 
 impl Store {
@@ -79,16 +82,16 @@ impl Store {
         let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);
         let endorsed_limits = options.get_limits(options.endorsed_segment_bytes);
         volume.open_directory(SHARDS_DIRECTORY)?;
-        let open_shard = |&shard| Ok((shard, ShardStore::open(volume, shard, history_limits)?));
         let store = Self {
             volume: volume.clone(),
             votes: VoteLog::open(volume)?,
             blocks: RecordLog::open(volume, "blocks", history_limits)?,
             checkpoints: RecordLog::open(volume, "checkpoints", checkpoint_limits)?,
             endorsed_chunks: RecordLog::open(volume, "endorsed-chunks", endorsed_limits)?,
-            shards: shards.iter().map(open_shard).collect::<Result<_>>()?,
+            shards: (0..MAX_SHARD_COUNT).map(|_| OnceLock::new()).collect(),
+            shard_limits: Mutex::new(history_limits),
         };
-        volume.sync_directory(SHARDS_DIRECTORY)?;
+        shards.iter().try_for_each(|&shard| store.open_shard(shard).map(drop))?;
         volume.sync_directory("")?;
         volume.finish_opening();
         Ok(store)
@@ -143,14 +146,32 @@ impl Store {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
-    /// Returns the data of `shard`, if it was passed to [`Self::open`].
+    /// Opens or creates the data of `shard`, which must be below [`MAX_SHARD_COUNT`].
+    pub fn open_shard(&self, shard: ShardId) -> Result<&ShardStore> {
+        let limits = self.shard_limits.lock();
+        if let Some(stored) = self.get_shard(shard) {
+            return Ok(stored);
+        }
+        let stored = Box::new(ShardStore::open(&self.volume, shard, *limits)?);
+        self.volume.sync_directory(SHARDS_DIRECTORY)?;
+        Ok(self.shards[shard.as_index()].get_or_init(|| stored))
+    }
+
+    /// Opens each of `shards` that has a directory.
+    pub fn open_existing_shards(&self, shards: impl Iterator<Item = ShardId>) -> Result<()> {
+        let names = self.volume.open_directory(SHARDS_DIRECTORY)?;
+        let mut existing = shards.filter(|shard| names.contains(&shard.to_string()));
+        existing.try_for_each(|shard| self.open_shard(shard).map(drop))
+    }
+
+    /// Returns the data of `shard`, if it is open.
     pub fn get_shard(&self, shard: ShardId) -> Option<&ShardStore> {
-        self.shards.get(&shard)
+        self.shards.get(shard.as_index())?.get().map(Box::as_ref)
     }
 
     /// Returns the data of every open shard, in shard order.
     pub fn iter_shards(&self) -> impl Iterator<Item = &ShardStore> {
-        self.shards.values()
+        self.shards.iter().filter_map(OnceLock::get).map(Box::as_ref)
     }
 }
 

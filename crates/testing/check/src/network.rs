@@ -164,7 +164,8 @@ impl Network {
         fetch_json(request.timeout(POLL_TIMEOUT)).ok()
     }
 
-    /// Tries the replicas of `shard`, or all nodes, in turn. `rotation` selects the first one.
+    /// Tries the listed replicas of `shard` in turn, then the other nodes, because replicas move.
+    /// `rotation` selects the first one.
     pub fn fetch_with_failover<T: DeserializeOwned>(
         &self,
         shard: Option<usize>,
@@ -172,12 +173,13 @@ impl Network {
         path: &str,
     ) -> Result<T, CheckError> {
         let is_candidate = |node: &&Node| shard.is_none_or(|shard| node.shards.contains(&shard));
-        let nodes: Vec<_> = self.nodes.iter().filter(is_candidate).collect();
+        let (replicas, others): (Vec<_>, Vec<_>) = self.nodes.iter().partition(is_candidate);
         let deadline = Instant::now() + FETCH_TIMEOUT;
         let mut last_error = CheckError::NoReachableNode { path: path.to_owned() };
-        while !nodes.is_empty() && Instant::now() < deadline {
-            for offset in 0..nodes.len() {
-                let node = nodes[(rotation as usize + offset) % nodes.len()];
+        while !self.nodes.is_empty() && Instant::now() < deadline {
+            for node in [&replicas, &others].into_iter().flat_map(|nodes| {
+                (0..nodes.len()).map(|offset| nodes[(rotation as usize + offset) % nodes.len()])
+            }) {
                 match fetch_json(self.build_request(node, path)) {
                     Ok(value) => return Ok(value),
                     Err(error) => last_error = error,

@@ -21,7 +21,7 @@ const MIN_HONEST_REPLICAS: usize = 2;
 const LONG_FAULT_PERIOD_MS: u64 = 130_000;
 
 /// Longer than any run. The progress check ends the fault.
-const LASTING_FAULT_DURATION: Duration = Duration::from_secs(3600);
+pub(crate) const LASTING_FAULT_DURATION: Duration = Duration::from_secs(3600);
 
 fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
     *values.choose(rng).expect("values is not empty")
@@ -96,6 +96,10 @@ impl Scenario {
             // Faults then outlast the window, and the payment sets are pruned within the run.
             scenario.parameters.payment_id_window_ms = Some(choose_value(rng, &[3000, 20_000]));
             scenario.parameters.max_expiry_blocks = choose_value(rng, &[4, 4, 8, 128]);
+        }
+        if rng.random_bool(0.4) {
+            // Faults then outlast the timeout, and replicas move within the run.
+            scenario.parameters.repair_after_blocks = Some(choose_value(rng, &[4, 8, 16]));
         }
         scenario
     }

@@ -116,7 +116,8 @@ impl TestChain {
         let options =
             StoreOptions { max_segment_records: MAX_SEGMENT_RECORDS, ..Default::default() };
         let shards = role.get_shards(&self.spec);
-        Store::open(Arc::new(disk.clone()), self.spec.chain_id(), shards, options)
+        let store = Store::open(Arc::new(disk.clone()), self.spec.chain_id(), shards, options)?;
+        store.open_existing_shards(self.spec.iter_shards()).map(|()| store)
     }
 
     /// Returns the disk of a node that has never run: an empty vote record and the opening states.

@@ -255,9 +255,13 @@ impl StoppedHome {
         let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
         let store =
             Arc::new(Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?);
+        let is_validator = matches!(loaded.role, NodeRole::Validator { .. });
+        if is_validator {
+            // It may have become a replica of shards that the genesis does not list.
+            store.open_existing_shards(spec.iter_shards())?;
+        }
         let config = loaded.config.protocol.try_into::<ProtocolConfig>();
         let config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
-        let is_validator = matches!(loaded.role, NodeRole::Validator { .. });
         Ok(Self { spec, store, config, is_validator })
     }
 

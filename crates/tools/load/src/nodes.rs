@@ -101,12 +101,18 @@ impl NodePool {
     }
 
     /// Returns a replica of `shard`. Consecutive values of `rotation` cycle through the nearby
-    /// replicas, or the two nearest. A healthier replica takes precedence.
+    /// replicas, or the two nearest. A healthier replica takes precedence. If all have failed, they
+    /// may have been replaced, and the nearest healthy node forwards to their successors.
     pub fn select_nearby_replica(&self, shard: ShardId, rotation: usize) -> usize {
         let Replicas { nodes, nearby_count } = &self.shards[shard.as_index()];
         let first = nodes[rotation % nodes.len().min(*nearby_count.max(&2))];
         let candidates = std::iter::once(first).chain(nodes.iter().copied());
-        candidates.min_by_key(|&node| self.get_health(node)).unwrap_or(first)
+        let replica = candidates.min_by_key(|&node| self.get_health(node)).unwrap_or(first);
+        if !matches!(self.get_health(replica), Health::Failed(_)) {
+            return replica;
+        }
+        let healthy = (0..self.nodes.len()).filter(|&node| !self.is_suspended(node));
+        healthy.min_by_key(|&node| self.nodes[node].round_trip).unwrap_or(replica)
     }
 
     /// Returns the time after which a response of `node` is slow. It allows for a new connection.

@@ -54,7 +54,7 @@ pub(super) fn build_status_page_router() -> Router<Arc<Gateway>> {
 )]
 pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeStatusResponse> {
     let NodeHealth { is_ready, phase, connected_peer_count } = gateway.backend.get_health();
-    let shards = gateway.replicas.values().map(|replica| {
+    let shards = gateway.replicas.iter_served().map(|replica| {
         let (history_from_height, history_to_height) =
             replica.index.get_latest_range().into_inner();
         StoredShardStatus {
@@ -93,7 +93,7 @@ fn list_unreachable_validators(gateway: &Gateway) -> Option<Vec<ValidatorId>> {
 fn list_stored_history(gateway: &Gateway) -> Vec<StoredHistory> {
     let reports: Vec<_> = gateway.history.lock().values().cloned().collect();
     let indexes = reports.iter().filter(|report| report.kind == "chunks").filter_map(|chunks| {
-        let covered = gateway.replicas.get(&chunks.shard?)?.index.list_covered_ranges();
+        let covered = gateway.replicas.find_stored(chunks.shard?)?.index.list_covered_ranges();
         let heights = chunks.from_height..=chunks.to_height;
         Some(StoredHistory::new(
             "index",

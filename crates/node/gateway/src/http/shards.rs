@@ -25,7 +25,7 @@ pub(super) fn check_shard(spec: &ChainSpec, shard: ShardId) -> ApiResult<()> {
     ))
 }
 
-/// List the state roots and inboxes of all shards
+/// List the state roots, inboxes and replicas of all shards
 #[utoipa::path(get, path = routes::SHARDS, tag = "chain", params(ReadQuery),
     responses((status = 200, description = "The shards", body = ShardListResponse)),
 )]
@@ -34,6 +34,7 @@ pub(super) async fn list_shards(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<ShardListResponse>> {
     let head = gateway.select_head(query.min_height).await?;
+    let placement = gateway.replicas.get_placement();
     let shards = gateway.spec.iter_shards().zip(&head.view.summaries).map(|(shard, summary)| {
         let inbox = head.ledger.get_inbox(shard);
         ShardOverview {
@@ -44,6 +45,8 @@ pub(super) async fn list_shards(
             inbox_batch_count: inbox.len() as u32,
             inbox_credit_count: inbox.iter().map(|entry| u32::from(entry.credit_count)).sum(),
             is_stalled: head.ledger.is_stalled(shard),
+            replicas: placement.get_replicas(shard).to_vec(),
+            learners: placement.get_learners(shard).to_vec(),
         }
     });
     Ok(Json(ShardListResponse { height: head.view.height(), shards: shards.collect() }))

@@ -73,7 +73,9 @@ impl Gateway {
     async fn answer_query<Q: Query>(self: &Arc<Self>, request: &[u8]) -> Result<Vec<u8>, Problem> {
         let (shard, query) = decode_query::<Q>(request)?;
         let replica = self.replicas.get(&shard).ok_or_else(|| {
-            Problem::new(ErrorCode::NotRetained, format!("the node does not store shard {shard}"))
+            // A validator is asked only as a replica, so one of the two has an outdated placement.
+            let code = self.validator.map_or(ErrorCode::NotRetained, |_| ErrorCode::NodeBehind);
+            Problem::new(code, format!("the node does not store shard {shard}"))
         })?;
         let result = timeout(query.get_timeout(), query.answer(self, replica)).await;
         Ok(encode(&result.map_err(|_| build_unavailable_problem(shard))?))

@@ -11,6 +11,7 @@ mod past_payments;
 mod payment_set;
 mod statement;
 mod submit;
+mod table;
 
 use std::sync::{Arc, OnceLock};
 use std::{io, num::NonZeroUsize, time::Duration};
@@ -37,10 +38,11 @@ pub(crate) use past_payments::PastPaymentSetQuery;
 pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
 pub(crate) use submit::{Admission, SubmitQuery};
+pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
 use crate::index::{ShardIndex, compute_transaction_hashes};
-use crate::{Backend, Gateway, GatewaySetup};
+use crate::{Backend, Gateway};
 
 /// Time that a replica waits for a chunk that is finalized and not yet applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -144,12 +146,12 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn open(setup: &GatewaySetup, shard: ShardId) -> io::Result<Self> {
+    fn open(table: &ReplicaTable, shard: ShardId) -> io::Result<Self> {
         let last_height =
-            setup.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
-        let directory = setup.index_directory.join(format!("shard-{shard}"));
+            table.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
+        let directory = table.index_directory.join(format!("shard-{shard}"));
         let index = ShardIndex::open(
-            setup.spec.clone(),
+            table.spec.clone(),
             shard,
             directory,
             last_height.unwrap_or_default(),
@@ -157,9 +159,9 @@ impl Replica {
         Ok(Self {
             shard,
             index: Arc::new(index),
-            spec: setup.spec.clone(),
-            backend: setup.backend.clone(),
-            store: setup.store.clone(),
+            spec: table.spec.clone(),
+            backend: table.backend.clone(),
+            store: table.store.clone(),
             chunk_cache: Mutex::new(LruCache::new(CACHED_CHUNK_COUNT)),
         })
     }
@@ -205,7 +207,7 @@ impl Replica {
         }
     }
 
-    fn get_store(&self) -> &ShardStore {
+    pub fn get_store(&self) -> &ShardStore {
         self.store.get_shard(self.shard).expect("a replica exists only for a stored shard")
     }
 

@@ -31,7 +31,7 @@ impl Gateway {
     ) -> bool {
         let Some(first) = transactions.first() else { return false };
         let sender = first.transaction.from;
-        if self.replicas.contains_key(&self.spec.get_shard(sender))
+        if self.replicas.get(&self.spec.get_shard(sender)).is_some()
             || transactions.iter().any(|signed| signed.transaction.from != sender)
         {
             return false;

@@ -4,8 +4,8 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_mempool::AdmissionError;
-use basalt_protocol::{Event, HistoryStatus, NodeStatus};
-use basalt_types::FinalizedBlock;
+use basalt_protocol::{Event, HistoryKind, HistoryStatus, NodeStatus};
+use basalt_types::{FinalizedBlock, ShardId};
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -68,6 +68,8 @@ define_protocol_metrics! {
     resent_parts: Labeled<Counter>, "Witness parts sent on request";
     extra_rounds: Counter, "Consensus rounds entered after round 0";
     stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
+    missing_replicas: Gauge, "Replicas that all shards together lack after repair_after_blocks";
+    learners: Gauge, "Validators that sync a shard to become its replica";
     inbox_credits: Labeled<Gauge, u16>, "Unapplied credits of each stored shard";
     mempool_transactions: Labeled<Gauge, u16>, "Pending transactions of each stored shard";
     chunk_budget_bytes: Labeled<Gauge, u16>, "Witness size allowed for the next chunk";
@@ -92,7 +94,8 @@ impl ProtocolMetrics {
         let counter = match event {
             Event::BlockFinalized { block, head } => return self.record_block(block, head),
             Event::HistorySurveyed(status) => return self.record_history(status),
-            Event::HistoryUnavailable { .. } => return,
+            Event::HistoryUnavailable { .. } | Event::ShardOpened { .. } => return,
+            Event::ShardClosed { shard } => return self.remove_shard(*shard),
             Event::Status(status) => return self.record_status(status),
             Event::StepReached { step, elapsed } => {
                 let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
@@ -155,6 +158,10 @@ impl ProtocolMetrics {
         }
         self.stalled_shards
             .set(spec.iter_shards().filter(|&shard| ledger.is_stalled(shard)).count() as i64);
+        let count_missing = |shard| head.state().count_missing_replicas(spec, shard) as i64;
+        self.missing_replicas.set(spec.iter_shards().map(count_missing).sum());
+        let count_learners = |shard| head.placement().get_learners(shard).len() as i64;
+        self.learners.set(spec.iter_shards().map(count_learners).sum());
         for shard in spec.iter_shards() {
             // `record_status` creates the series of the stored shards.
             if let Some(gauge) = self.inbox_credits.get(&[("shard", shard.0)]) {
@@ -162,6 +169,24 @@ impl ProtocolMetrics {
                     ledger.get_inbox(shard).iter().map(|entry| i64::from(entry.credit_count)).sum(),
                 );
             }
+        }
+    }
+
+    /// Removes the series of `shard`, whose last values would keep alerts firing.
+    fn remove_shard(&self, shard: ShardId) {
+        for gauges in [
+            &self.inbox_credits,
+            &self.mempool_transactions,
+            &self.chunk_budget_bytes,
+            &self.chunk_lead_milliseconds,
+            &self.shard_lag_blocks,
+        ] {
+            gauges.remove(&[("shard", shard.0)]);
+        }
+        for kind in [HistoryKind::Chunks, HistoryKind::CreditDetails, HistoryKind::Snapshots] {
+            let labels = &[("kind", <&str>::from(kind).into()), ("shard", shard.to_string())];
+            self.history_first_height.remove(labels);
+            self.history_missing_heights.remove(labels);
         }
     }
 

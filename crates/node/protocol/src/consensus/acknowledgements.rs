@@ -1,8 +1,10 @@
-//! The acknowledgements of the parent block that a proposer puts into its block.
+//! The acknowledgements of the parent block, and the readiness of learners, that a proposer puts into its block.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use basalt_types::{Acknowledgements, Bitmap, SignatureShare, SigningPayload, ValidatorId};
+use basalt_types::{
+    Acknowledgements, Bitmap, Readiness, ShardId, SignatureShare, SigningPayload, ValidatorId,
+};
 
 use crate::consensus::tally::{Aggregation, Tally};
 use crate::context::Context;
@@ -24,6 +26,7 @@ pub(crate) struct AcknowledgementPool {
     stalling_signers: Vec<ValidatorId>,
     next_aggregation: Duration,
     latest: Option<Acknowledgements>,
+    readiness: BTreeMap<(ShardId, ValidatorId), Readiness>,
 }
 
 impl AcknowledgementPool {
@@ -39,11 +42,27 @@ impl AcknowledgementPool {
             stalling_signers: Vec::new(),
             next_aggregation: context.timers.now(),
             latest: None,
+            readiness: BTreeMap::new(),
         }
     }
 
     pub fn get_latest(&self) -> Option<Acknowledgements> {
         self.latest.clone()
+    }
+
+    pub fn list_readiness(&self) -> Vec<Readiness> {
+        self.readiness.values().copied().collect()
+    }
+
+    pub fn handle_readiness(&mut self, context: &mut Context, readiness: Readiness) {
+        let key = (readiness.shard, readiness.validator);
+        if self.readiness.contains_key(&key) {
+            return;
+        }
+        match context.chain.head.state().validate_readiness(&context.chain.spec, &readiness) {
+            Ok(()) => _ = self.readiness.insert(key, readiness),
+            Err(error) => context.ban_peer(readiness.validator, error),
+        }
     }
 
     /// Returns whether a quorum has arrived but is not aggregated yet.

@@ -216,7 +216,9 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     let (shard_count, bitmap_bytes) =
         (usize::from(spec.shard_count()), spec.genesis_validators().validator_count().div_ceil(8));
     let chunk_bytes = FIXED_BYTES + bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
-    FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * chunk_bytes
+    let readiness_bytes =
+        basalt_chain::MAX_LEARNERS_PER_SHARD * size_of::<basalt_types::Readiness>();
+    FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * (chunk_bytes + readiness_bytes)
 }
 
 /// Returns how far the timestamp of a block with `chunks` may precede the current time.
@@ -245,6 +247,7 @@ fn build_block(
     let mut body = BlockBody {
         chunks: if is_latest { assembler.list_chunks() } else { Vec::new() },
         acknowledgements: acknowledgements.get_latest(),
+        readiness: acknowledgements.list_readiness(),
         ..BlockBody::default()
     };
     if context.chain.head.duties().get_base_proposer() == identity.id {

@@ -41,6 +41,10 @@ pub enum Event {
     FinalizedBlocksMissing { peer: PeerId, height: Height },
     /// The node ignores its peers from now on. The driver should disconnect them.
     Halted(HaltCause),
+    /// This validator has started to follow `shard`, usually as a learner.
+    ShardOpened { shard: ShardId },
+    /// This validator no longer follows `shard`. Its files stay.
+    ShardClosed { shard: ShardId },
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },
     /// The node compared its store with the history that it should have.
@@ -110,7 +114,7 @@ pub struct NodeStatus {
     pub is_stalling: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
     pub clock_offset_ms: i64,
-    /// The stored shards.
+    /// The stored shards, without those of which the node is only a learner.
     pub shards: Vec<ShardStatus>,
 }
 

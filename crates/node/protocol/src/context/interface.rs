@@ -23,14 +23,14 @@ pub struct Now {
 #[derive(Clone)]
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub enum Role {
-    /// A member of the validator set. It stores the shards that the genesis assigns to it.
+    /// A member of the validator set. It stores the shards that the placement assigns to it.
     Validator { id: ValidatorId, consensus_key: Arc<dyn ShareSigner>, network_key: SecretKey },
     /// A node without stake that follows finalized blocks and stores `shards`.
     Observer { shards: Vec<ShardId> },
 }
 
 impl Role {
-    /// Returns the shards that the node stores.
+    /// Returns the shards that the node stores at height 0.
     pub fn get_shards<'a>(&'a self, spec: &'a ChainSpec) -> &'a [ShardId] {
         match self {
             Self::Validator { id, .. } => &spec.genesis_validators().get_validator(*id).shards,

@@ -1,12 +1,12 @@
 //! The effects of the current input: messages, jobs, answers and events.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use basalt_store::{Store, StoreError};
-use basalt_types::{Height, PeerId};
+use basalt_types::{Height, PeerId, ShardId};
 
 use super::job::{HeightJob, HeightJobResult, JobResult};
 use crate::{Action, Completion, Event, Job, Lane, Message};
@@ -19,6 +19,8 @@ pub(crate) struct Outbox {
     local_messages: VecDeque<(PeerId, Message)>,
     /// The height being decided, readable by queued jobs.
     shared_height: Arc<AtomicU64>,
+    /// Number of jobs whose results the replica of each shard has yet to handle.
+    pub replica_job_counts: BTreeMap<ShardId, usize>,
 }
 
 impl Outbox {
@@ -28,12 +30,17 @@ impl Outbox {
             actions: Vec::new(),
             local_messages: VecDeque::new(),
             shared_height: Arc::new(AtomicU64::new(height.0)),
+            replica_job_counts: BTreeMap::new(),
         }
     }
 
     /// Expires the queued jobs of every height before `height`.
     pub(crate) fn set_height(&mut self, height: Height) {
         self.shared_height.store(height.0, Ordering::Relaxed);
+    }
+
+    pub fn has_replica_jobs(&self, shard: ShardId) -> bool {
+        self.replica_job_counts.get(&shard).is_some_and(|&count| count > 0)
     }
 
     pub fn push_action(&mut self, action: Action) {

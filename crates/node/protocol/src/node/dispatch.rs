@@ -19,7 +19,11 @@ impl Node {
             Input::Submit { request, shard, transactions } => {
                 let is_ready = context.chain.validator_id().is_some()
                     && self.recovery.is_caught_up(&context.chain);
-                match self.replicas.get_mut(&shard).filter(|_| is_ready) {
+                match self
+                    .replicas
+                    .get_mut(&shard)
+                    .filter(|replica| is_ready && replica.has_duties(&context.chain))
+                {
                     Some(replica) => replica.ingress.handle_submission(
                         context,
                         &replica.follower,
@@ -221,6 +225,10 @@ impl Node {
             }
             HeightMessage::Acknowledgement { share, is_stalling } => {
                 current.acknowledgements.handle_share(context, from, share, is_stalling)
+            }
+            HeightMessage::Readiness { shard, signature } => {
+                let readiness = basalt_types::Readiness { shard, validator: from, signature };
+                current.acknowledgements.handle_readiness(context, readiness)
             }
             HeightMessage::Proposal { proposal, signature, should_relay } => {
                 current.consensus.handle_proposal(

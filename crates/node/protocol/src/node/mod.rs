@@ -4,6 +4,7 @@ pub(crate) mod dispatch;
 pub(crate) mod early_messages;
 mod height_schedule;
 mod job_dispatch;
+pub(crate) mod shards;
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -23,7 +24,7 @@ use crate::node::height_schedule::HeightSchedule;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
-    Now, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
+    Now, Role, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
     peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
     sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
 };
@@ -46,6 +47,7 @@ pub(crate) struct CurrentHeight {
     own_acknowledgement: Option<SignatureShare>,
     /// The rounds to whose proposers that was last sent, and the number of timeout votes then.
     acknowledged_at: Option<(RangeInclusive<u32>, u32)>,
+    announced_rounds: shards::AnnouncedRounds,
 }
 
 impl CurrentHeight {
@@ -74,6 +76,7 @@ impl CurrentHeight {
             consensus: Consensus::new(context, record),
             own_acknowledgement: None,
             acknowledged_at: None,
+            announced_rounds: Default::default(),
         }
     }
 
@@ -116,15 +119,23 @@ pub struct Node {
     pub(crate) backfill: Backfill,
     pub(crate) retention: Retention,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
+    /// The shards of `replicas` that the placement no longer assigns to this node.
+    closing_shards: Vec<ShardId>,
     /// The parts of the last reported status whose change triggers a new report.
     reported_status: Option<(Height, VotingState, bool, u64)>,
 }
 
 impl Node {
-    /// Loads the node from `store`, which must be open for the role's shards. This blocks.
+    /// Loads the node from `store`, in which it opens its shards. This blocks.
     pub fn open(setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
-        let shards = setup.role.get_shards(&setup.spec).to_vec();
         let (head, head_block) = load_head(&setup.spec, store)?;
+        let shards = match &setup.role {
+            Role::Validator { id, .. } => {
+                store.open_existing_shards(setup.spec.iter_shards())?;
+                Vec::from_iter(shards::list_followed_shards(&head, *id))
+            }
+            Role::Observer { shards } => shards.clone(),
+        };
         // A killed process leaves unsynced blocks, on which the next vote record will rely.
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
@@ -135,7 +146,7 @@ impl Node {
         }
         let mut replicas = BTreeMap::new();
         for shard in shards {
-            let stored = store.get_shard(shard).expect("the store is open for the role's shards");
+            let stored = store.open_shard(shard)?;
             let state = stored.load_state(&context.chain.spec, Height(u64::MAX))?;
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
@@ -158,6 +169,7 @@ impl Node {
             backfill: Backfill::default(),
             retention: Retention::default(),
             reported_status: None,
+            closing_shards: Vec::new(),
             context,
             write_ahead,
             recovery,
@@ -265,9 +277,11 @@ impl Node {
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.outbox.push_local_messages(self.early_messages.drain());
         context.outbox.report_event(Event::BlockFinalized { block: finalized, head });
+        self.open_shards();
     }
 
     fn poll(&mut self) {
+        self.close_shards();
         let context = &mut self.context;
         let timer_deadline = context.timers.reset_deadline(MAX_POLL_INTERVAL_MS);
         self.stall_detector.poll(&mut context.timers, timer_deadline);
@@ -340,6 +354,7 @@ impl Node {
         );
         current.consensus.poll_votes(context, &mut self.write_ahead);
         current.consensus.skip_rounds(context, expected_round);
+        self.announce_readiness(&likely_rounds);
         self.acknowledge_head(likely_rounds);
     }
 
@@ -348,8 +363,10 @@ impl Node {
     fn acknowledge_head(&mut self, rounds: RangeInclusive<u32>) {
         let position = Some((rounds.clone(), self.current.consensus.count_timeout_votes()));
         let (context, height) = (&self.context, self.context.chain.head.height());
-        let is_durable =
-            |replica: &Replica| replica.follower.durable_height >= Some(height.saturating_sub(1));
+        // A learner's shard is exempt, or its sync would get it replaced in its other shards.
+        let is_durable = |replica: &Replica| {
+            replica.follower.is_durable(&context.chain) || !replica.has_duties(&context.chain)
+        };
         if self.current.acknowledged_at == position || !self.replicas.values().all(is_durable) {
             return;
         }
@@ -384,7 +401,8 @@ impl Node {
             view_heights.map(|height| height.next().0).sum(),
         ));
         if std::mem::replace(&mut self.reported_status, summary) != summary {
-            let shards = self.replicas.values().map(Replica::get_status).collect();
+            let replicas = self.replicas.values().filter(|one| one.has_duties(&self.context.chain));
+            let shards = replicas.map(Replica::get_status).collect();
             self.context.outbox.report_event(Event::Status(NodeStatus {
                 height,
                 voting_state,

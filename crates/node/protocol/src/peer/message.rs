@@ -79,6 +79,8 @@ pub enum HeightMessage {
     /// Validator to block proposers: its acknowledgement of the parent block. With `is_stalling`
     /// it asks to be recorded as late, and so to be passed over for duties.
     Acknowledgement { share: SignatureShare, is_stalling: bool },
+    /// Learner to block proposers: the signature of its [`basalt_types::Readiness`].
+    Readiness { shard: ShardId, signature: Signature },
     /// Block proposer to relays, and relay to its group.
     Proposal { proposal: Arc<Proposal>, signature: Signature, should_relay: bool },
     /// Voter to collectors.

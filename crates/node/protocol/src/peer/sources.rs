@@ -1,5 +1,5 @@
 //! The peers from which a node fetches the data of a shard. Every answer is verified, so any copy
-//! serves, even that of an observer.
+//! serves, even that of an observer or a former replica.
 
 use basalt_types::{PeerId, ShardId};
 use rand::seq::IndexedRandom;
@@ -32,8 +32,10 @@ impl Context {
         validator.or_else(|| sources.choose(&mut self.rng).copied())
     }
 
-    fn list_other_sources(&self, _shard: ShardId) -> Vec<PeerId> {
-        let observers = self.observers.iter().copied();
-        observers.filter(|&peer| !self.peers.is_banned(&self.timers, peer)).collect()
+    fn list_other_sources(&self, shard: ShardId) -> Vec<PeerId> {
+        let former_replicas = self.chain.head.state().get_former_replicas(shard).iter().copied();
+        let others = former_replicas.filter(|&id| Some(id) != self.chain.validator_id());
+        let sources = others.map(PeerId::from).chain(self.observers.iter().copied());
+        sources.filter(|&peer| !self.peers.is_banned(&self.timers, peer)).collect()
     }
 }

@@ -47,7 +47,7 @@ pub(crate) struct Follower {
     /// `None` without state.
     position: Option<Position>,
     /// Every chunk through this height is on disk.
-    pub durable_height: Option<Height>,
+    pub(super) durable_height: Option<Height>,
     pub headers: HeaderChain,
     /// Finalized chunks whose bodies match their headers.
     chunks: BTreeMap<Height, Arc<Chunk>>,
@@ -67,7 +67,7 @@ pub(crate) struct AppliedChunks {
 }
 
 pub(super) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
-    store.get_shard(shard).expect("the store is opened with the node's shards")
+    store.get_shard(shard).expect("a replica opens its shard before any other job")
 }
 
 impl Follower {
@@ -99,6 +99,11 @@ impl Follower {
         self.position.is_some_and(|position| {
             position.chunk == self.headers.get_head_summary(chain).last_chunk
         })
+    }
+
+    /// Returns whether every chunk below the head's block is on disk.
+    pub fn is_durable(&self, chain: &HeightContext) -> bool {
+        self.durable_height >= Some(chain.head.height().saturating_sub(1))
     }
 
     /// Returns whether the requests for the next chunks remain unanswered.

@@ -107,7 +107,7 @@ impl Ingress {
         mut transactions: Vec<(SignedTransaction, PublicKey)>,
     ) {
         let spec = &context.chain.spec;
-        if !spec.genesis_placement().get_replicas(self.shard).contains(&from)
+        if !context.chain.head.placement().get_replicas(self.shard).contains(&from)
             || transactions.len() > MAX_MESSAGE_TRANSACTIONS
         {
             return;

@@ -52,11 +52,13 @@ pub(super) fn spawn_replica_job(
     name: &'static str,
     work: impl FnOnce(&Store) -> Result<ReplicaJobResult, StoreError> + Send + 'static,
 ) {
+    *outbox.replica_job_counts.entry(shard).or_default() += 1;
     outbox.spawn_job(lane, name, move |store| Ok(JobResult::Replica(shard, work(store)?)));
 }
 
 impl Replica {
     pub fn handle_job_result(&mut self, context: &mut Context, result: ReplicaJobResult) {
+        context.outbox.replica_job_counts.entry(self.shard).and_modify(|count| *count -= 1);
         match result {
             ReplicaJobResult::TransactionsVerified(output) => {
                 self.ingress.finish_verification(context, output)

@@ -12,7 +12,8 @@ mod source_history;
 mod verification;
 
 use basalt_runtime::ShardState;
-use basalt_types::{Block, Chunk, PeerId, ReceiptDelivery, ShardId, ValidatorId};
+use basalt_store::Store;
+use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId, ValidatorId};
 
 pub(crate) use self::source_history::SourceHistory;
 use self::{
@@ -20,12 +21,13 @@ use self::{
     credit_details::DetailsCollector,
     follower::Follower,
     ingress::Ingress,
+    job::{ReplicaJobResult, spawn_replica_job},
     receipts::ReceiptPool,
     snapshots::Snapshots,
 };
 use crate::context::height_context::HeightContext;
 use crate::context::outbox::Outbox;
-use crate::{Event, ShardStatus, SignedReceiptsRoot, chunk::Planner, context::Context};
+use crate::{Event, Lane, ShardStatus, SignedReceiptsRoot, chunk::Planner, context::Context};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -54,6 +56,26 @@ impl Replica {
         };
         replica.observe_head(&context.chain);
         replica
+    }
+
+    /// Creates the replica of a newly assigned shard. It syncs once a job has loaded the stored state.
+    pub fn open(context: &mut Context, shard: ShardId) -> Self {
+        let mut replica = Self::new(context, shard, None);
+        replica.snapshots.is_busy = true;
+        let spec = context.chain.spec.clone();
+        let work = move |store: &Store| {
+            let state = store.open_shard(shard)?.load_state(&spec, Height(u64::MAX))?;
+            Ok(ReplicaJobResult::SnapshotLoaded(state))
+        };
+        spawn_replica_job(&mut context.outbox, shard, Lane::Maintenance, "open_shard", work);
+        context.outbox.report_event(Event::ShardOpened { shard });
+        replica
+    }
+
+    /// Returns whether this node is one of the shard's replicas at the current height, or an observer.
+    pub fn has_duties(&self, chain: &HeightContext) -> bool {
+        let replicas = chain.head.placement().get_replicas(self.shard);
+        chain.validator_id().is_none_or(|own_id| replicas.contains(&own_id))
     }
 
     /// Takes note of `block`, which has just become the head.

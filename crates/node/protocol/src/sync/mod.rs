@@ -2,5 +2,6 @@
 
 pub(crate) mod backfill;
 pub(crate) mod block_sync;
+pub(crate) mod departure;
 pub(crate) mod retention;
 pub(crate) mod server;

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError};
-use basalt_types::{Height, iter_inclusion_heights};
+use basalt_types::{Height, ValidatorId, iter_inclusion_heights};
 
+use super::departure::release_shard;
 use crate::context::job::JobResult;
+use crate::node::shards::list_followed_shards;
 use crate::{Lane, ProtocolConfig, context::Context};
 
 const PRUNE_INTERVAL_BLOCKS: u64 = 16;
@@ -31,8 +33,9 @@ impl Retention {
         }
         *self = Self { pruned_at: context.chain.head.height(), is_pruning: true };
         let (head, config) = (context.chain.head.clone(), context.chain.config.clone());
+        let validator = context.chain.validator_id();
         context.outbox.spawn_job(Lane::Maintenance, "prune_store", move |store| {
-            prune_store(store, &head, &config).map(|()| JobResult::StorePruned)
+            prune_store(store, &head, &config, validator).map(|()| JobResult::StorePruned)
         });
     }
 
@@ -41,7 +44,12 @@ impl Retention {
     }
 }
 
-fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Result<(), StoreError> {
+fn prune_store(
+    store: &Store,
+    head: &ChainHead,
+    config: &ProtocolConfig,
+    validator: Option<ValidatorId>,
+) -> Result<(), StoreError> {
     let spec = head.spec();
     let pending_chunks: BTreeSet<_> = head.ledger().iter_pending_chunks().collect();
     let durable_heights: Vec<_> =
@@ -69,6 +77,11 @@ fn prune_store(store: &Store, head: &ChainHead, config: &ProtocolConfig) -> Resu
     let mut first_needed = retention_start;
     for shard in spec.iter_shards() {
         let Some(stored) = store.get_shard(shard) else { continue };
+        if validator.is_some_and(|id| !list_followed_shards(head, id).contains(&shard))
+            && release_shard(stored, head, retention_start)?
+        {
+            continue;
+        }
         let Some(base_height) = prune_snapshots(stored, retention_start, config)? else { continue };
         // Without an early enough snapshot, the backfill needs the chunks that follow a peer's.
         let first_height = Some(base_height)

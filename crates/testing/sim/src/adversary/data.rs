@@ -112,7 +112,7 @@ impl Adversary {
         let rank = self.plan.validators.iter().filter(|&&id| id < sender).count();
         let head = chain.find_head(chain.head().height().saturating_sub(rank as u64));
         let head = head.expect("the height is finalized");
-        for &shard in &head.validators().get_validator(sender).shards {
+        for shard in head.placement().iter_followed_shards(sender) {
             let summary = head.ledger().shards()[shard.as_index()];
             self.send(sender, self.nodes.clone(), Message::SnapshotOffer { shard, summary });
         }

@@ -95,7 +95,7 @@ impl Simulation {
         let batch = self.clients.wallets.generate_batch(&self.checker.model, workload);
         let spec = &self.chain.spec;
         let replicas =
-            spec.genesis_placement().get_replicas(spec.get_shard(batch[0].transaction.from));
+            self.checker.head().placement().get_replicas(spec.get_shard(batch[0].transaction.from));
         let replica = *replicas.choose(&mut self.rng).expect("a shard has replicas");
         self.submit_batch(replica.into(), batch);
     }

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 
 use super::{Simulation, Task};
 use crate::fault::Conditions;
+use crate::generator::LASTING_FAULT_DURATION;
 use crate::{Fault, FaultKind, Outage, Violation};
 
 /// A validator may have voted up to this many heights above the highest finalized block.
@@ -26,6 +27,13 @@ impl Simulation {
     ) {
         let nodes = nodes.into_iter().map(Into::into).collect();
         self.schedule_fault(Fault { start: self.now, duration, nodes, kind });
+    }
+
+    /// Starts the scenario's [`crate::Scenario::lasting_fault`] now.
+    pub fn inject_lasting_fault(&mut self, kind: FaultKind, nodes: Vec<PeerId>) {
+        let fault = Fault { start: self.now, duration: LASTING_FAULT_DURATION, nodes, kind };
+        self.scenario.lasting_fault = Some(fault.clone());
+        self.schedule_task(self.now, Task::StartFault(fault));
     }
 
     /// Reverts the disk of the stopped `node` to its backup, even beyond the ledger's assumptions.
@@ -174,7 +182,7 @@ impl Simulation {
             < spec.genesis_validators().total_stake()
             && spec
                 .iter_shards()
-                .all(|shard| !spec.genesis_placement().get_replicas(shard).iter().all(is_faulty))
+                .all(|shard| !self.head().placement().get_replicas(shard).iter().all(is_faulty))
     }
 
     /// A validator has replaced its lost data once it has acknowledged a block above its earlier

@@ -2,7 +2,7 @@
 
 use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store};
-use basalt_types::{Height, PeerId};
+use basalt_types::{Height, PeerId, ShardId};
 
 use super::Simulation;
 
@@ -34,24 +34,34 @@ impl Simulation {
             .expect("a copy has no faults")
     }
 
+    /// Returns whether `node` is a replica of `shard` or an observer.
+    pub(super) fn has_shard_duties(&self, node: PeerId, shard: ShardId) -> bool {
+        let validator = self.head().validators().find_validator(node);
+        validator.is_none_or(|id| self.head().placement().get_replicas(shard).contains(&id))
+    }
+
     /// Checks that each honest node has every record and the first state of its retention window
     /// that any honest validator has, and that those records are the finalized ones.
     pub fn check_history(&self) -> Result<(), String> {
         let nodes = self.scenario.iter_nodes().filter(|&node| self.is_honest(node));
         let stores: Vec<_> = nodes.map(|node| (node, self.copy_store(node))).collect();
         // `has_record` returns `None` for a store without the record's shard.
-        let check_record = |name: String, has_record: &dyn Fn(&Store) -> Option<bool>| {
-            let is_source = |(node, store): &(PeerId, Store)| {
-                self.chain.spec.genesis_validators().find_validator(*node).is_some()
-                    && has_record(store) == Some(true)
-            };
-            match stores.iter().find(|(_, store)| has_record(store) == Some(false)) {
-                Some((node, _)) if stores.iter().any(is_source) => {
-                    Err(format!("node {node} lacks {name}"))
+        let check_record =
+            |name: String, shard: Option<ShardId>, has_record: &dyn Fn(&Store) -> Option<bool>| {
+                let is_source = |(node, store): &(PeerId, Store)| {
+                    self.chain.spec.genesis_validators().find_validator(*node).is_some()
+                        && has_record(store) == Some(true)
+                };
+                match stores.iter().find(|(node, store)| {
+                    shard.is_none_or(|shard| self.has_shard_duties(*node, shard))
+                        && has_record(store) == Some(false)
+                }) {
+                    Some((node, _)) if stores.iter().any(is_source) => {
+                        Err(format!("node {node} lacks {name}"))
+                    }
+                    _ => Ok(()),
                 }
-                _ => Ok(()),
-            }
-        };
+            };
         let first_height = self.scenario.config.get_retention_start(self.head().height());
         // Nodes may still be writing the newest heights.
         let last_height = self.head().height().saturating_sub(4);
@@ -60,7 +70,7 @@ impl Simulation {
             if !(first_height..=last_height).contains(&height) {
                 continue;
             }
-            check_record(format!("block {height}"), &|store| {
+            check_record(format!("block {height}"), None, &|store| {
                 Some(
                     store
                         .blocks()
@@ -71,17 +81,21 @@ impl Simulation {
             })?;
             for header in expected.body.chunks.iter().map(|chunk| &chunk.header) {
                 let shard = header.shard;
-                check_record(format!("chunk {height} of shard {shard}"), &|store| {
+                check_record(format!("chunk {height} of shard {shard}"), Some(shard), &|store| {
                     let chunk = store.get_shard(shard)?.chunks().get(&height).ok()?;
                     Some(chunk.is_some_and(|chunk| {
                         chunk.header == *header && chunk.body.compute_hash() == header.body_hash
                     }))
                 })?;
-                check_record(format!("credit details {height} of shard {shard}"), &|store| {
-                    let details = store.get_shard(shard)?.credit_details().get(&height).ok()?;
-                    let expected = self.checker.model.find_credit_details(shard, height);
-                    Some(details == Some(expected.cloned().unwrap_or_default()))
-                })?;
+                check_record(
+                    format!("credit details {height} of shard {shard}"),
+                    Some(shard),
+                    &|store| {
+                        let details = store.get_shard(shard)?.credit_details().get(&height).ok()?;
+                        let expected = self.checker.model.find_credit_details(shard, height);
+                        Some(details == Some(expected.cloned().unwrap_or_default()))
+                    },
+                )?;
             }
         }
         self.chain.spec.iter_shards().try_for_each(|shard| {
@@ -89,10 +103,15 @@ impl Simulation {
             let height = record.map_or(Height(0), |record| {
                 record.head.ledger().shards()[shard.as_index()].last_chunk.height
             });
-            check_record(format!("the state of shard {shard} at height {first_height}"), &|store| {
-                let state = store.get_shard(shard)?.load_state(&self.chain.spec, height).ok()?;
-                Some(state.is_some_and(|state| state.summary().last_chunk.height == height))
-            })
+            check_record(
+                format!("the state of shard {shard} at height {first_height}"),
+                Some(shard),
+                &|store| {
+                    let state =
+                        store.get_shard(shard)?.load_state(&self.chain.spec, height).ok()?;
+                    Some(state.is_some_and(|state| state.summary().last_chunk.height == height))
+                },
+            )
         })
     }
 }

@@ -302,6 +302,10 @@ impl Simulation {
             tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
         }
         match event {
+            Event::ShardOpened { .. } | Event::ShardClosed { .. } => {
+                let process = self.get_process(node);
+                process.views = process.node.get_shard_views();
+            }
             Event::Status(status) => {
                 let is_honest = self.is_honest(node);
                 let process = self.machines[node.as_index()].process.as_mut();

@@ -69,6 +69,9 @@ impl Simulation {
         let chunks = self.blocks().iter().flat_map(|record| &record.finalized.block.body.chunks);
         let chunk_count = chunks.filter(|chunk| chunk.seat_count > MAX_INDEPENDENT_SEATS).count();
         self.counters.add("chain.chunks_without_replacement", chunk_count as u64);
+        let statements =
+            self.blocks().iter().map(|record| record.finalized.block.body.readiness.len());
+        self.counters.add("chain.ready_learners", statements.sum::<usize>() as u64);
         self.checker.model.count_outcomes(&mut self.counters);
         Ok(())
     }
@@ -136,7 +139,10 @@ impl Simulation {
         let validator = self.chain.spec.genesis_validators().find_validator(node);
         require!(validator.is_none_or(|id| self.head().duties().is_present(id)), "has no duties");
         self.check_pruning(&process.store)?;
-        process.store.iter_shards().try_for_each(|stored| self.check_credit_details(stored))
+        let shards = process.store.iter_shards();
+        shards
+            .filter(|stored| self.has_shard_duties(node, stored.shard()))
+            .try_for_each(|stored| self.check_credit_details(stored))
     }
 
     fn check_credit_details(&self, stored: &ShardStore) -> Result<(), String> {

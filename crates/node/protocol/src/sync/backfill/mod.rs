@@ -96,6 +96,12 @@ impl Backfill {
         }
     }
 
+    /// Ends the task of `shard`. Returns false if it has a running job.
+    pub fn cancel_task(&mut self, shard: ShardId) -> bool {
+        self.0.retain(|&key, task| key != Some(shard) || matches!(task.phase, Phase::Working));
+        !self.0.contains_key(&Some(shard))
+    }
+
     pub fn handle_records(
         &mut self,
         context: &mut Context,
