@@ -17,6 +17,7 @@ mod production;
 mod promises;
 mod proxy;
 mod repair;
+mod shard_recovery;
 mod shutdown;
 mod testnet;
 mod transfers;

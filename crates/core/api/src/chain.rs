@@ -247,6 +247,11 @@ pub struct ShardOverview {
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]
     pub learners: Vec<ValidatorId>,
+    /// Height of the snapshot from which the shard recovers if all its replicas lose their disks.
+    /// Null while the shard is unprotected.
+    #[serde(default)]
+    #[schema(value_type = Option<u64>)]
+    pub certified_snapshot_height: Option<Height>,
 }
 
 /// All shards as of a finalized block.

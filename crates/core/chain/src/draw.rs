@@ -15,6 +15,8 @@ pub(crate) enum Purpose {
     Aggregators,
     Relays,
     Learners(ShardId),
+    /// The holders of the slice with this index.
+    Holders(ShardId, u8),
 }
 
 /// Returns the ChaCha8 keystream for `seed` and `purpose`, as fractions of 2^64.

@@ -2,7 +2,7 @@
 
 use basalt_runtime::HeaderError;
 use basalt_types::{
-    CertificateError, Hash, Height, ProtocolVersion, Seed, ShardId, ValidatorId,
+    CertificateError, Hash, Height, ProtocolVersion, Seed, ShardId, SliceId, ValidatorId,
     encoding::DecodeError,
 };
 
@@ -54,6 +54,12 @@ pub enum BlockError {
     Readiness { shard: ShardId, validator: ValidatorId },
     #[error("readiness of validator {validator} for shard {shard} is repeated or out of order")]
     ReadinessOrder { shard: ShardId, validator: ValidatorId },
+    #[error("{slice:?} is not an uncertified slice of a running cycle")]
+    UnknownSlice { slice: SliceId },
+    #[error("the certificate of {slice:?} must follow those of lower shards only")]
+    SliceOrder { slice: SliceId },
+    #[error("the signers of {slice:?} have neither a quorum of seats nor a third of stake")]
+    InsufficientHolders { slice: SliceId },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]

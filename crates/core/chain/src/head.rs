@@ -243,8 +243,9 @@ impl ChainHead {
         })
     }
 
-    /// Verifies the sum of the chunk certificates, the seed reveal and the acknowledgements of
-    /// `block`. The sum proves every endorsement, though a single certificate's bytes may be wrong.
+    /// Verifies the sum of the chunk certificates, the seed reveal, the acknowledgements and the
+    /// slice certificates of `block`. The sum proves every endorsement, though a single chunk
+    /// certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
         let (spec, body) = (self.spec(), &block.body);
         let chunk_claims: Vec<_> = body
@@ -265,6 +266,9 @@ impl ChainHead {
             let payload = SigningPayload::Acknowledgement { block_hash: self.hash };
             let digest = payload.compute_digest(spec.chain_id());
             claims.push(signers.build_digest_claim(digest, &acknowledgements.aggregate)?);
+        }
+        for certificate in &body.slice_certificates {
+            claims.push(self.validate_slice_certificate(certificate)?);
         }
         if !self.validators().scheme().verify_summed_claims(&chunk_claims, &claims) {
             return Err(CertificateError::InvalidSignature.into());

@@ -12,7 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::open_height::OpenHeight;
 use crate::repair::{RepairState, compute_durable_height};
-use crate::{BlockError, duties::DrawInput, participation::Participation, seed::derive_seed};
+use crate::{
+    BlockError, SnapshotCycles, duties::DrawInput, participation::Participation, seed::derive_seed,
+};
 
 /// A shard is suspended once its latest chunk is this far above its durable height.
 pub const MAX_UNREPLICATED_BLOCKS: u64 = 64;
@@ -29,16 +31,23 @@ pub struct ChainState {
     /// The latest heights, newest first, as long as their chunks are includable. Empty before
     /// version 3.
     pub(crate) open_heights: Vec<OpenHeight>,
+    snapshot_cycles: SnapshotCycles,
 }
 
 impl BorshSerialize for ChainState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { ledger, draw_inputs, participation, repair, open_heights } = self;
+        let Self { ledger, draw_inputs, participation, repair, open_heights, snapshot_cycles } =
+            self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
         self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)?;
         let placements = draw_inputs.each_ref().map(|input| &input.placement);
-        self.version().write_field(ProtocolVersion::V3, &(repair, placements, open_heights), writer)
+        self.version().write_field(
+            ProtocolVersion::V3,
+            &(repair, placements, open_heights),
+            writer,
+        )?;
+        self.version().write_field(ProtocolVersion::V3, snapshot_cycles, writer)
     }
 }
 
@@ -47,8 +56,14 @@ impl BorshDeserialize for ChainState {
         // The ledger's encoding starts with the version of the whole state.
         let ledger = Arc::new(LedgerState::deserialize_reader(reader)?);
         let (draw_inputs, participation) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut state =
-            Self { ledger, draw_inputs, participation, repair: None, open_heights: Vec::new() };
+        let mut state = Self {
+            ledger,
+            draw_inputs,
+            participation,
+            repair: None,
+            open_heights: Vec::new(),
+            snapshot_cycles: SnapshotCycles::default(),
+        };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
         (
@@ -56,6 +71,7 @@ impl BorshDeserialize for ChainState {
             [state.draw_inputs[0].placement, state.draw_inputs[1].placement],
             state.open_heights,
         ) = state.version().read_field::<(_, [_; 2], _)>(ProtocolVersion::V3, reader)?;
+        state.snapshot_cycles = state.version().read_field(ProtocolVersion::V3, reader)?;
         Ok(state)
     }
 }
@@ -76,6 +92,7 @@ impl ChainState {
             participation,
             repair: None,
             open_heights: Vec::new(),
+            snapshot_cycles: SnapshotCycles::default(),
         }
     }
 
@@ -92,6 +109,11 @@ impl ChainState {
     /// Shard summaries and inboxes.
     pub fn ledger(&self) -> &Arc<LedgerState> {
         &self.ledger
+    }
+
+    /// The snapshots from which shards are recoverable without their replicas.
+    pub fn snapshot_cycles(&self) -> &SnapshotCycles {
+        &self.snapshot_cycles
     }
 
     /// Returns the hash that the block header commits to.
@@ -187,7 +209,8 @@ impl ChainState {
                 repair.apply_block(participation.build_repair_input(spec, &ledger), &body.readiness)
             })
             .transpose()?;
-        let [_, next_input] = &self.draw_inputs;
+        let [input, next_input] = &self.draw_inputs;
+        let snapshot_cycles = self.snapshot_cycles.apply_body(body, input.get_seed(), &ledger)?;
         let seed = derive_seed(next_input.get_seed(), ledger.height(), body);
         let following_input = DrawInput {
             seed: seed.hash,
@@ -201,6 +224,7 @@ impl ChainState {
             participation,
             repair,
             open_heights: Vec::new(),
+            snapshot_cycles,
         })
     }
 }

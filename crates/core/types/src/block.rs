@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::read_value;
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, ProtocolVersion, Readiness, Round, ShardId, ValidatorId, ValidatorSet, Vote,
-    VoteCertificate, VoteKind,
+    Height, ProtocolVersion, Readiness, Round, ShardId, SliceCertificate, ValidatorId,
+    ValidatorSet, Vote, VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -134,14 +134,24 @@ pub struct BlockBody {
     pub seed: Option<Seed>,
     /// The learners that are ready, in order of shard and validator. Empty before version 3.
     pub readiness: Vec<Readiness>,
+    /// At most one certificate per shard, in shard order. Empty before version 3.
+    pub slice_certificates: Vec<SliceCertificate>,
 }
 
 impl BorshSerialize for BlockBody {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, chunks, seed_reveal, acknowledgements, seed, readiness } = self;
+        let Self {
+            version,
+            chunks,
+            seed_reveal,
+            acknowledgements,
+            seed,
+            readiness,
+            slice_certificates,
+        } = self;
         (chunks, seed_reveal, acknowledgements).serialize(writer)?;
         version.write_field(ProtocolVersion::V2, seed, writer)?;
-        version.write_field(ProtocolVersion::V3, readiness, writer)
+        version.write_field(ProtocolVersion::V3, &(readiness, slice_certificates), writer)
     }
 }
 
@@ -149,8 +159,16 @@ impl BlockBody {
     fn read_fields(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<Self> {
         let (chunks, seed_reveal, acknowledgements) = BorshDeserialize::deserialize_reader(reader)?;
         let seed = version.read_field(ProtocolVersion::V2, reader)?;
-        let readiness = version.read_field(ProtocolVersion::V3, reader)?;
-        Ok(Self { version, chunks, seed_reveal, acknowledgements, seed, readiness })
+        let (readiness, slice_certificates) = version.read_field(ProtocolVersion::V3, reader)?;
+        Ok(Self {
+            version,
+            chunks,
+            seed_reveal,
+            acknowledgements,
+            seed,
+            readiness,
+            slice_certificates,
+        })
     }
 
     /// Returns the hash that the header commits to.

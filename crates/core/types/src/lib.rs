@@ -21,6 +21,7 @@ mod posting;
 mod receipt;
 mod rules;
 mod same_block;
+mod slice;
 mod transaction;
 mod validator_set;
 mod vote;
@@ -53,6 +54,7 @@ pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
+pub use slice::{SliceCertificate, SliceId};
 pub use transaction::{
     DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,
     Transaction, TransactionId,

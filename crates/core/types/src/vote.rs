@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AggregateSignature, Hash, HashDomain, Height, Round};
+use crate::{AggregateSignature, Hash, HashDomain, Height, Round, SliceId};
 
 /// What a consensus vote says about its round.
 #[derive(
@@ -59,6 +59,8 @@ pub enum SigningPayload {
     Acknowledgement { block_hash: Hash },
     /// The base proposer's contribution to the seed.
     SeedReveal { height: Height },
+    /// The signer has verified every part of this slice and synced it to disk.
+    Slice(SliceId),
 }
 
 impl SigningPayload {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use basalt_api::StoredHistory;
-use basalt_chain::CommitteeRules;
+use basalt_chain::{CommitteeRules, SnapshotCycles};
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
 use basalt_types::{
@@ -55,6 +55,7 @@ pub struct Gateway {
     pub(crate) peer_penalties: PeerPenalties,
     /// The latest report for each shard and kind of record.
     pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
+    pub(crate) snapshot_cycles: Mutex<SnapshotCycles>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
@@ -77,6 +78,7 @@ impl Gateway {
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
             history: Mutex::default(),
+            snapshot_cycles: Mutex::default(),
             limits: Limits::new(&metrics),
             metrics,
             shutdown: CancellationToken::new(),
@@ -102,6 +104,11 @@ impl Gateway {
     /// Reports the placement of the height after the next reported block.
     pub fn report_placement(&self, placement: Arc<Placement>) {
         self.replicas.set_placement(placement);
+    }
+
+    /// Reports the snapshot cycles after the latest block. Does not block.
+    pub fn report_snapshot_cycles(&self, cycles: SnapshotCycles) {
+        *self.snapshot_cycles.lock() = cycles;
     }
 
     /// Reports a finalized chunk that is already in the store. Does not block.

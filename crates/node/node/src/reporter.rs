@@ -34,6 +34,7 @@ impl Reporter {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
                 self.gateway.report_placement(head.placement().clone());
+                self.gateway.report_snapshot_cycles(head.state().snapshot_cycles().clone());
                 self.gateway.report_block(block, head.ledger().clone())
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {
@@ -127,6 +128,10 @@ fn log_event(event: &Event) {
         }
         Event::ShardOpened { shard } => info!(shard = shard.0, "shard assigned, syncing it"),
         Event::ShardClosed { shard } => info!(shard = shard.0, "shard no longer assigned"),
+        Event::RecoveryStarted { shard, height } => {
+            let (shard, height) = (shard.0, height.0);
+            warn!(shard, height, "no replica serves the shard; downloading its certified snapshot")
+        }
         Event::SnapshotInstalled { shard, height } => {
             info!(shard = shard.0, height = height.0, "snapshot installed")
         }

@@ -14,6 +14,7 @@ mod node;
 mod peer;
 mod recovery;
 mod replica;
+mod slices;
 mod sync;
 #[cfg(test)]
 mod tests;

@@ -26,6 +26,8 @@ const CACHED_INDEX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// One call of [`RecordLog::scrub_records`] ends at either limit.
 const MAX_SCRUB_BYTES: usize = 512 << 10;
 const MAX_SCRUB_RECORDS: usize = 256;
+/// A segment is compacted once at most one in this many of its keys is needed.
+const COMPACTION_RATIO: usize = 4;
 
 /// A segment is sealed before the first put after it has reached either limit.
 #[derive(Clone, Copy)]
@@ -332,6 +334,30 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         drop(index);
         obsolete.into_iter().try_for_each(|segment| self.files.remove_segment(segment))?;
         self.files.sync_directory()
+    }
+
+    /// Like [`Self::prune`], but first copies the needed records out of the segments that have few
+    /// of them, so that they do not keep those segments. The value of a key must never change.
+    pub fn compact(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
+        let index = self.index.read();
+        let mut sparse: BTreeMap<u32, (usize, Vec<K>)> =
+            index.sealed_segments.iter().map(|&segment| (segment, Default::default())).collect();
+        let runs: Vec<_> = index.segments.iter_runs(..).collect();
+        drop(index);
+        for run in runs {
+            let Some((key_count, needed_keys)) = sparse.get_mut(&run.value) else { continue };
+            needed_keys.extend(run.iter_keys().inspect(|_| *key_count += 1).filter(&is_needed));
+        }
+        sparse.retain(|_, (key_count, needed)| needed.len() * COMPACTION_RATIO <= *key_count);
+        let mut writer = self.backfill_writer.lock();
+        for key in sparse.into_values().flat_map(|(_, needed_keys)| needed_keys) {
+            if let Some(value) = self.get(&key)? {
+                self.append_record(&mut writer, key, &encode(&value))?;
+            }
+        }
+        self.sync_writer(&mut writer)?;
+        drop(writer);
+        self.prune(is_needed)
     }
 }
 

@@ -31,6 +31,8 @@ impl LogKey for Height {
 
 impl LogKey for (ShardId, ChunkPointer) {}
 
+impl LogKey for (ShardId, Height, u32) {}
+
 /// The consecutive keys from `first` through `last`, which all map to `value`.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<K, V> {

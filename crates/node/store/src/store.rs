@@ -22,7 +22,7 @@ const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 pub struct StoreOptions {
     /// Segment size of the block, chunk and credit detail logs.
     pub history_segment_bytes: u32,
-    /// Segment size of the endorsed chunk log.
+    /// Segment size of the endorsed chunk and slice part logs.
     pub endorsed_segment_bytes: u32,
     /// Segment size of the checkpoint log.
     pub checkpoint_segment_bytes: u32,
@@ -54,6 +54,7 @@ pub struct Store {
     blocks: RecordLog<Height, FinalizedBlock>,
     checkpoints: RecordLog<Height, Vec<u8>>,
     endorsed_chunks: RecordLog<(ShardId, ChunkPointer), Chunk>,
+    slice_parts: RecordLog<(ShardId, Height, u32), Vec<u8>>,
     /// Indexed by shard. An open shard stays open, so references to it need no lock.
     shards: Vec<OnceLock<Box<ShardStore>>>,
     /// Held while a shard is being opened.
@@ -88,6 +89,7 @@ impl Store {
             blocks: RecordLog::open(volume, "blocks", history_limits)?,
             checkpoints: RecordLog::open(volume, "checkpoints", checkpoint_limits)?,
             endorsed_chunks: RecordLog::open(volume, "endorsed-chunks", endorsed_limits)?,
+            slice_parts: RecordLog::open(volume, "slice-parts", endorsed_limits)?,
             shards: (0..MAX_SHARD_COUNT).map(|_| OnceLock::new()).collect(),
             shard_limits: Mutex::new(history_limits),
         };
@@ -115,6 +117,12 @@ impl Store {
     /// Returns the chunks that this validator has endorsed.
     pub fn endorsed_chunks(&self) -> &RecordLog<(ShardId, ChunkPointer), Chunk> {
         &self.endorsed_chunks
+    }
+
+    /// Returns the snapshot parts that this validator holds for any shard, by shard, snapshot height
+    /// and part index.
+    pub fn slice_parts(&self) -> &RecordLog<(ShardId, Height, u32), Vec<u8>> {
+        &self.slice_parts
     }
 
     /// Returns the number of records that reads have found corrupt since the store was opened.

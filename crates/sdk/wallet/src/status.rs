@@ -146,9 +146,15 @@ async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
             shard.last_chunk_height.to_string(),
             shard.inbox_credit_count.to_string(),
             if shard.is_stalled { "stalled" } else { "active" }.to_owned(),
+            shard
+                .certified_snapshot_height
+                .map_or("unprotected".into(), |height| height.to_string()),
         ]
     });
-    let table = format_table(["shard", "accounts", "last_chunk", "pending_credits", "state"], rows);
+    let table = format_table(
+        ["shard", "accounts", "last_chunk", "pending_credits", "state", "certified_snapshot"],
+        rows,
+    );
     let text = format!(
         "Network {} with {} validators, finalized height {}\nChain id {}\n{table}",
         escape_controls(&spec.genesis().name),

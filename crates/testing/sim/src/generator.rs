@@ -101,7 +101,30 @@ impl Scenario {
             // Faults then outlast the timeout, and replicas move within the run.
             scenario.parameters.repair_after_blocks = Some(choose_value(rng, &[4, 8, 16]));
         }
+        if rng.random_bool(0.3) {
+            scenario.draw_shard_loss(rng);
+        }
         scenario
+    }
+
+    /// Makes all replicas of a shard lose their data at once, if they have under a third of stake.
+    fn draw_shard_loss(&mut self, rng: &mut ChaCha8Rng) {
+        let spec = TestChain::new(self).spec;
+        let (validators, placement) = (spec.genesis_validators(), spec.genesis_placement());
+        let replica_sets = spec.iter_shards().map(|shard| placement.get_replicas(shard));
+        let sum_stake = |replicas: &&[ValidatorId]| validators.sum_stake(replicas.iter().copied());
+        let replicas = replica_sets.min_by_key(sum_stake).expect("there is a shard");
+        if 3 * sum_stake(&replicas) < validators.total_stake() {
+            let outage =
+                choose_value(rng, &[Outage::EmptyDisk, Outage::EmptyDisk, Outage::OldDisk]);
+            self.faults.push(Fault {
+                // The first snapshots are certified by then, unless other faults delay them.
+                start: Duration::from_millis(rng.random_range(20_000..60_000)),
+                duration: draw_duration(rng, 100, 10_000),
+                nodes: replicas.iter().map(|&id| id.into()).collect(),
+                kind: FaultKind::Outage(outage),
+            });
+        }
     }
 
     /// Returns random validators with as much stake as possible below a third, leaving each shard

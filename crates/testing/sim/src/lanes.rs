@@ -51,6 +51,7 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
         "validate_witness" | "apply_credits" | "apply_chunks" | "verify_transactions" => 500,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
+        "store_slice_part" => 2000,
         _ => 50,
     };
     Duration::from_micros(fixed_microseconds)

@@ -8,4 +8,5 @@ mod participation;
 mod repair;
 mod seed_bias;
 mod sizing;
+mod snapshot_cycles;
 mod without_replacement;

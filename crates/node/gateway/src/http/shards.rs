@@ -35,6 +35,7 @@ pub(super) async fn list_shards(
 ) -> ApiResult<Json<ShardListResponse>> {
     let head = gateway.select_head(query.min_height).await?;
     let placement = gateway.replicas.get_placement();
+    let cycles = gateway.snapshot_cycles.lock().clone();
     let shards = gateway.spec.iter_shards().zip(&head.view.summaries).map(|(shard, summary)| {
         let inbox = head.ledger.get_inbox(shard);
         ShardOverview {
@@ -47,6 +48,9 @@ pub(super) async fn list_shards(
             is_stalled: head.ledger.is_stalled(shard),
             replicas: placement.get_replicas(shard).to_vec(),
             learners: placement.get_learners(shard).to_vec(),
+            certified_snapshot_height: cycles
+                .find_certified(shard)
+                .map(|cycle| cycle.snapshot_height()),
         }
     });
     Ok(Json(ShardListResponse { height: head.view.height(), shards: shards.collect() }))

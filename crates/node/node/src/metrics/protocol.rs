@@ -70,6 +70,8 @@ define_protocol_metrics! {
     stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
     missing_replicas: Gauge, "Replicas that all shards together lack after repair_after_blocks";
     learners: Gauge, "Validators that sync a shard to become its replica";
+    unprotected_shards: Gauge, "Shards without a certified snapshot";
+    overdue_snapshot_shards: Gauge, "Shards whose next certified snapshot is overdue";
     inbox_credits: Labeled<Gauge, u16>, "Unapplied credits of each stored shard";
     mempool_transactions: Labeled<Gauge, u16>, "Pending transactions of each stored shard";
     chunk_budget_bytes: Labeled<Gauge, u16>, "Witness size allowed for the next chunk";
@@ -83,6 +85,8 @@ define_protocol_metrics! {
     corrupt_records: Counter, "Stored records that a read or the scrubber found corrupt";
     peer_bans: Counter, "Bans of peers that violated the protocol";
     installed_snapshots: Counter, "Snapshots downloaded from peers";
+    stored_slices: Counter, "Snapshot slices that this validator stored and signed for";
+    shard_recoveries: Counter, "Downloads of a certified snapshot from its holders that have started";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
     missing_block_reports: Counter, "Reports that the head stays below a certified block";
     halted: Labeled<Gauge>, "1 once the node has halted, by cause";
@@ -118,6 +122,8 @@ impl ProtocolMetrics {
             Event::FinalizedBlocksMissing { .. } => &self.missing_block_reports,
             Event::RollbackDetected => &self.detected_rollbacks,
             Event::SnapshotInstalled { .. } => &self.installed_snapshots,
+            Event::SliceStored(_) => &self.stored_slices,
+            Event::RecoveryStarted { .. } => &self.shard_recoveries,
             Event::InvalidChunkFinalized { .. } => &self.invalid_chunks,
             Event::ChunkApplied { .. }
             | Event::ChunkBuildFailed { .. }
@@ -162,6 +168,11 @@ impl ProtocolMetrics {
         self.missing_replicas.set(spec.iter_shards().map(count_missing).sum());
         let count_learners = |shard| head.placement().get_learners(shard).len() as i64;
         self.learners.set(spec.iter_shards().map(count_learners).sum());
+        let cycles = head.state().snapshot_cycles();
+        let is_unprotected = |&shard: &ShardId| cycles.find_certified(shard).is_none();
+        self.unprotected_shards.set(spec.iter_shards().filter(is_unprotected).count() as i64);
+        let is_overdue = |&shard: &ShardId| cycles.is_overdue(shard, head.height());
+        self.overdue_snapshot_shards.set(spec.iter_shards().filter(is_overdue).count() as i64);
         for shard in spec.iter_shards() {
             // `record_status` creates the series of the stored shards.
             if let Some(gauge) = self.inbox_credits.get(&[("shard", shard.0)]) {

@@ -9,6 +9,7 @@ use basalt_types::{
 };
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
+use crate::slices::Slices;
 use crate::{HeightStep, Proposal, consensus::write_ahead::WriteAhead, context::Context};
 
 const READ_GRACE_MS: u32 = 10;
@@ -113,6 +114,7 @@ impl Consensus {
         write_ahead: &mut WriteAhead,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
+        slices: &Slices,
     ) {
         if self.round_state.proposer != context.chain.identity().id
             || self.prevote_certificates.contains_key(&self.round())
@@ -121,7 +123,7 @@ impl Consensus {
         }
         if self.voter.can_propose()
             && let Some((block, earlier_prevotes)) =
-                self.choose_block(context, assembler, acknowledgements)
+                self.choose_block(context, assembler, acknowledgements, slices)
         {
             context.report_step(HeightStep::BlockProposed);
             let entry_certificate = self.round_state.entry_certificate.clone();
@@ -166,6 +168,7 @@ impl Consensus {
         context: &mut Context,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
+        slices: &Slices,
     ) -> Option<(Arc<Block>, Option<VoteCertificate>)> {
         assembler.start_verification(context);
         for certificate in self.prevote_certificates.values() {
@@ -201,13 +204,14 @@ impl Consensus {
         if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
-        Some((Arc::new(build_block(context, assembler, acknowledgements)), None))
+        Some((Arc::new(build_block(context, assembler, acknowledgements, slices)), None))
     }
 }
 
 /// Returns an upper bound on the encoded size of a valid proposal.
 fn compute_max_bytes(spec: &ChainSpec) -> usize {
-    /// Covers the fixed-size fields of a proposal, or those of one included chunk.
+    /// Covers the fixed-size fields of a proposal, or those of one shard's chunk and slice
+    /// certificate.
     const FIXED_BYTES: usize = 1024;
     /// A chunk header has two 16-bit varints and one 64-bit varint for each shard.
     const SHARD_PAIR_BYTES: usize = 16;
@@ -215,7 +219,7 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     const BITMAP_COUNT: usize = 4;
     let (shard_count, bitmap_bytes) =
         (usize::from(spec.shard_count()), spec.genesis_validators().validator_count().div_ceil(8));
-    let chunk_bytes = FIXED_BYTES + bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
+    let chunk_bytes = FIXED_BYTES + 2 * bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
     let readiness_bytes =
         basalt_chain::MAX_LEARNERS_PER_SHARD * size_of::<basalt_types::Readiness>();
     FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * (chunk_bytes + readiness_bytes)
@@ -240,6 +244,7 @@ fn build_block(
     context: &Context,
     assembler: &Assembler,
     acknowledgements: &AcknowledgementPool,
+    slices: &Slices,
 ) -> Block {
     let identity = context.chain.identity();
     // The block that switches the protocol version has no chunks.
@@ -248,6 +253,7 @@ fn build_block(
         chunks: if is_latest { assembler.list_chunks() } else { Vec::new() },
         acknowledgements: acknowledgements.get_latest(),
         readiness: acknowledgements.list_readiness(),
+        slice_certificates: slices.list_certificates(&context.chain),
         ..BlockBody::default()
     };
     if context.chain.head.duties().get_base_proposer() == identity.id {

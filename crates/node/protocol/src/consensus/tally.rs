@@ -9,6 +9,7 @@ use basalt_types::{
 };
 
 use crate::context::Context;
+use crate::context::height_context::HeightContext;
 use crate::context::job::{HeightJob, HeightJobResult};
 
 #[derive(Clone, Copy)]
@@ -88,22 +89,25 @@ impl Tally {
         context: &mut Context,
         build_result: impl FnOnce(Aggregation) -> HeightJobResult + Send + 'static,
     ) {
+        if let Some(aggregate) = self.prepare_aggregation(&context.chain) {
+            let job = HeightJob::new_urgent("aggregate_shares");
+            context.outbox.spawn_height_job(job, move || build_result(aggregate()));
+        }
+    }
+
+    /// Like [`Self::start_aggregation`], but returns the work for a job of the caller's.
+    pub fn prepare_aggregation(
+        &mut self,
+        chain: &HeightContext,
+    ) -> Option<impl FnOnce() -> Aggregation + use<>> {
         if self.is_aggregating || !self.has_new_shares || self.weight < self.min_weight {
-            return;
+            return None;
         }
         (self.is_aggregating, self.has_new_shares) = (true, false);
-        let (spec, min_weight) = (context.chain.spec.clone(), self.min_weight);
-        let digest = self.payload.compute_digest(spec.chain_id());
+        let (validators, min_weight) = (chain.head.validators().clone(), self.min_weight);
+        let digest = self.payload.compute_digest(chain.spec.chain_id());
         let shares = self.shares.values().copied().collect();
-        let work = move || {
-            build_result(aggregate_valid_shares(
-                spec.genesis_validators().scheme(),
-                digest,
-                shares,
-                min_weight,
-            ))
-        };
-        context.outbox.spawn_height_job(HeightJob::new_urgent("aggregate_shares"), work);
+        Some(move || aggregate_valid_shares(validators.scheme(), digest, shares, min_weight))
     }
 
     /// Bans the signers of invalid shares. Returns the aggregate if the rest has enough weight.

@@ -4,7 +4,9 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_runtime::BuildError;
-use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId};
+use basalt_types::{
+    Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId, SliceId,
+};
 
 use crate::{HaltCause, HistoryKind, HistoryStatus, VotingState};
 
@@ -47,6 +49,10 @@ pub enum Event {
     ShardClosed { shard: ShardId },
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },
+    /// No replica serves the shard's state, so the node downloads the certified snapshot at `height`.
+    RecoveryStarted { shard: ShardId, height: Height },
+    /// This validator has synced a slice of a snapshot and signed for it.
+    SliceStored(SliceId),
     /// The node compared its store with the history that it should have.
     HistorySurveyed(HistoryStatus),
     /// No peer has supplied the missing records at `heights`. The node keeps asking.

@@ -13,7 +13,7 @@ use crate::chunk::AcknowledgementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
 
 /// Number of finalized blocks kept in memory.
-const RECENT_BLOCK_COUNT: usize = 16;
+pub(crate) const RECENT_BLOCK_COUNT: usize = 16;
 
 /// A validator's id and keys.
 pub(crate) struct Identity {

@@ -5,13 +5,14 @@ use std::time::Duration;
 use basalt_chain::BlockError;
 use basalt_runtime::BuildError;
 use basalt_store::{Store, StoreError};
-use basalt_types::{Hash, Height, PeerId, ShardId, ValidatorId, Vote};
+use basalt_types::{Hash, Height, PeerId, ShardId, SliceId, ValidatorId, Vote};
 
 use crate::Message;
 use crate::chunk::{DurableEndorsements, PreparedChunk, Validation};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
 use crate::recovery::HeadComparison;
 use crate::replica::job::ReplicaJobResult;
+use crate::slices::SliceJobResult;
 use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
 
 /// Where a job runs.
@@ -94,6 +95,7 @@ pub(crate) enum JobResult {
     /// It is dropped unless the height is still being decided.
     AtHeight(Height, HeightJobResult),
     Replica(ShardId, ReplicaJobResult),
+    Slice(SliceId, SliceJobResult),
     VotesWritten(DeferredMessages),
     EndorsedChunksWritten(DurableEndorsements),
     BlocksVerified {

@@ -89,7 +89,10 @@ impl Node {
                     }
                 })
             }
-            (Message::SnapshotPart { shard, height, index, bytes }, _) => {
+            (Message::SnapshotPart { shard, height, index, bytes }, sender) => {
+                if let Some(from) = sender {
+                    self.slices.handle_part(context, from, (shard, height, index), &bytes);
+                }
                 self.visit_replica(shard, |context, replica| {
                     replica.snapshots.handle_part(&mut context.outbox, peer, height, index, bytes)
                 });
@@ -147,6 +150,18 @@ impl Node {
                 .visit_replica(shard, |context, replica| {
                     replica.planner.handle_report(context, from, height, report)
                 }),
+            (Message::SliceShare { slice, share }, Some(from)) => {
+                self.slices.handle_share(from, slice, share)
+            }
+            (Message::SliceCertificate(certificate), Some(from)) => {
+                self.slices.handle_certificate(context, from, certificate)
+            }
+            (Message::Inventory { shard, first_height, heights }, Some(from)) => {
+                let replica = self.replicas.get_mut(&shard);
+                if let Some(search) = replica.and_then(|replica| replica.chunk_search.as_mut()) {
+                    search.handle_inventory(from, first_height, heights);
+                }
+            }
         }
     }
 

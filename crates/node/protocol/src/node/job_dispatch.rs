@@ -16,6 +16,9 @@ impl Node {
                 let replica = self.replicas.get_mut(&shard).expect("the job's shard is stored");
                 replica.handle_job_result(context, result);
             }
+            JobResult::Slice(slice, result) => {
+                self.slices.handle_job_result(context, slice, result)
+            }
             JobResult::VotesWritten(messages) => self.write_ahead.finish_write(context, messages),
             JobResult::EndorsedChunksWritten(endorsements) => {
                 self.endorsement_writer.finish_write(context, endorsements)

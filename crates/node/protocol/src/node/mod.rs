@@ -22,6 +22,7 @@ use crate::consensus::{
 use crate::context::outbox::Outbox;
 use crate::node::height_schedule::HeightSchedule;
 use crate::recovery::{ReadBarrier, Recovery};
+use crate::slices::Slices;
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
     Now, Role, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
@@ -118,6 +119,7 @@ pub struct Node {
     pub(crate) server: Server,
     pub(crate) backfill: Backfill,
     pub(crate) retention: Retention,
+    pub(crate) slices: Slices,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The shards of `replicas` that the placement no longer assigns to this node.
     closing_shards: Vec<ShardId>,
@@ -168,6 +170,7 @@ impl Node {
             server: Server::default(),
             backfill: Backfill::default(),
             retention: Retention::default(),
+            slices: Slices::default(),
             reported_status: None,
             closing_shards: Vec::new(),
             context,
@@ -292,6 +295,9 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.poll(context));
         if context.chain.validator_id().is_some() && !self.recovery.is_halted {
             self.poll_duties();
+            if self.recovery.is_caught_up(&self.context.chain) {
+                self.slices.poll(&mut self.context);
+            }
         }
         let context = &mut self.context;
         if !self.write_ahead.is_full() {
@@ -351,6 +357,7 @@ impl Node {
             &mut self.write_ahead,
             &mut current.assembler,
             &current.acknowledgements,
+            &self.slices,
         );
         current.consensus.poll_votes(context, &mut self.write_ahead);
         current.consensus.skip_rounds(context, expected_round);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use basalt_types::{
     BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, HashDomain,
     Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
-    SignatureShare, SignedTransaction, Vote, VoteCertificate,
+    SignatureShare, SignedTransaction, SliceCertificate, SliceId, Vote, VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -113,6 +113,8 @@ pub enum Request {
     SnapshotOffer { shard: ShardId },
     /// One part of the snapshot at `height`.
     SnapshotPart { shard: ShardId, height: Height, index: u32 },
+    /// The execution heights, from `first_height`, at which a validator has endorsed a chunk.
+    Inventory { shard: ShardId, first_height: Height },
     /// Past records, for a backfill. An empty answer lets the requester move on to another peer.
     History(HistoryRequest),
 }
@@ -186,6 +188,19 @@ pub enum Message {
         index: u32,
         bytes: Vec<u8>,
     },
+    /// Answers a [`Request::Inventory`]. Bit 0 of `heights` stands for `first_height`.
+    Inventory {
+        shard: ShardId,
+        first_height: Height,
+        heights: Bitmap,
+    },
+    /// Holder to the shard's replicas: it stores the slice.
+    SliceShare {
+        slice: SliceId,
+        share: SignatureShare,
+    },
+    /// Replica to base proposer.
+    SliceCertificate(SliceCertificate),
     /// Answers a [`Request::History`].
     History {
         shard: Option<ShardId>,
@@ -246,11 +261,14 @@ impl Message {
             Self::Transactions { .. }
             | Self::Receipts(_)
             | Self::Chunks(_)
+            | Self::SliceShare { .. }
+            | Self::SliceCertificate(_)
             | Self::Multicast { .. } => Priority::Transactions,
             Self::Blocks(_)
             | Self::Checkpoint { .. }
             | Self::ChunkHeaders(_)
             | Self::History { .. }
+            | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }
             | Self::SnapshotPart { .. } => Priority::Sync,
         }

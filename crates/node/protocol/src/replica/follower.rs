@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use super::header_chain::HeaderChain;
+use super::header_chain::{HeaderChain, Link};
 use super::job::{ReplicaJobResult, spawn_replica_job};
 use crate::context::height_context::HeightContext;
 use crate::context::outbox::Outbox;
@@ -123,6 +123,13 @@ impl Follower {
         })
     }
 
+    /// Iterates over the next chunks that the follower waits for, oldest first.
+    pub(super) fn iter_missing_chunks(&self) -> impl Iterator<Item = &Link> {
+        let link_count = if self.state == FollowerState::Idle { MAX_REQUEST_ITEMS } else { 0 };
+        let links = self.headers.links.values().take(link_count);
+        links.filter(|link| !self.chunks.contains_key(&link.summary.last_chunk.height))
+    }
+
     pub(super) fn observe_chunk(&mut self, chain: &HeightContext, header: Option<&ChunkHeader>) {
         self.headers.extend(chain, header);
         self.chunks.retain(|height, _| self.headers.links.contains_key(height));
@@ -188,10 +195,7 @@ impl Follower {
         if let Some(first_missing) = first_missing
             && let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS)
         {
-            let pointers =
-                links.values().take(MAX_REQUEST_ITEMS).map(|link| link.summary.last_chunk);
-            let pointers =
-                pointers.filter(|pointer| !self.chunks.contains_key(&pointer.height)).collect();
+            let pointers = self.iter_missing_chunks().map(|link| link.summary.last_chunk).collect();
             let peers = context.choose_chunk_holders(self.shard, first_missing, attempt_index);
             context.send(peers, Message::Request(Request::Chunks { shard: self.shard, pointers }));
         }

@@ -14,6 +14,7 @@ const REQUEST_TIMEOUT_MS: u32 = 400;
 /// What a replica needs from a finalized chunk's header.
 pub(super) struct Link {
     pub summary: ShardSummary,
+    pub execution_height: Height,
     previous: ChunkPointer,
 }
 
@@ -110,7 +111,11 @@ impl HeaderChain {
         }
         self.links.insert(
             header.height,
-            Link { summary: header.compute_summary(), previous: header.previous },
+            Link {
+                summary: header.compute_summary(),
+                execution_height: header.get_execution_height(),
+                previous: header.previous,
+            },
         );
     }
 }

@@ -26,6 +26,7 @@ pub(crate) enum ReplicaJobResult {
         details: Arc<CreditDetails>,
     },
     SnapshotWritten,
+    CycleSnapshotWritten,
     /// The state with this summary has a corrupt payment page, and was not written.
     SnapshotCorrupt(basalt_types::ShardSummary),
     DownloadBegun {
@@ -74,6 +75,7 @@ impl Replica {
                 context.outbox.report_event(event);
             }
             ReplicaJobResult::SnapshotWritten => self.snapshots.is_busy = false,
+            ReplicaJobResult::CycleSnapshotWritten => {}
             ReplicaJobResult::SnapshotCorrupt(summary) => {
                 self.snapshots.is_busy = false;
                 self.snapshots.repair = Some((summary, Default::default()));

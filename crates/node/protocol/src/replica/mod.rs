@@ -1,9 +1,12 @@
 //! Everything that a node does for one shard that it stores.
 
+mod chunk_search;
 mod credit_check;
 mod credit_details;
+mod cycle_snapshot;
 mod follower;
 mod header_chain;
+mod holder_sources;
 mod ingress;
 pub(crate) mod job;
 mod receipts;
@@ -17,8 +20,10 @@ use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId, Valid
 
 pub(crate) use self::source_history::SourceHistory;
 use self::{
+    chunk_search::{ChunkSearch, is_search_needed},
     credit_check::{CreditChecker, FalseCredit},
     credit_details::DetailsCollector,
+    cycle_snapshot::CycleSnapshotWriter,
     follower::Follower,
     ingress::Ingress,
     job::{ReplicaJobResult, spawn_replica_job},
@@ -33,12 +38,15 @@ pub(crate) struct Replica {
     shard: ShardId,
     pub follower: Follower,
     pub snapshots: Snapshots,
+    /// Present while the replica replays chunks that no other replica serves.
+    pub chunk_search: Option<ChunkSearch>,
     pub receipts: ReceiptPool,
     pub details: DetailsCollector,
     pub ingress: Ingress,
     pub planner: Planner,
     pub source_history: SourceHistory,
     credit_checker: CreditChecker,
+    cycle_snapshot: CycleSnapshotWriter,
 }
 
 impl Replica {
@@ -47,12 +55,14 @@ impl Replica {
             shard,
             follower: Follower::new(shard, state),
             snapshots: Snapshots::new(shard),
+            chunk_search: None,
             receipts: ReceiptPool::new(shard),
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(context, shard),
             source_history: SourceHistory::default(),
             credit_checker: CreditChecker::default(),
+            cycle_snapshot: CycleSnapshotWriter::default(),
         };
         replica.observe_head(&context.chain);
         replica
@@ -152,9 +162,22 @@ impl Replica {
         }
     }
 
+    fn poll_chunk_search(&mut self, context: &mut Context) {
+        if self.follower.is_current(&context.chain) {
+            (self.chunk_search, self.snapshots.holders) = (None, None);
+        } else if self.snapshots.holders.is_some() || is_search_needed(context, &self.follower) {
+            self.chunk_search.get_or_insert_with(|| ChunkSearch::new(self.shard));
+        }
+        if let Some(search) = &mut self.chunk_search {
+            search.poll(context, &self.follower);
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context) {
+        self.cycle_snapshot.poll(context, self.shard, &self.follower);
         self.follower.poll(context);
         self.snapshots.poll(context, &mut self.follower);
+        self.poll_chunk_search(context);
         self.receipts.poll(context);
         self.details.poll(context);
         self.ingress.poll(context, &self.follower, self.planner.plan().lead_time);

@@ -3,20 +3,24 @@
 //! An offered snapshot is authenticated by the chunk headers that link it to the head, and each
 //! part by its proof. Parts go to disk as they arrive, so a restart resumes the download.
 //!
+//! If no replica serves a snapshot, the certified one comes from the holders of its slices.
+//!
 //! If a corrupt payment page prevents writing a snapshot, the replica downloads that snapshot from
 //! the others and rebuilds its state from it. It keeps applying chunks meanwhile.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
+use basalt_chain::SnapshotCycle;
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::{Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId, ShardSummary};
 
 use super::follower::{Follower, get_shard_store};
+use super::holder_sources::HolderSources;
 use super::job::{ReplicaJobResult, spawn_replica_job};
 use crate::context::outbox::Outbox;
 use crate::context::timers::Timers;
-use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
 
 const OFFER_TIMEOUT_MS: u32 = 400;
 const MAX_PARTS_IN_FLIGHT: usize = 8;
@@ -27,6 +31,8 @@ const DOWNLOAD_TIMEOUT_MS: u32 = 6000;
 const MAX_PART_TIMEOUTS: u32 = 32;
 /// An offer is dropped after this many unanswered requests for the headers that authenticate it.
 const MAX_HEADER_ATTEMPTS: u32 = 6;
+/// Number of requests for offers after which the replica turns to the holders.
+const MAX_OFFER_ATTEMPTS: u32 = 4;
 /// Number of blocks without a chunk after which a replica takes a snapshot of the last one.
 const STOPPED_SHARD_BLOCKS: u64 = 16;
 
@@ -42,6 +48,8 @@ struct Download {
     in_flight: BTreeMap<u32, Option<(PeerId, Duration)>>,
     /// Number of timeouts of each replica that offered the snapshot.
     timeout_counts: BTreeMap<PeerId, u32>,
+    /// Whether the parts come from the holders of their slices instead.
+    is_from_holders: bool,
     progressed_at: Duration,
 }
 
@@ -51,6 +59,8 @@ pub(crate) struct Snapshots {
     /// Number of abandoned downloads from each replica.
     failure_counts: BTreeMap<PeerId, u32>,
     offer_retry: Retry,
+    /// Present from the first download from holders until the replica has caught up.
+    pub(super) holders: Option<HolderSources>,
     download: Option<Download>,
     download_count: u64,
     /// Height of the last snapshot that this process wrote.
@@ -68,6 +78,7 @@ impl Snapshots {
             offers: BTreeMap::new(),
             failure_counts: BTreeMap::new(),
             offer_retry: Retry::default(),
+            holders: None,
             download: None,
             download_count: 0,
             written_height: Height(0),
@@ -152,7 +163,14 @@ impl Snapshots {
         let Some(download) = self.find_download(download_id) else { return };
         download.in_flight.remove(&index);
         match result {
-            Ok(()) => download.progressed_at = context.timers.now(),
+            Ok(()) => {
+                download.progressed_at = context.timers.now();
+                if download.is_from_holders
+                    && let Some(holders) = &mut self.holders
+                {
+                    holders.record_success(index, from);
+                }
+            }
             Err(reason) => {
                 download.missing_indexes.get_or_insert_default().push(index);
                 context.ban_peer(from, reason);
@@ -172,6 +190,7 @@ impl Snapshots {
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &mut Follower) {
         if let Some(download) = &mut self.download {
+            let holders = self.holders.as_mut().filter(|_| download.is_from_holders);
             let is_obsolete = if download.is_backfill {
                 follower.needs_snapshot(&context.chain)
             } else {
@@ -183,9 +202,10 @@ impl Snapshots {
                 for &source in download.timeout_counts.keys() {
                     *self.failure_counts.entry(source).or_default() += 1;
                 }
+                holders.into_iter().for_each(|holders| holders.failure_count += 1);
                 // The other offers may name snapshots that have been pruned since.
                 (self.download, self.offers, self.offer_retry) = Default::default();
-            } else if download.request_parts(context, self.shard) {
+            } else if download.request_parts(context, self.shard, holders) {
                 return self.finish_download(context);
             } else {
                 return;
@@ -197,17 +217,55 @@ impl Snapshots {
             return self.start_repair(context);
         }
         // The second request marks the end of the time allowed for answers to the first.
-        if self.offer_retry.attempt_count > 1
-            && let Some(summary) = self.choose_offer(context, follower)
-        {
+        let has_waited = self.offer_retry.attempt_count > 1;
+        let offer = has_waited.then(|| self.choose_offer(context, follower)).flatten();
+        if let Some(cycle) = self.find_preferable_cycle(context, follower, offer) {
+            return self.start_holder_download(context, cycle);
+        }
+        if let Some(summary) = offer {
             let offers = self.offers.iter().filter(|(_, offer)| **offer == summary);
             let sources = offers.map(|(&source, _)| source).collect();
-            return self.start_download(context, summary, sources, false);
+            self.start_download(context, summary, sources, false);
+            return;
         }
         if self.offer_retry.poll(&mut context.timers, 0, OFFER_TIMEOUT_MS).is_some() {
             let sources = context.list_shard_sources(self.shard);
             context.send(sources, Message::Request(Request::SnapshotOffer { shard: self.shard }));
         }
+    }
+
+    /// Returns the certified cycle if its snapshot is useful, and `offer` is missing, older, or made
+    /// by peers that have failed more often than the holders.
+    fn find_preferable_cycle(
+        &self,
+        context: &Context,
+        follower: &Follower,
+        offer: Option<ShardSummary>,
+    ) -> Option<Arc<SnapshotCycle>> {
+        let cycle = context.chain.head.state().snapshot_cycles().find_certified(self.shard)?;
+        let max_failure_count = self.holders.as_ref().map_or(0, |holders| holders.failure_count);
+        let is_better = |(source, summary): (&PeerId, &ShardSummary)| {
+            Some(*summary) == offer
+                && summary.last_chunk.height >= cycle.snapshot_height()
+                && self.failure_counts.get(source).is_none_or(|&count| count <= max_failure_count)
+        };
+        let is_preferable = (offer.is_some()
+            || self.offer_retry.attempt_count > MAX_OFFER_ATTEMPTS)
+            && Some(cycle.snapshot_height()) > follower.get_applied_height()
+            && !self.offers.iter().any(is_better);
+        is_preferable.then(|| cycle.clone())
+    }
+
+    fn start_holder_download(&mut self, context: &mut Context, cycle: Arc<SnapshotCycle>) {
+        self.start_download(context, cycle.summary, Vec::new(), false).is_from_holders = true;
+        context.outbox.report_event(Event::RecoveryStarted {
+            shard: self.shard,
+            height: cycle.snapshot_height(),
+        });
+        self.holders.take_if(|holders| holders.cycle != cycle);
+        let chain = &context.chain;
+        self.holders
+            .get_or_insert_with(|| HolderSources::new(&chain.head, chain.validator_id(), cycle));
     }
 
     fn start_repair(&mut self, context: &mut Context) {
@@ -279,20 +337,11 @@ impl Snapshots {
         summary: ShardSummary,
         sources: Vec<PeerId>,
         is_backfill: bool,
-    ) {
+    ) -> &mut Download {
         self.download_count += 1;
         let (shard, id) = (self.shard, self.download_count);
         let timeout_counts = sources.into_iter().map(|source| (source, 0)).collect();
         let (in_flight, progressed_at) = (BTreeMap::new(), context.timers.now());
-        self.download = Some(Download {
-            id,
-            summary,
-            is_backfill,
-            missing_indexes: None,
-            in_flight,
-            timeout_counts,
-            progressed_at,
-        });
         spawn_replica_job(
             &mut context.outbox,
             shard,
@@ -303,6 +352,16 @@ impl Snapshots {
                 Ok(ReplicaJobResult::DownloadBegun { download_id: id, missing_indexes })
             },
         );
+        self.download.insert(Download {
+            id,
+            summary,
+            is_backfill,
+            missing_indexes: None,
+            in_flight,
+            timeout_counts,
+            is_from_holders: false,
+            progressed_at,
+        })
     }
 
     fn finish_download(&mut self, context: &mut Context) {
@@ -326,18 +385,27 @@ impl Snapshots {
 
 impl Download {
     fn has_failed(&self, timers: &mut Timers) -> bool {
-        self.timeout_counts.values().all(|&count| count >= MAX_PART_TIMEOUTS)
+        (!self.is_from_holders
+            && self.timeout_counts.values().all(|&count| count >= MAX_PART_TIMEOUTS))
             || timers.poll_delay(self.progressed_at, DOWNLOAD_TIMEOUT_MS).is_ready()
     }
 
     /// Keeps requests in flight to the most responsive sources. Returns whether all parts are stored.
-    fn request_parts(&mut self, context: &mut Context, shard: ShardId) -> bool {
+    fn request_parts(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        mut holders: Option<&mut HolderSources>,
+    ) -> bool {
         let Some(missing_indexes) = &mut self.missing_indexes else { return false };
         self.in_flight.retain(|&index, request| match *request {
             Some((source, sent_at))
                 if context.timers.poll_delay(sent_at, PART_TIMEOUT_MS).is_ready() =>
             {
-                *self.timeout_counts.entry(source).or_default() += 1;
+                match &mut holders {
+                    Some(holders) => holders.record_timeout(index, source),
+                    None => *self.timeout_counts.entry(source).or_default() += 1,
+                }
                 missing_indexes.push(index);
                 false
             }
@@ -352,10 +420,13 @@ impl Download {
             self.timeout_counts.iter().filter(|(_, count)| Some(*count) == min_timeout_count);
         let max_in_flight = if self.is_backfill { 1 } else { MAX_PARTS_IN_FLIGHT };
         while self.in_flight.len() < max_in_flight
-            && let Some(source) =
-                context.choose_source(sources.clone().map(|(&source, _)| source).collect())
-            && let Some(index) = missing_indexes.pop()
+            && let Some(&index) = missing_indexes.last()
+            && let Some(source) = match &mut holders {
+                Some(holders) => holders.choose_source(context, index),
+                None => context.choose_source(sources.clone().map(|(&source, _)| source).collect()),
+            }
         {
+            missing_indexes.pop();
             self.in_flight.insert(index, Some((source, context.timers.now())));
             context.timers.arm_timer(context.timers.compute_deadline(PART_TIMEOUT_MS));
             let height = self.summary.last_chunk.height;

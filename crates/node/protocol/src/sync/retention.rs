@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use basalt_chain::ChainHead;
+use basalt_chain::{ChainHead, SnapshotCycles};
 use basalt_store::{ShardStore, Store, StoreError};
-use basalt_types::{Height, ValidatorId, iter_inclusion_heights};
+use basalt_types::{Height, ShardId, ValidatorId, iter_inclusion_heights};
 
 use super::departure::release_shard;
 use crate::context::job::JobResult;
@@ -54,10 +54,12 @@ fn prune_store(
     let pending_chunks: BTreeSet<_> = head.ledger().iter_pending_chunks().collect();
     let durable_heights: Vec<_> =
         spec.iter_shards().map(|shard| head.state().get_durable_height(spec, shard)).collect();
-    store.endorsed_chunks().prune(|&(shard, pointer)| {
+    let cycles = head.state().snapshot_cycles();
+    store.endorsed_chunks().compact(|&(shard, pointer)| {
         let last_chunk_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
         // The last chunks of a stopped shard stay for as long as it is stopped.
         let safe_height = durable_heights[shard.as_index()]
+            .min(cycles.find_oldest(shard).map_or(head.height(), |cycle| cycle.snapshot_height()))
             .min(last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS));
         // The key has the execution height, and the chunk may have become final later.
         let mut heights = iter_inclusion_heights(pointer.height);
@@ -67,6 +69,7 @@ fn prune_store(
                     || pending_chunks.contains(&(height, shard))
             })
     })?;
+    store.slice_parts().compact(|&(shard, height, _)| is_slice_needed(cycles, shard, height))?;
 
     // The marker keeps one start without the setting from deleting the only copy of the history.
     if config.archive {
@@ -82,7 +85,9 @@ fn prune_store(
         {
             continue;
         }
-        let Some(base_height) = prune_snapshots(stored, retention_start, config)? else { continue };
+        let cycle_height = cycles.find_running(shard).map(|cycle| cycle.snapshot_height());
+        let base_height = prune_snapshots(stored, retention_start, cycle_height, config)?;
+        let Some(base_height) = base_height else { continue };
         // Without an early enough snapshot, the backfill needs the chunks that follow a peer's.
         let first_height = Some(base_height)
             .filter(|&height| height <= retention_start)
@@ -98,13 +103,26 @@ fn prune_store(
     first_needed =
         first_needed.min(checkpoint_heights.iter().rev().nth(1).copied().unwrap_or_default());
     store.checkpoints().prune(|&height| height >= first_needed)?;
+    // The recovery of a shard reads the headers of the chunks after its snapshot from the blocks.
+    let oldest_cycles = spec.iter_shards().filter_map(|shard| cycles.find_oldest(shard));
+    let first_needed = oldest_cycles.map(|cycle| cycle.start_height).fold(first_needed, Ord::min);
     store.blocks().prune(|&height| height >= first_needed)
 }
 
-/// Thins out the snapshots and returns the height of the oldest one that remains.
+/// Returns whether the snapshot of `shard` at `height` is certified or may become so. That includes
+/// the snapshots of cycles that start after `cycles`.
+fn is_slice_needed(cycles: &SnapshotCycles, shard: ShardId, height: Height) -> bool {
+    let [certified, running] = [cycles.find_certified(shard), cycles.find_running(shard)]
+        .map(|cycle| cycle.map(|cycle| cycle.snapshot_height()));
+    Some(height) == certified || Some(height) >= running.or(certified)
+}
+
+/// Thins out the snapshots and returns the height of the oldest one that the history needs. The one
+/// at `cycle_height` stays for the holders of its slices.
 fn prune_snapshots(
     stored: &ShardStore,
     retention_start: Height,
+    cycle_height: Option<Height>,
     config: &ProtocolConfig,
 ) -> Result<Option<Height>, StoreError> {
     let heights: Vec<_> = stored
@@ -122,7 +140,9 @@ fn prune_snapshots(
     // State at `retention_start` is rebuilt from the last snapshot at or below it.
     let base_index = kept.partition_point(|&height| height <= retention_start).saturating_sub(1);
     let kept = &kept[base_index.min(sparse_count)..];
-    for &height in heights.iter().filter(|height| !kept.contains(height)) {
+    for &height in
+        heights.iter().filter(|&&height| !kept.contains(&height) && Some(height) != cycle_height)
+    {
         stored.snapshots().remove(height)?;
     }
     Ok(kept.first().copied())

@@ -7,7 +7,7 @@ use basalt_runtime::derive_deliveries;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Hash, Height,
+    BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
     MAX_INCLUSION_DELAY_BLOCKS, PeerId, ReceiptDelivery, ShardId, iter_inclusion_heights,
 };
 use borsh::BorshSerialize;
@@ -20,6 +20,8 @@ use crate::{Lane, Message, Request, context::Context};
 const MAX_REQUESTS_PER_PEER: usize = 8;
 /// Further items of a request are ignored.
 pub(crate) const MAX_REQUEST_ITEMS: usize = 64;
+/// Number of heights that an inventory covers.
+pub(crate) const INVENTORY_HEIGHT_COUNT: u64 = 8192;
 /// An answer ends with the item that reaches this size.
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 
@@ -119,10 +121,10 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
         }
         Request::ChunkHeaders { shard, newest: mut pointer, floor } => {
             let headers = std::iter::from_fn(|| {
-                let chunk = (pointer.height > floor)
-                    .then(|| read_chunk(store, shard, pointer))?
+                let header = (pointer.height > floor)
+                    .then(|| read_header(store, shard, pointer))?
                     .transpose()?;
-                Some(chunk.map(|chunk| chunk.header).inspect(|header| pointer = header.previous))
+                Some(header.inspect(|header| pointer = header.previous))
             });
             collect_answer(headers.take(MAX_REQUEST_ITEMS), Message::ChunkHeaders)
         }
@@ -141,6 +143,9 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
                 heights.into_iter().map(|height| read_applied_receipts(store, shard, height));
             collect_answer(lists, |lists| Message::Receipts(lists.concat()))
         }
+        Request::Inventory { shard, first_height } => {
+            Ok(read_inventory(store, shard, first_height))
+        }
         Request::History(request) => {
             let shard = request.shard;
             Ok(read_history(store, request)?.map(|records| Message::History { shard, records }))
@@ -151,8 +156,11 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
         }
         Request::SnapshotPart { shard, height, index } => {
-            let Some(stored) = store.get_shard(shard) else { return Ok(None) };
-            let bytes = stored.snapshots().read_part(height, index)?;
+            let bytes =
+                match (store.slice_parts().get(&(shard, height, index))?, store.get_shard(shard)) {
+                    (None, Some(stored)) => stored.snapshots().read_part(height, index)?,
+                    (bytes, _) => bytes,
+                };
             Ok(bytes.map(|bytes| Message::SnapshotPart { shard, height, index, bytes }))
         }
     }
@@ -234,6 +242,28 @@ fn read_chunk(
     iter_endorsed_chunks(store, shard, min_execution_height..=pointer.height)
         .find_map(|result| result.map(|chunk| chunk.into_form(pointer)).transpose())
         .transpose()
+}
+
+/// Returns the header of a finalized chunk, from the chunk or else from its block.
+fn read_header(
+    store: &Store,
+    shard: ShardId,
+    pointer: ChunkPointer,
+) -> Result<Option<ChunkHeader>, StoreError> {
+    if let Some(chunk) = read_chunk(store, shard, pointer)? {
+        return Ok(Some(chunk.header));
+    }
+    let finalized = store.blocks().get(&pointer.height)?;
+    Ok(finalized.and_then(|finalized| Some(finalized.block.body.find_chunk(shard)?.header.clone())))
+}
+
+fn read_inventory(store: &Store, shard: ShardId, first_height: Height) -> Option<Message> {
+    let [start, end] = [first_height, first_height.saturating_add(INVENTORY_HEIGHT_COUNT)]
+        .map(|height| (shard, ChunkPointer { height, hash: Hash::default() }));
+    let keys = store.endorsed_chunks().list_keys(start..end);
+    let indexes = keys.iter().map(|key| key.1.height.count_blocks_since(first_height) as usize);
+    let heights = Bitmap::from_indexes(INVENTORY_HEIGHT_COUNT as usize, indexes);
+    (!keys.is_empty()).then_some(Message::Inventory { shard, first_height, heights })
 }
 
 fn read_outgoing_receipts(

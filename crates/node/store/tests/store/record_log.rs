@@ -249,3 +249,23 @@ fn keeps_the_bytes_behind_a_corrupt_record_header() {
         assert_eq!(files.concat(), expected);
     }
 }
+
+#[test]
+fn compaction_frees_sparse_segments_and_survives_power_loss_at_every_operation() {
+    // Key 1 is alone in its segment, while 4 and 5 are half of theirs.
+    let is_needed = |key: &Height| [1, 4, 5].contains(&key.0);
+    let run_workload = |store: &Store, is_written: &mut bool| {
+        let log = store.checkpoints();
+        (0..13).try_for_each(|key| log.put(Height(key), &build_value(key, 16)))?;
+        log.sync()?;
+        *is_written = true;
+        log.compact(is_needed)?;
+        assert_eq!(log.list_keys(..), [1, 4, 5, 6, 7, 12].map(Height));
+        Ok(())
+    };
+    check_each_power_loss(run_workload, |file_system, is_written, case| {
+        let records = read_records(&open_store(file_system));
+        let has_record = |key| records.contains(&(key, build_value(key, 16)));
+        assert!(!is_written || [1, 4, 5].into_iter().all(has_record), "{case}");
+    });
+}

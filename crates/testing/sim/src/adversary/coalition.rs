@@ -68,6 +68,8 @@ impl Adversary {
         proposer: ValidatorId,
         mut body: BlockBody,
     ) -> BlockBody {
+        // The search repeats the body in later blocks, where its certificates are invalid.
+        body.slice_certificates.clear();
         // Every copy of a proposal must get the same absences.
         let mut rng = ChaCha8Rng::from_seed(head.hash().0);
         let mut candidates = Vec::from_iter(self.spec.genesis_validators().iter_validators());

@@ -38,7 +38,9 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
         Message::Blocks(_)
         | Message::Checkpoint { .. }
         | Message::ChunkHeaders(_)
+        | Message::Inventory { .. }
         | Message::SnapshotOffer { .. } => &[FalseSyncData],
+        Message::SliceShare { .. } | Message::SliceCertificate(_) => &[CorruptData, WithholdData],
         Message::SnapshotPart { .. } => &[FalseSyncData, FalseSnapshotOffers],
         _ => &[],
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use basalt_store::MemoryFileSystem;
-use basalt_types::{PeerId, ValidatorId};
+use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -14,6 +14,8 @@ use crate::{Fault, FaultKind, Outage, Violation};
 
 /// A validator may have voted up to this many heights above the highest finalized block.
 const MAX_VOTE_LEAD_BLOCKS: u64 = 1;
+/// A chunk is endorsed at most this many heights before it becomes final.
+const MAX_ENDORSEMENT_LEAD_BLOCKS: u64 = 3;
 /// An interrupted job completes fewer than this many file operations.
 const MAX_INTERRUPTED_OPERATIONS: u64 = 8;
 
@@ -164,10 +166,10 @@ impl Simulation {
     }
 
     /// Returns whether less than a third of stake is faulty, and each shard has an intact honest
-    /// replica, even if `node` loses its data.
+    /// replica or is recoverable without one, even if `node` loses its data.
     pub(super) fn tolerates_data_loss(&self, node: PeerId) -> bool {
         let spec = &self.chain.spec;
-        let is_faulty = |&validator: &ValidatorId| {
+        let is_faulty = |validator: ValidatorId| {
             let peer = validator.into();
             let mut lasting_faults = self.scenario.lasting_fault.iter();
             peer == node
@@ -176,13 +178,32 @@ impl Simulation {
                 || self.lacks_data(peer)
                 || self.find_duplicate(peer).is_some()
         };
-        3 * spec
-            .genesis_validators()
-            .sum_stake(spec.genesis_validators().iter_validators().filter(is_faulty))
-            < spec.genesis_validators().total_stake()
-            && spec
-                .iter_shards()
-                .all(|shard| !self.head().placement().get_replicas(shard).iter().all(is_faulty))
+        let is_minority = |is_member: &dyn Fn(ValidatorId) -> bool| {
+            let validators = spec.genesis_validators();
+            3 * validators.sum_stake(validators.iter_validators().filter(|&id| is_member(id)))
+                < validators.total_stake()
+        };
+        // A lost disk counts until the recovery no longer needs what it held.
+        let is_recoverable = |shard| {
+            self.find_first_recovery_height(shard).is_some_and(|height| {
+                is_minority(&|id| {
+                    is_faulty(id) || self.machines[id.as_index()].data_loss_height >= Some(height)
+                })
+            })
+        };
+        let has_intact_replica =
+            |shard| !self.head().placement().get_replicas(shard).iter().all(|&id| is_faulty(id));
+        is_minority(&is_faulty)
+            && spec.iter_shards().all(|shard| has_intact_replica(shard) || is_recoverable(shard))
+    }
+
+    /// Returns the lowest head at which a validator may have stored something that the recovery of
+    /// `shard` needs, or `None` if the shard is unprotected.
+    fn find_first_recovery_height(&self, shard: ShardId) -> Option<Height> {
+        let cycle = self.head().state().snapshot_cycles().find_certified(shard)?;
+        let pending = self.head().ledger().iter_pending_chunks().filter(|chunk| chunk.1 == shard);
+        let height = pending.map(|(height, _)| height).fold(cycle.start_height, Ord::min);
+        Some(height.saturating_sub(MAX_ENDORSEMENT_LEAD_BLOCKS))
     }
 
     /// A validator has replaced its lost data once it has acknowledged a block above its earlier

@@ -347,6 +347,8 @@ impl Simulation {
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),
+            Event::RecoveryStarted { .. } => self.counters.add("node.recovery_started", 1),
+            Event::SliceStored(_) => self.counters.add("node.slice_stored", 1),
             Event::HistoryUnavailable { .. } => self.counters.add("node.history_unavailable", 1),
             Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
             _ => {}

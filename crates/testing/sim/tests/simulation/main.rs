@@ -23,5 +23,6 @@ mod rollbacks;
 mod routing;
 mod same_block;
 mod seeds;
+mod shard_recovery;
 mod stalls;
 mod support;

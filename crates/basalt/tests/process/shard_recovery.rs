@@ -1,0 +1,51 @@
+//! A shard survives the loss of all its replicas' disks without an observer, a backup or an operator.
+
+use std::fs;
+
+use basalt_api::ReadQuery;
+use basalt_types::ShardId;
+use futures::future::join_all;
+
+use crate::harness::{Network, NetworkOptions, wait_for_value};
+
+#[tokio::test]
+async fn recovers_every_transfer_after_all_replicas_of_a_shard_lose_their_disks() {
+    let options = NetworkOptions {
+        validator_count: 16,
+        shard_count: 4,
+        account_count: 30_000,
+        ..Default::default()
+    };
+    let mut network = Network::start(options).await;
+    let (ledger, spec) = (&network.ledger, network.ledger.spec.clone());
+    let (validators, placement) = (spec.genesis_validators(), spec.genesis_placement());
+    let sum_stake = |shard: &ShardId| validators.sum_stake(placement.get_replicas(*shard).to_vec());
+    let shard = spec.iter_shards().min_by_key(sum_stake).unwrap();
+    let replicas = Vec::from_iter(placement.get_replicas(shard).iter().map(|id| id.as_index()));
+
+    // Each shard sends and receives transfers both before and after the snapshot is certified.
+    join_all((0..12).map(|from| ledger.send_transfer(from, (from + 1) % 12, from + 1))).await;
+    let snapshot_height = wait_for_value("the shard has a certified snapshot", async || {
+        let response = ledger.nodes[0].list_shards(ReadQuery::default()).await.ok()?;
+        response.shards[shard.as_index()].certified_snapshot_height
+    })
+    .await;
+    let statuses = join_all((0..12).map(|from| ledger.send_transfer(from, from + 13, 100))).await;
+    assert!(statuses.iter().all(|status| status.debit_height > Some(snapshot_height)));
+    let expected = ledger.get_balance_changes(0..25).await;
+    assert_eq!((expected[0], expected[1], expected[24]), (-89, -101, 100));
+
+    network.kill_nodes(replicas.clone());
+    for &replica in &replicas {
+        let home = network.workspace.resolve_path(&network.get_home(replica));
+        fs::remove_dir_all(home.join("data")).unwrap();
+    }
+    network.start_nodes(replicas.clone()).await;
+
+    assert_eq!(network.ledger.get_balance_changes(0..25).await, expected);
+    let metrics = join_all(replicas.iter().map(|&index| network.ledger.nodes[index].get_metrics()));
+    let has_recovered = |metrics: String| !metrics.contains("basalt_shard_recoveries_total 0");
+    assert!(metrics.await.into_iter().map(Result::unwrap).any(has_recovered));
+    join_all((0..12).map(|to| network.ledger.send_transfer(to + 13, to, 100))).await;
+    assert_eq!(network.ledger.get_balance_changes(13..25).await, [0; 12]);
+}

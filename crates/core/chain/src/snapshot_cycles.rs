@@ -1,0 +1,202 @@
+//! Snapshot cycles, which make each shard recoverable without its replicas.
+//!
+//! A cycle fixes a shard's state and divides its snapshot into slices. Randomly drawn holders store
+//! each slice and sign for it. Once blocks hold a certificate for every slice, the snapshot is
+//! *certified*. Together with the later chunks, which their endorsers keep, it yields the shard's
+//! state at any later height. `journal/shard-recovery.md` derives the constants.
+
+use std::{ops::Range, sync::Arc};
+
+use basalt_runtime::{LedgerState, count_snapshot_parts};
+use basalt_types::{
+    BlockBody, Height, ProtocolVersion, Seed, ShardId, ShardSummary, SliceCertificate, SliceId,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::BlockError;
+
+/// A cycle distributes one part in this many blocks, which bounds its traffic at any shard size.
+pub const BLOCKS_PER_PART: u64 = 4;
+/// The shortest time from the start of one cycle to that of the next.
+pub const MIN_CYCLE_BLOCKS: u64 = 32;
+/// Time for the replicas to write the snapshot before its first slice opens.
+const SNAPSHOT_WRITE_BLOCKS: u64 = 2;
+/// Time beyond a slice's download for its certificate to reach a block.
+const CERTIFICATION_BLOCKS: u64 = 6;
+const MAX_SLICE_COUNT: u32 = u16::BITS;
+/// Smaller slices would only add certificates.
+const MIN_SLICE_PARTS: u32 = 16;
+/// The first cycles of consecutive shards start this far apart, in groups of this many shards.
+const STAGGER_BLOCKS: u64 = 4;
+const MAX_STAGGERED_SHARDS: u64 = 64;
+
+/// One attempt to certify a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotCycle {
+    /// The shard.
+    pub shard: ShardId,
+    /// Height of the block that started the cycle.
+    pub start_height: Height,
+    /// The shard's state after that block.
+    pub summary: ShardSummary,
+    /// The seed of that height, which determines the holders.
+    pub(crate) seed: Seed,
+}
+
+impl SnapshotCycle {
+    /// The height under which the snapshot is stored and requested.
+    pub fn snapshot_height(&self) -> Height {
+        self.summary.last_chunk.height
+    }
+
+    /// Returns the number of slices, from 1 to 16.
+    pub fn count_slices(&self) -> u8 {
+        (count_snapshot_parts(&self.summary) / MIN_SLICE_PARTS).clamp(1, MAX_SLICE_COUNT) as u8
+    }
+
+    /// Iterates over the slices in the order in which they open.
+    pub fn iter_slices(&self) -> impl Iterator<Item = SliceId> + use<> {
+        let (shard, start_height) = (self.shard, self.start_height);
+        (0..self.count_slices()).map(move |index| SliceId { shard, start_height, index })
+    }
+
+    /// Returns the indexes of the snapshot parts in the slice at `slice_index`.
+    pub fn get_slice_parts(&self, slice_index: u8) -> Range<u32> {
+        let part_count = u64::from(count_snapshot_parts(&self.summary));
+        let get_start = |index: u64| (index * part_count / u64::from(self.count_slices())) as u32;
+        get_start(slice_index.into())..get_start(u64::from(slice_index) + 1)
+    }
+
+    /// Returns how often the holders of the slice at `slice_index` have been extended by
+    /// `head_height` unless it is certified, or `None` if the slice has not opened.
+    pub fn count_extensions(&self, slice_index: u8, head_height: Height) -> Option<u64> {
+        let parts = self.get_slice_parts(slice_index);
+        let delay_blocks = SNAPSHOT_WRITE_BLOCKS + BLOCKS_PER_PART * u64::from(parts.start);
+        let open_blocks =
+            head_height.0.checked_sub(self.start_height.saturating_add(delay_blocks).0)?;
+        Some(open_blocks / (BLOCKS_PER_PART * parts.len() as u64 + CERTIFICATION_BLOCKS))
+    }
+
+    /// Returns the number of blocks from this cycle's start to that of the next. The slices open
+    /// in the first half. An unfinished cycle is replaced after twice this number.
+    pub fn get_interval_blocks(&self) -> u64 {
+        MIN_CYCLE_BLOCKS.max(2 * BLOCKS_PER_PART * u64::from(count_snapshot_parts(&self.summary)))
+    }
+}
+
+/// The cycles of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct ShardCycles {
+    certified: Option<Arc<SnapshotCycle>>,
+    running: Option<Arc<SnapshotCycle>>,
+    /// One bit for each slice of `running` that lacks a certificate.
+    uncertified_slices: u16,
+}
+
+impl ShardCycles {
+    fn is_cycle_due(&self, shard: ShardId, shard_count: usize, height: Height) -> bool {
+        let count_intervals = |cycle: &SnapshotCycle| {
+            height.count_blocks_since(cycle.start_height) / cycle.get_interval_blocks()
+        };
+        match (&self.running, &self.certified) {
+            (Some(running), _) => count_intervals(running) >= 2,
+            (None, Some(certified)) => count_intervals(certified) >= 1,
+            (None, None) => {
+                let period = STAGGER_BLOCKS * MAX_STAGGERED_SHARDS.min(shard_count as u64);
+                height.0 % period == (1 + STAGGER_BLOCKS * u64::from(shard.0)) % period
+            }
+        }
+    }
+}
+
+/// The cycles of all shards. It is empty before the first block of version 3.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotCycles(Vec<ShardCycles>);
+
+impl SnapshotCycles {
+    /// Returns the latest cycle of `shard` whose snapshot is certified. Without one, the shard
+    /// survives only on its replicas.
+    pub fn find_certified(&self, shard: ShardId) -> Option<&Arc<SnapshotCycle>> {
+        self.0.get(shard.as_index())?.certified.as_ref()
+    }
+
+    /// Returns the unfinished cycle of `shard`.
+    pub fn find_running(&self, shard: ShardId) -> Option<&Arc<SnapshotCycle>> {
+        self.0.get(shard.as_index())?.running.as_ref()
+    }
+
+    /// Returns the oldest cycle from which `shard` is or may become recoverable. Validators must
+    /// keep its slices, and the blocks and endorsed chunks after its start.
+    pub fn find_oldest(&self, shard: ShardId) -> Option<&Arc<SnapshotCycle>> {
+        self.find_certified(shard).or(self.find_running(shard))
+    }
+
+    /// Returns whether a cycle of `shard` should have finished by `head_height` and has not.
+    pub fn is_overdue(&self, shard: ShardId, head_height: Height) -> bool {
+        let Some(running) = self.find_running(shard) else { return false };
+        let certified = self.find_certified(shard);
+        let due_height = certified.map_or(running.start_height, |certified| {
+            certified.start_height.saturating_add(certified.get_interval_blocks())
+        });
+        head_height.count_blocks_since(due_height) >= running.get_interval_blocks()
+    }
+
+    /// Returns the cycle of `slice` if the next block may certify that slice.
+    pub fn find_awaiting_cycle(&self, slice: SliceId) -> Option<&Arc<SnapshotCycle>> {
+        let cycles = self.0.get(slice.shard.as_index())?;
+        let is_uncertified = cycles.uncertified_slices.checked_shr(slice.index.into())? & 1 == 1;
+        let cycle = cycles.running.as_ref()?;
+        (is_uncertified && cycle.start_height == slice.start_height).then_some(cycle)
+    }
+
+    /// Iterates over the slices that the next block may certify, each with its cycle.
+    pub fn iter_uncertified_slices(&self) -> impl Iterator<Item = (SliceId, &Arc<SnapshotCycle>)> {
+        let slices = self.0.iter().flat_map(|cycles| &cycles.running);
+        let slices = slices.flat_map(|cycle| cycle.iter_slices());
+        slices.filter_map(|slice| Some((slice, self.find_awaiting_cycle(slice)?)))
+    }
+
+    /// Returns the cycles after the block with `body` and `seed`, which leads to `ledger`. The
+    /// caller checks the signers of its certificates.
+    pub(crate) fn apply_body(
+        &self,
+        body: &BlockBody,
+        seed: Seed,
+        ledger: &LedgerState,
+    ) -> Result<Self, BlockError> {
+        let mut next = self.clone();
+        next.record_certificates(&body.slice_certificates)?;
+        if body.version >= ProtocolVersion::V3 {
+            next.start_due_cycles(ledger, seed);
+        }
+        Ok(next)
+    }
+
+    fn record_certificates(&mut self, certificates: &[SliceCertificate]) -> Result<(), BlockError> {
+        let mut preceding_shard = None;
+        for &SliceCertificate { slice, .. } in certificates {
+            if preceding_shard.replace(slice.shard) >= Some(slice.shard) {
+                return Err(BlockError::SliceOrder { slice });
+            }
+            self.find_awaiting_cycle(slice).ok_or(BlockError::UnknownSlice { slice })?;
+            let cycles = &mut self.0[slice.shard.as_index()];
+            cycles.uncertified_slices &= !(1 << slice.index);
+            if cycles.uncertified_slices == 0 {
+                cycles.certified = cycles.running.take();
+            }
+        }
+        Ok(())
+    }
+
+    fn start_due_cycles(&mut self, ledger: &LedgerState, seed: Seed) {
+        let (start_height, summaries) = (ledger.height(), ledger.shards());
+        self.0.resize_with(summaries.len(), ShardCycles::default);
+        for ((shard, cycles), &summary) in (0..).map(ShardId).zip(&mut self.0).zip(summaries) {
+            if cycles.is_cycle_due(shard, summaries.len(), start_height) {
+                let cycle = SnapshotCycle { shard, start_height, summary, seed };
+                cycles.uncertified_slices = u16::MAX >> (u16::BITS as u8 - cycle.count_slices());
+                cycles.running = Some(Arc::new(cycle));
+            }
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! A holder's download of one slice: one part at a time, at the pace of the cycle.
+
+use basalt_chain::{BLOCKS_PER_PART, Holders, SnapshotCycle};
+use basalt_runtime::verify_snapshot_part;
+use basalt_store::{Store, StoreError};
+use basalt_types::{
+    Height, ShardId, ShardSummary, SignatureShare, SigningPayload, SliceId, ValidatorId,
+};
+use rand::RngExt;
+
+use super::SliceJobResult;
+use crate::context::{Context, job::JobResult};
+use crate::{Event, Lane, Message, Request, peer::retry::Retry};
+
+/// The delay before each part is random, so that the holders' requests spread over the blocks.
+/// Its mean leaves a quarter of the part's blocks for the transfer.
+const MAX_PART_DELAY_MS: u32 = BLOCKS_PER_PART as u32 * 1000;
+const MIN_PART_DELAY_MS: u32 = MAX_PART_DELAY_MS / 2;
+const PART_TIMEOUT_MS: u32 = 1500;
+/// Number of requests for a part that stay in the region.
+const LOCAL_ATTEMPT_COUNT: u32 = 3;
+/// A replica that restarts forgets its shares.
+const SHARE_INTERVAL_MS: u32 = 4000;
+
+enum Phase {
+    /// A job is running.
+    Working,
+    /// The last of `missing_indexes` is requested after `delay_ms`.
+    Requesting {
+        delay_ms: u32,
+        retry: Retry,
+    },
+    Signed(SignatureShare, Retry),
+}
+
+pub(super) struct SliceDownload {
+    slice: SliceId,
+    summary: ShardSummary,
+    /// The other holders that start before this one or with it, in the order of the draw.
+    earlier_holders: Vec<ValidatorId>,
+    missing_indexes: Vec<u32>,
+    /// The peers that were asked for the current part.
+    asked_peers: Vec<ValidatorId>,
+    /// The peer that served the previous part.
+    last_source: Option<ValidatorId>,
+    phase: Phase,
+}
+
+impl SliceDownload {
+    /// Starts with the parts that the store lacks.
+    pub fn start(
+        context: &mut Context,
+        slice: SliceId,
+        cycle: &SnapshotCycle,
+        holders: &Holders,
+    ) -> Self {
+        let own_id = context.chain.identity().id;
+        let earlier_holders = holders.members().iter().copied().take_while(|&id| id != own_id);
+        let mut download = Self {
+            slice,
+            summary: cycle.summary,
+            earlier_holders: earlier_holders.collect(),
+            missing_indexes: Vec::new(),
+            asked_peers: Vec::new(),
+            last_source: None,
+            phase: Phase::Working,
+        };
+        let (height, indexes) = (cycle.snapshot_height(), cycle.get_slice_parts(slice.index));
+        download.spawn_job(context, "list_slice_parts", move |store| {
+            // A read finds a corrupt record, which an earlier cycle may have left.
+            let mut missing_indexes = Vec::new();
+            for index in indexes.rev() {
+                if store.slice_parts().get(&(slice.shard, height, index))?.is_none() {
+                    missing_indexes.push(index);
+                }
+            }
+            Ok(SliceJobResult::PartsListed { missing_indexes })
+        });
+        download
+    }
+
+    pub fn set_missing_indexes(&mut self, context: &mut Context, missing_indexes: Vec<u32>) {
+        self.missing_indexes = missing_indexes;
+        self.schedule_part(context, 0..MIN_PART_DELAY_MS);
+    }
+
+    pub fn handle_part(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        key: (ShardId, Height, u32),
+        bytes: &[u8],
+    ) {
+        if !matches!(self.phase, Phase::Requesting { .. })
+            || self.get_next_key() != Some(key)
+            || !self.asked_peers.contains(&from)
+        {
+            return;
+        }
+        let (summary, bytes) = (self.summary, bytes.to_vec());
+        self.spawn_job(context, "store_slice_part", move |store| {
+            let result = verify_snapshot_part(&summary, key.2, &bytes).map(drop);
+            if result.is_ok() {
+                store.slice_parts().put(key, &bytes)?;
+            }
+            Ok(SliceJobResult::PartStored { from, result: result.map_err(|e| e.to_string()) })
+        });
+    }
+
+    pub fn finish_part(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        result: Result<(), String>,
+    ) {
+        if let Err(reason) = result {
+            context.ban_peer(from, reason);
+            return self.schedule_part(context, 0..1);
+        }
+        self.missing_indexes.pop();
+        self.asked_peers.clear();
+        self.last_source = Some(from);
+        self.schedule_part(context, MIN_PART_DELAY_MS..MAX_PART_DELAY_MS);
+    }
+
+    pub fn set_share(&mut self, share: SignatureShare) {
+        self.phase = Phase::Signed(share, Retry::default());
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        match &mut self.phase {
+            Phase::Working => {}
+            Phase::Requesting { delay_ms, retry } => {
+                if let Some(attempt_index) =
+                    retry.poll(&mut context.timers, *delay_ms, PART_TIMEOUT_MS)
+                {
+                    self.request_part(context, attempt_index);
+                }
+            }
+            Phase::Signed(share, retry) => {
+                let Some(attempt_index) = retry.poll(&mut context.timers, 0, SHARE_INTERVAL_MS)
+                else {
+                    return;
+                };
+                let (slice, share) = (self.slice, *share);
+                let replicas = context.chain.head.placement().get_replicas(slice.shard).to_vec();
+                context.send(replicas, Message::SliceShare { slice, share });
+                if attempt_index == 0 {
+                    context.outbox.report_event(Event::SliceStored(slice));
+                }
+            }
+        }
+    }
+
+    fn get_next_key(&self) -> Option<(ShardId, Height, u32)> {
+        Some((self.slice.shard, self.summary.last_chunk.height, *self.missing_indexes.last()?))
+    }
+
+    /// Requests the next part after one of `delays_ms`. After the last, syncs the slice and signs.
+    fn schedule_part(&mut self, context: &mut Context, delays_ms: std::ops::Range<u32>) {
+        if !self.missing_indexes.is_empty() {
+            let delay_ms = context.rng.random_range(delays_ms);
+            self.phase = Phase::Requesting { delay_ms, retry: Retry::default() };
+            return;
+        }
+        let (identity, slice) = (context.chain.identity().clone(), self.slice);
+        self.spawn_job(context, "sign_slice", move |store| {
+            store.slice_parts().sync()?;
+            Ok(SliceJobResult::Signed(identity.sign_payload(SigningPayload::Slice(slice))))
+        });
+    }
+
+    fn request_part(&mut self, context: &mut Context, attempt_index: u32) {
+        let Some((shard, height, index)) = self.get_next_key() else { return };
+        let Some(source) = self.choose_source(context, attempt_index) else { return };
+        if !self.asked_peers.contains(&source) {
+            self.asked_peers.push(source);
+        }
+        context.send([source], Message::Request(Request::SnapshotPart { shard, height, index }));
+    }
+
+    /// Prefers the replicas of this region, or its earlier holders if it has no replica. Each part
+    /// then enters such a region about once. Later attempts go to any replica or earlier holder.
+    fn choose_source(&self, context: &mut Context, attempt_index: u32) -> Option<ValidatorId> {
+        let (head, own_id) = (context.chain.head.clone(), context.chain.identity().id);
+        let replicas = head.placement().get_replicas(self.slice.shard);
+        if attempt_index == 0 && replicas.contains(&own_id) {
+            return Some(own_id);
+        }
+        let get_region = |id| head.topology().get_region_index(id);
+        let is_local = |&id: &ValidatorId| get_region(id) == get_region(own_id);
+        let mut local: Vec<_> = replicas.iter().copied().filter(is_local).collect();
+        if local.is_empty() {
+            local.extend(self.earlier_holders.iter().copied().filter(is_local).take(1));
+        } else if attempt_index > 0 {
+            local.retain(|id| !self.asked_peers.contains(id));
+        }
+        let candidates = match (attempt_index, self.last_source) {
+            (0, Some(source)) if is_local(&source) => vec![source],
+            (..LOCAL_ATTEMPT_COUNT, _) => local,
+            _ if attempt_index.is_multiple_of(2) => self.earlier_holders.clone(),
+            _ => Vec::new(),
+        };
+        let preferred = context.choose_peer(candidates, attempt_index);
+        preferred.or_else(|| context.choose_peer(replicas.iter().copied(), attempt_index))
+    }
+
+    fn spawn_job(
+        &mut self,
+        context: &mut Context,
+        name: &'static str,
+        work: impl FnOnce(&Store) -> Result<SliceJobResult, StoreError> + Send + 'static,
+    ) {
+        self.phase = Phase::Working;
+        let slice = self.slice;
+        let work = move |store: &Store| Ok(JobResult::Slice(slice, work(store)?));
+        context.outbox.spawn_job(Lane::Maintenance, name, work);
+    }
+}
