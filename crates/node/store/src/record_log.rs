@@ -133,13 +133,16 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
 
     fn append_record(&self, writer: &mut Writer<K>, key: K, value: &[u8]) -> Result<()> {
         let index = self.index.read();
-        let old_segment = index.segments.get(key).or(index.corrupt_keys.get(&key).copied());
+        let corrupt_segment = index.corrupt_keys.get(&key).copied();
+        let old_segment = index.segments.get(key).or(corrupt_segment);
         drop(index);
         if writer.active.as_ref().is_some_and(|(segment, file)| {
             file.get_size() >= self.limits.byte_count.into()
                 || file.records.len() >= self.limits.record_count
                 // After a restart, the record in the highest segment wins.
                 || old_segment > Some(*segment)
+                // A scan ends at a corrupt header, so the records after it need an index file.
+                || corrupt_segment == Some(*segment)
         }) {
             self.seal_segment(writer)?;
         }

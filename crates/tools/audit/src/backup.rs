@@ -62,14 +62,52 @@ impl Manifest {
         self.first_height.unwrap_or(self.base_height).min(self.base_height)
     }
 
+    /// Reads `manifest.json`, or rebuilds it from the store if the file is lost.
     pub(crate) fn read(directory: &Path, spec: &ChainSpec) -> Result<Self> {
+        match Self::find(directory, spec)? {
+            Some(manifest) => Ok(manifest),
+            None => Self::read_file(directory, spec),
+        }
+    }
+
+    /// Like [`Self::read`], but returns `None` if no export has completed a base in `directory`.
+    pub(crate) fn find(directory: &Path, spec: &ChainSpec) -> Result<Option<Self>> {
+        if directory.join(MANIFEST_FILE_NAME).exists() {
+            return Self::read_file(directory, spec).map(Some);
+        }
+        let store_directory = directory.join(STORE_DIRECTORY_NAME);
+        let is_stored = |shard: &ShardId| store_directory.join(format!("shards/{shard}")).is_dir();
+        let shards = Vec::from_iter(spec.iter_shards().filter(is_stored));
+        if shards.is_empty() {
+            return Ok(None);
+        }
+        let store = open_read_only_store(directory, spec, &shards)?;
+        // A checkpoint is written after its snapshots, and stays when they are deleted.
+        let base_heights = store.checkpoints().list_keys(..);
+        let snapshots = store.iter_shards().flat_map(|stored| stored.snapshots().list_complete());
+        let snapshot_height = snapshots.map(|summary| summary.last_chunk.height).min();
+        let Some(&base_height) = base_heights.last() else {
+            let has_history = store.blocks().list_keys(..).len() > 1;
+            return if has_history { Self::read_file(directory, spec).map(Some) } else { Ok(None) };
+        };
+        Ok(Some(Self {
+            version: BACKUP_VERSION,
+            shards,
+            first_height: base_heights.into_iter().find(|&height| Some(height) >= snapshot_height),
+            base_height,
+            last_height: store.blocks().get_last_key().unwrap_or_default().max(base_height),
+            network_path: None,
+        }))
+    }
+
+    fn read_file(directory: &Path, spec: &ChainSpec) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE_NAME);
         let manifest: Self = read_json(&path)?;
-        basalt_files::revoke_public_access(&directory.join(STORE_DIRECTORY_NAME));
         if !(1..=BACKUP_VERSION).contains(&manifest.version) {
             Err(FileErrorKind::Version { version: manifest.version, expected: BACKUP_VERSION })
                 .with_path(&path)?;
         }
+        basalt_files::revoke_public_access(&directory.join(STORE_DIRECTORY_NAME));
         if manifest.last_height < manifest.base_height {
             let cause = format!("last_height {} is below base_height", manifest.last_height);
             return Err(AuditError::CorruptBackup {
@@ -79,6 +117,11 @@ impl Manifest {
         }
         Ok(Self { shards: normalize_shards(spec, &manifest.shards)?, ..manifest })
     }
+}
+
+fn open_read_only_store(directory: &Path, spec: &ChainSpec, shards: &[ShardId]) -> Result<Store> {
+    let files = Arc::new(DiskFileSystem::new_read_only(directory.join(STORE_DIRECTORY_NAME)));
+    Ok(Store::open(files, spec.chain_id(), shards, StoreOptions::default())?)
 }
 
 /// Returns the checkpoint record of a base: the chain state and the batches in flight, in
@@ -110,10 +153,7 @@ impl Backup {
     pub fn open(directory: &Path, spec: Arc<ChainSpec>) -> Result<Self> {
         loop {
             let manifest = Manifest::read(directory, &spec)?;
-            let files =
-                Arc::new(DiskFileSystem::new_read_only(directory.join(STORE_DIRECTORY_NAME)));
-            let store =
-                Store::open(files, spec.chain_id(), &manifest.shards, StoreOptions::default())?;
+            let store = open_read_only_store(directory, &spec, &manifest.shards)?;
             // An export deletes the old snapshots after it moves the base. Open ones stay readable.
             if Manifest::read(directory, &spec)?.base_height == manifest.base_height {
                 return Ok(Self { manifest, spec, store: Arc::new(store) });

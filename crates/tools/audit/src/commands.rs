@@ -19,7 +19,7 @@ use crate::{
     audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
     restore_backup, verify_backup,
 };
-use crate::{monitor::BackupMonitor, tasks::spawn_task};
+use crate::{monitor::BackupMonitor, node_pool::update_shard_lists, tasks::spawn_task};
 
 const DEFAULT_RETRY_SECONDS: u64 = 30;
 
@@ -36,16 +36,16 @@ pub struct NetworkArguments {
 
 impl NetworkArguments {
     /// Returns a pool of all nodes, or of the local routes of the node at `node_url`.
-    fn build_pool(&self, node_url: Option<&str>) -> Result<Arc<NodePool>> {
+    async fn build_pool(&self, node_url: Option<&str>) -> Result<Arc<NodePool>> {
         let mut network = NetworkFile::read(&self.network)?;
         let spec = Arc::new(ChainSpec::new(network.read_genesis()?)?);
-        if let Some(url) = node_url {
-            let api_url = format!("{}{LOCAL_PREFIX}", url.trim_end_matches('/'));
-            network.nodes = vec![NetworkNode {
-                api_url,
-                shards: spec.iter_shards().collect(),
-                ..NetworkNode::default()
-            }];
+        match node_url {
+            Some(url) => {
+                let api_url = format!("{}{LOCAL_PREFIX}", url.trim_end_matches('/'));
+                let shards = spec.iter_shards().collect();
+                network.nodes = vec![NetworkNode { api_url, shards, ..NetworkNode::default() }];
+            }
+            None => update_shard_lists(&mut network.nodes).await?,
         }
         NodePool::new(spec, &network.nodes, Duration::from_secs(self.retry_seconds))
     }
@@ -86,7 +86,7 @@ pub struct TrialBalanceArguments {
 /// The subcommands of `basalt snapshot`.
 #[derive(Subcommand, Debug)]
 pub enum SnapshotCommand {
-    /// Create a backup at a finalized height, or extend an existing one
+    /// Create a backup from the genesis, or extend, check and repair an existing one
     Export {
         /// The nodes to read from.
         #[command(flatten)]
@@ -97,7 +97,7 @@ pub enum SnapshotCommand {
         /// What the backup holds.
         #[command(flatten)]
         options: ExportOptions,
-        /// Export this finalized height instead of the head
+        /// Export through this finalized height instead of the head
         #[arg(long)]
         height: Option<Height>,
         /// Keep appending each new height until the process is stopped
@@ -154,7 +154,7 @@ pub enum SnapshotCommand {
 /// Runs `basalt audit`.
 pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
     raise_open_file_limit();
-    let pool = arguments.network.build_pool(arguments.node.as_deref())?;
+    let pool = arguments.network.build_pool(arguments.node.as_deref()).await?;
     let backup = arguments.snapshot.map(|directory| Backup::open(&directory, pool.spec.clone()));
     let report = match arguments.node {
         Some(_) => audit_node(&pool).await?,
@@ -167,7 +167,7 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
 /// Runs `basalt trial-balance`.
 pub async fn run_trial_balance(arguments: TrialBalanceArguments) -> Result<()> {
     raise_open_file_limit();
-    let pool = arguments.network.build_pool(None)?;
+    let pool = arguments.network.build_pool(None).await?;
     let totals = export_trial_balance(&pool, arguments.height, &arguments.output).await?;
     print_result(&totals, totals.display(&pool.spec), arguments.json);
     Ok(())
@@ -196,11 +196,12 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             options.network_path =
                 std::path::absolute(&network.network).ok().filter(|path| path.to_str().is_some());
             let exporter =
-                Exporter::export(network.build_pool(None)?, &directory, &options, height).await?;
+                Exporter::export(network.build_pool(None).await?, &directory, &options, height)
+                    .await?;
             let repairer = exporter.create_repairer();
             print_contents("exported", &exporter.manifest().shards, exporter.manifest());
             if !follow {
-                return repairer.repair_gaps().await;
+                return repairer.repair_backup(Height(0)).await;
             }
             let monitor = BackupMonitor::new(repairer);
             let _server =
@@ -226,7 +227,8 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             Ok(())
         }
         SnapshotCommand::Import { network, node, home, from_height } => {
-            let (pool, home) = (network.build_pool(node.as_deref())?, StoppedHome::open(home)?);
+            let (pool, home) =
+                (network.build_pool(node.as_deref()).await?, StoppedHome::open(home)?);
             let (actual, expected) = (*pool.spec.chain_id(), *home.spec.chain_id());
             if actual != expected {
                 let path = network.network.display().to_string();
@@ -287,8 +289,9 @@ impl StoppedHome {
         let network = network.or(backup.manifest.network_path.clone());
         let network =
             network.ok_or_else(|| build_error("its manifest names no network.json".into()))?;
-        let pool =
-            NetworkArguments { network, retry_seconds: DEFAULT_RETRY_SECONDS }.build_pool(None);
+        let pool = NetworkArguments { network, retry_seconds: DEFAULT_RETRY_SECONDS }
+            .build_pool(None)
+            .await;
         let pool = pool.map_err(|error| build_error(error.to_string()))?;
         check_restored_shards(&pool, &self.store, shards, last_height).await
     }

@@ -64,6 +64,10 @@ pub enum AuditError {
     Supply { code: String, height: Height, actual: u128, expected: u64 },
     #[error("no node served {record}: {causes}")]
     Unavailable { record: Record, causes: String, is_retryable: bool },
+    #[error(
+        "a new backup starts at the genesis, but {0}. List an archive in network.json, or pass --skip-history"
+    )]
+    MissingGenesis(Box<AuditError>),
     #[error("the backup cannot supply {record}: {cause}")]
     CorruptBackup { record: Record, cause: String },
     #[error("the node lacks its {kind} of heights {from_height} to {to_height}{}", shard.map(|shard| format!(" of shard {shard}")).unwrap_or_default())]

@@ -34,6 +34,9 @@ pub struct ExportOptions {
     /// Delete history, keeping between N and 2N blocks [default: delete nothing]
     #[arg(long, alias = "snapshot-interval-blocks", value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub retention_blocks: Option<u64>,
+    /// Start a new backup at the exported height, without the history before it [default: at the genesis]
+    #[arg(long)]
+    pub skip_history: bool,
     /// Age at which the newest base is replaced, unless `retention_blocks` is set.
     #[arg(skip = BASE_INTERVAL_BLOCKS)]
     pub base_interval_blocks: u64,
@@ -47,6 +50,7 @@ impl Default for ExportOptions {
         Self {
             shards: Vec::new(),
             retention_blocks: None,
+            skip_history: false,
             base_interval_blocks: BASE_INTERVAL_BLOCKS,
             network_path: None,
         }
@@ -73,7 +77,7 @@ impl Exporter {
         height: Option<Height>,
     ) -> Result<Self> {
         let writer = BaseWriter::open(pool.clone(), directory, options)?;
-        let is_new = !directory.join(MANIFEST_FILE_NAME).exists();
+        let is_new = Manifest::find(directory, &pool.spec)?.is_none();
         let backup = (!is_new).then(|| Backup::open(directory, pool.spec.clone())).transpose()?;
         let last_height = backup.as_ref().map_or(Height(0), |backup| backup.manifest.last_height);
         if let Some(height) = height.filter(|&height| height < last_height) {
@@ -83,10 +87,15 @@ impl Exporter {
         let height = height.unwrap_or(network_head.height);
         let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
-            Some(backup) => (backup.manifest.base_height, load_last_head(&backup).await?),
+            Some(backup) => (backup.manifest.base_height, load_last_head(&backup, &pool).await?),
             None => {
                 write_json(&directory.join(GENESIS_FILE_NAME), pool.spec.genesis())?;
-                (height, writer.clone().write_base(download_head(&pool, height).await?).await?)
+                let head = if options.skip_history || options.retention_blocks.is_some() {
+                    writer.clone().write_base(download_head(&pool, height).await?).await?
+                } else {
+                    writer.clone().write_genesis().await?
+                };
+                (head.height(), head)
             }
         };
         let shards = writer.shards.clone();
@@ -118,8 +127,7 @@ impl Exporter {
 
     /// Returns a repairer of this backup, which may run while the backup is extended.
     pub fn create_repairer(&self) -> BackupRepairer {
-        let BaseWriter { pool, store, .. } = self.writer.clone();
-        BackupRepairer { pool, store, directory: self.directory.clone() }
+        BackupRepairer { writer: self.writer.clone(), directory: self.directory.clone() }
     }
 
     /// Appends each new height. Returns only after an error that a retry cannot resolve.
@@ -212,18 +220,26 @@ impl Exporter {
     }
 }
 
-async fn load_last_head(backup: &Backup) -> Result<Arc<ChainHead>> {
-    let base = backup.load_base(backup.manifest.base_height).await?.head;
-    backup.get_source().advance_head(base, backup.manifest.last_height).await
+/// Falls back to the network, so that a backup with a corrupt record can be extended and repaired.
+async fn load_last_head(backup: &Backup, pool: &Arc<NodePool>) -> Result<Arc<ChainHead>> {
+    let Manifest { base_height, last_height, .. } = backup.manifest;
+    let load_head = async {
+        let base = backup.load_base(base_height).await?.head;
+        backup.get_source().advance_head(base, last_height).await
+    };
+    match load_head.await {
+        Err(AuditError::CorruptBackup { .. }) => download_head(pool, last_height).await,
+        result => result,
+    }
 }
 
 type BaseTask = RemoteHandle<Result<Arc<ChainHead>>>;
 
 /// Writes the checkpoint and the snapshots of one height.
 #[derive(Clone)]
-struct BaseWriter {
-    pool: Arc<NodePool>,
-    store: Arc<Store>,
+pub(crate) struct BaseWriter {
+    pub pool: Arc<NodePool>,
+    pub store: Arc<Store>,
     shards: Vec<ShardId>,
 }
 
@@ -232,8 +248,7 @@ impl BaseWriter {
     fn open(pool: Arc<NodePool>, directory: &Path, options: &ExportOptions) -> Result<Self> {
         let store_directory = directory.join(STORE_DIRECTORY_NAME);
         let mut shards = normalize_shards(&pool.spec, &options.shards)?;
-        if directory.join(MANIFEST_FILE_NAME).exists() {
-            let existing = Manifest::read(directory, &pool.spec)?.shards;
+        if let Some(Manifest { shards: existing, .. }) = Manifest::find(directory, &pool.spec)? {
             if !options.shards.is_empty() && shards != existing {
                 return Err(AuditError::from_shard_mismatch(&existing, &shards));
             }
@@ -255,8 +270,21 @@ impl BaseWriter {
         Ok(Self { pool, store, shards })
     }
 
+    /// Writes the base at height 0, unless the history after it is no longer retained.
+    async fn write_genesis(self) -> Result<Arc<ChainHead>> {
+        let write_base = async {
+            let spec = self.pool.spec.clone();
+            Source::Network(self.pool.clone()).fetch_block(&spec, Height(1)).await?;
+            self.write_base(Arc::new(ChainHead::from_genesis(spec))).await
+        };
+        write_base.await.map_err(|error| match error {
+            AuditError::Unavailable { .. } => AuditError::MissingGenesis(error.into()),
+            error => error,
+        })
+    }
+
     /// Returns `head` once its base is in the store. The caller must sync the logs.
-    async fn write_base(self, head: Arc<ChainHead>) -> Result<Arc<ChainHead>> {
+    pub async fn write_base(self, head: Arc<ChainHead>) -> Result<Arc<ChainHead>> {
         let height = head.height();
         let Base { head, finalized, in_flight } =
             complete_base(&self.pool, head, &self.shards).await?;
@@ -272,7 +300,7 @@ impl BaseWriter {
     }
 
     /// Derives the state from the backup's own snapshot and chunks, or else downloads it.
-    async fn write_snapshot(self, shard: ShardId, target: ShardSummary) -> Result<()> {
+    pub async fn write_snapshot(self, shard: ShardId, target: ShardSummary) -> Result<()> {
         let (store, spec) = (self.store.clone(), self.pool.spec.clone());
         let load =
             move || get_shard_store(&store, shard).load_state(&spec, target.last_chunk.height);

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_api::HeadQuery;
-use basalt_client::{CallOptions, Endpoint, NodeClient, NodeError};
+use basalt_client::{CallOptions, Endpoint, NodeClient, NodeError, build_http_client};
 use basalt_files::NetworkNode;
 use basalt_types::{BlockHeader, ChainSpec, Height, ShardId};
+use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -19,6 +20,7 @@ const MAX_ROUTE_REQUESTS: usize = 32;
 /// Number of nodes that are asked at once for the head or for a listing.
 const MAX_SURVEY_NODES: usize = 32;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const HEAD_WAIT_MS: u32 = 2000;
 /// After this time without a response, the request is also sent to the next node.
 const HEDGE_DELAY: Duration = Duration::from_secs(3);
@@ -29,6 +31,21 @@ pub(crate) type NodeResult<T> = std::result::Result<T, NodeError>;
 /// Reports a response that failed verification.
 pub(crate) fn reject_response(cause: impl ToString) -> NodeError {
     NodeError::InvalidResponse(cause.to_string())
+}
+
+/// Replaces the `shards` of each node that answers by those whose state it has now. A replica without
+/// its state waits for it before it routes a request, which takes seconds for each record.
+pub(crate) async fn update_shard_lists(nodes: &mut [NetworkNode]) -> Result<()> {
+    let http_client = build_http_client().map_err(|error| AuditError::Client(error.into()))?;
+    let updates = stream::iter(nodes).for_each_concurrent(MAX_TOTAL_SHARD_REQUESTS, async |node| {
+        let client = NodeClient::new(http_client.clone(), &node.api_url);
+        if let Ok(status) = client.with_timeout(STATUS_TIMEOUT).get_node_status().await {
+            let shards = status.shards.iter().filter(|stored| stored.state_height.is_some());
+            node.shards = shards.map(|stored| stored.shard).collect();
+        }
+    });
+    updates.await;
+    Ok(())
 }
 
 /// The nodes of one network, none of which is trusted.

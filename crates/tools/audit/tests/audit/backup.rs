@@ -1,6 +1,6 @@
 //! Export, verification and restore of backups.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ impl Setup {
         chain.add_blocks(2, &[ShardId(2)]);
         let (spec, chain) = (chain.ledger.spec().clone(), chain.into_shared());
         let pool = start_nodes(&[MockNode::new(&chain)]).await;
-        let options = ExportOptions::default();
+        let options = ExportOptions { skip_history: true, ..ExportOptions::default() };
         Self { chain, spec, pool, directory: TempDir::new().unwrap(), options }
     }
 
@@ -95,9 +95,9 @@ fn get_range(report: Result<AuditReport>) -> (u64, u64) {
     report.map(|report| (report.from_height.0, report.to_height.0)).unwrap()
 }
 
-fn count_files(directory: &Path) -> usize {
+fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| if path.is_dir() { count_files(&path) } else { 1 }).sum()
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
 
 #[tokio::test]
@@ -248,7 +248,7 @@ async fn bounds_the_number_of_files_over_many_exports() {
         setup.export_backup(None).await.unwrap();
         // Later snapshots must be derived from the backup itself.
         setup.chain.write().unwrap().snapshots.clear();
-        file_counts.push(count_files(setup.directory.path()));
+        file_counts.push(list_files(setup.directory.path()).len());
     }
     assert_eq!(file_counts[3..], [file_counts[2]; 3]);
     assert_eq!(get_range(verify_backup(setup.open_backup()).await), (36, 36));
@@ -367,9 +367,106 @@ async fn export_repairs_a_lost_chunk_or_names_it() {
     let chunk = setup.chain.write().unwrap().encoded_chunks.remove(&key).unwrap();
 
     let repairer = setup.export_backup(None).await.unwrap().create_repairer();
-    let error = repairer.repair_gaps().await.unwrap_err().to_string();
+    let error = repairer.repair_backup(Height(0)).await.unwrap_err().to_string();
     assert!(error.starts_with("no node served chunk 1 of shard 0"), "{error}");
     setup.chain.write().unwrap().encoded_chunks.insert(key, chunk);
-    repairer.repair_gaps().await.unwrap();
+    repairer.repair_backup(Height(0)).await.unwrap();
     assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 28));
+}
+
+#[tokio::test]
+async fn new_backup_starts_at_the_genesis_or_names_the_option_that_skips_it() {
+    let mut setup = Setup::new().await;
+    setup.options = ExportOptions::default();
+    setup.export_backup(None).await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 12));
+
+    setup.directory = TempDir::new().unwrap();
+    setup.chain.write().unwrap().prune_history(Height(8));
+    assert!(matches!(setup.export_backup(None).await, Err(AuditError::MissingGenesis(_))));
+    setup.options.skip_history = true;
+    setup.export_backup(None).await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (12, 12));
+}
+
+#[tokio::test]
+async fn backup_without_its_manifest_keeps_its_heights_and_shards() {
+    let mut setup = Setup::new().await;
+    (setup.options.shards, setup.options.base_interval_blocks) = (vec![ShardId(2)], 4);
+    for height in [3, 9, 12] {
+        setup.export_backup(Some(height)).await.unwrap();
+    }
+    let expected = setup.open_backup().manifest;
+    std::fs::remove_file(setup.directory.path().join("manifest.json")).unwrap();
+    assert_eq!(setup.open_backup().manifest, expected);
+    setup.options = ExportOptions::default();
+    setup.add_blocks(2);
+    setup.chain.write().unwrap().prune_history(Height(13));
+    setup.export_backup(None).await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 14));
+    assert_eq!(setup.open_backup().manifest.shards, [ShardId(2)]);
+}
+
+/// Overwrites four bytes at `offset`, or deletes the file.
+fn damage_file(path: &Path, offset: Option<usize>) {
+    let Some(offset) = offset else { return std::fs::remove_file(path).unwrap() };
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes.iter_mut().skip(offset).take(4).for_each(|byte| *byte ^= 0x55);
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn export_repairs_damage_to_any_file_before_or_while_it_runs() {
+    let mut setup = Setup::new().await;
+    setup.chain.write().unwrap().add_payments(600);
+    setup.add_blocks(2);
+    setup.options =
+        ExportOptions { shards: vec![ShardId(0)], base_interval_blocks: 4, ..Default::default() };
+    setup.export_backup(None).await.unwrap();
+    setup.add_blocks(2);
+    setup.export_backup(None).await.unwrap();
+    let expected = get_range(verify_backup(setup.open_backup()).await);
+    let original = std::mem::replace(&mut setup.directory, TempDir::new().unwrap());
+    let paths = list_files(original.path());
+    assert!(paths.iter().any(|path| path.extension() == Some("pages".as_ref())), "{paths:?}");
+
+    for path in paths.iter().filter(|path| !path.ends_with("manifest.json")) {
+        let size = path.metadata().unwrap().len() as usize;
+        for (offset, is_running) in [Some(20), Some(size / 2), Some(size - 4), None]
+            .into_iter()
+            .flat_map(|offset| [(offset, false), (offset, true)])
+            // A running process still writes to a deleted log, and only its next start misses it.
+            .filter(|&case| case != (None, true) || path.extension() != Some("log".as_ref()))
+        {
+            println!("{path:?} offset={offset:?} is_running={is_running}");
+            setup.directory = TempDir::new().unwrap();
+            let get_copy = |path: &Path| {
+                setup.directory.path().join(path.strip_prefix(original.path()).unwrap())
+            };
+            let mut copy = std::process::Command::new("cp");
+            copy.arg("-R").arg(original.path().join(".")).arg(setup.directory.path());
+            assert!(copy.status().unwrap().success());
+            let running = if is_running { setup.export_backup(None).await.ok() } else { None };
+            damage_file(&get_copy(path), offset);
+            let exporter = match running {
+                Some(exporter) => exporter,
+                None => setup.export_backup(None).await.unwrap(),
+            };
+            exporter.create_repairer().repair_backup(Height(0)).await.unwrap();
+            assert_eq!(get_range(verify_backup(setup.open_backup()).await), expected);
+            setup.assert_restores_head_state(ShardId(0)).await;
+            basalt_files::read_genesis(&setup.directory.path().join("genesis.json")).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn repair_names_a_corrupt_snapshot_that_no_node_has() {
+    let setup = Setup::new().await;
+    let repairer = setup.export_backup(None).await.unwrap().create_repairer();
+    let path = setup.directory.path().join("store/shards/1/snapshots/000000000012.snapshot");
+    damage_file(&path, Some(path.metadata().unwrap().len() as usize - 4));
+    setup.chain.write().unwrap().snapshots.clear();
+    let error = repairer.repair_backup(Height(0)).await.unwrap_err().to_string();
+    assert!(error.starts_with("no node served the state of shard 1 at height 12"), "{error}");
 }

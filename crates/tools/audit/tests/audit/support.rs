@@ -6,8 +6,8 @@ use std::time::Duration;
 use basalt_api::{ErrorCode, SnapshotListResponse};
 use basalt_audit::NodePool;
 use basalt_runtime::VerifiedTransaction;
-use basalt_runtime::testing::TestLedger;
-use basalt_types::{AccountId, Hash, Height, ShardId};
+use basalt_runtime::testing::{TestLedger, build_transfer};
+use basalt_types::{AccountId, Hash, Height, PaymentId, ShardId};
 
 pub use crate::fixture::chain::TestChain;
 pub use crate::fixture::server::{MockNode, SharedChain, start_nodes};
@@ -30,6 +30,15 @@ impl TestChain {
 
     pub fn add_blocks(&mut self, block_count: u64, omitted_shards: &[ShardId]) {
         (0..block_count).for_each(|_| self.advance(omitted_shards, &self.sign_transfers()));
+    }
+
+    /// Adds a block with `payment_count` payments of shard 0 that have ids.
+    pub fn add_payments(&mut self, payment_count: u64) {
+        let sign_payment = |index: u64| {
+            let payment_id = PaymentId::new(index, [1; 10]);
+            self.ledger.sign_payment(AccountId(4), payment_id, build_transfer(AccountId(5), 1))
+        };
+        self.advance(&[], &Vec::from_iter((0..payment_count).map(sign_payment)));
     }
 
     /// Deletes every record below `first_height`.
