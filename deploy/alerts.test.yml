@@ -117,3 +117,21 @@ tests:
         exp_alerts:
           - exp_labels: {instance: six-days, severity: warning}
             exp_annotations: {summary: six-days fills its disk within 7 days at the current rate.}
+  - name: reports a refused step of the clocks, and a chain time that is ahead
+    interval: 30s
+    input_series:
+      - {series: 'basalt_chain_time_reports_total{job="held"}', values: 0 0 1 1}
+      - {series: 'basalt_block_timestamp_seconds{job="ahead"}', values: 7200+30x3}
+      - {series: 'basalt_block_timestamp_seconds{job="right"}', values: 0+30x3}
+      - {series: 'basalt_block_timestamp_seconds{job="syncing"}', values: 0x3}
+      - {series: 'basalt_ready{job="ahead"}', values: 1x3}
+      - {series: 'basalt_ready{job="right"}', values: 1x3}
+      - {series: 'basalt_ready{job="syncing"}', values: 0x3}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BasaltChainTimeWrong
+        exp_alerts:
+          - exp_labels: {job: held, severity: critical}
+            exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}
+          - exp_labels: {job: ahead, severity: critical}
+            exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}

@@ -77,6 +77,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 time from the start of a height to finality is {{ $value | humanizeDuration }}."
+      # The second condition uses the clock of Prometheus, and so covers clocks that all nodes trust.
+      - alert: BasaltChainTimeWrong
+        expr: count by (job) (increase(basalt_chain_time_reports_total[5m]) > 0 or (abs(basalt_block_timestamp_seconds - timestamp(basalt_block_timestamp_seconds)) > 30 and basalt_ready == 1)) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The chain time differs from the clocks. Restart no validator before you have checked them."
       - alert: BasaltVoteLogRolledBack
         expr: basalt_detected_rollbacks_total > 0
         labels: {severity: warning}

@@ -120,6 +120,9 @@ fn log_event(event: &Event) {
         Event::Halted(HaltCause::StoredConflict) => {
             error!("halted: data/conflicting-commits records a fork that an operator must resolve")
         }
+        Event::ChainTimeDiverged { lead_ms } => {
+            warn!(lead_ms, "the chain time differs from the validators' clocks; check the clocks")
+        }
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
         Event::HistoryUnavailable { kind, shard, heights } => {
             let (kind, shard) = (<&str>::from(kind), shard.map(|shard| shard.0));

@@ -38,6 +38,6 @@ pub use load::{LoadGenerator, LoadReport, compute_same_block_share};
 pub use load_case::LoadCase;
 pub use mutation::mutate_message;
 pub use scenario::{MAX_REGION_COUNT, Scenario};
-pub use simulation::{Interceptor, Simulation, Traffic};
+pub use simulation::{Interceptor, START_UNIX_MS, Simulation, Traffic};
 pub use violation::Violation;
 pub use workload::{Recipients, Workload};

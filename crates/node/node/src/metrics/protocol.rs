@@ -88,6 +88,8 @@ define_protocol_metrics! {
     stored_slices: Counter, "Snapshot slices that this validator stored and signed for";
     shard_recoveries: Counter, "Downloads of a certified snapshot from its holders that have started";
     detected_rollbacks: Counter, "Detections of an outdated vote log";
+    block_timestamp_seconds: Gauge<f64, AtomicU64>, "Timestamp of the latest finalized block";
+    chain_time_reports: Counter, "Reports that the chain time differs from the network time";
     missing_block_reports: Counter, "Reports that the head stays below a certified block";
     halted: Labeled<Gauge>, "1 once the node has halted, by cause";
     invalid_chunks: Counter, "Finalized chunks that failed to execute or had false credits";
@@ -120,6 +122,7 @@ impl ProtocolMetrics {
                 return;
             }
             Event::FinalizedBlocksMissing { .. } => &self.missing_block_reports,
+            Event::ChainTimeDiverged { .. } => &self.chain_time_reports,
             Event::RollbackDetected => &self.detected_rollbacks,
             Event::SnapshotInstalled { .. } => &self.installed_snapshots,
             Event::SliceStored(_) => &self.stored_slices,
@@ -153,6 +156,7 @@ impl ProtocolMetrics {
 
     fn record_block(&self, finalized: &FinalizedBlock, head: &ChainHead) {
         let (chunks, ledger, spec) = (&finalized.block.body.chunks, head.ledger(), head.spec());
+        self.block_timestamp_seconds.set(finalized.block.header.timestamp_ms as f64 / 1000.0);
         self.included_chunks.inc_by(chunks.len() as u64);
         self.missing_chunks
             .inc_by(u64::from(spec.shard_count()).saturating_sub(chunks.len() as u64));

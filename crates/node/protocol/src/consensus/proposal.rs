@@ -95,14 +95,10 @@ impl Consensus {
                     verified.vote.kind == VoteKind::Prevote(header.compute_hash())
                 })
             }
-            // The lowest valid timestamp is accepted at any time, so slow clocks cannot halt the chain.
             None => {
                 header.version == ProtocolVersion::LATEST
                     && header.proposer == self.round_state.proposer
-                    && header.timestamp_ms
-                        <= context
-                            .estimate_network_time_ms()
-                            .max(context.chain.head.get_next_timestamp_ms())
+                    && header.timestamp_ms <= context.compute_max_timestamp_ms()
             }
         }
     }
@@ -262,7 +258,7 @@ fn build_block(
         body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);
     }
     let max_lag_ms = compute_max_lag(context, &body.chunks).as_millis() as u64;
-    let lagging_ms = context.estimate_network_time_ms().saturating_sub(max_lag_ms);
+    let lagging_ms = context.estimate_trusted_time_ms().unwrap_or(0).saturating_sub(max_lag_ms);
     let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
     context
         .chain

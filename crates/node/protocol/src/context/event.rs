@@ -39,6 +39,9 @@ pub enum Event {
     PeerBanned { peer: PeerId, reason: String },
     /// This validator signed something that its vote log lacks.
     RollbackDetected,
+    /// The chain time is over a minute ahead of the network time or, if `lead_ms` is negative, is held
+    /// behind it. The report repeats each minute.
+    ChainTimeDiverged { lead_ms: i64 },
     /// `peer` has proved that `height` is final, and the head stays below it. The report repeats.
     FinalizedBlocksMissing { peer: PeerId, height: Height },
     /// The node ignores its peers from now on. The driver should disconnect them.

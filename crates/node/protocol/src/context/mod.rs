@@ -16,7 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::{height_context::HeightContext, outbox::Outbox, timers::Timers};
-use crate::peer::peers::PeerTable;
+use crate::peer::{peers::PeerTable, time_guard::TimeGuard};
 use crate::{Event, HeightMessage, HeightStep, Message, NodeSetup, Now, Priority};
 
 /// Allows for the proposer's height starting later than this node's.
@@ -28,6 +28,7 @@ pub(crate) struct Context {
     pub timers: Timers,
     pub outbox: Outbox,
     pub peers: PeerTable,
+    pub time_guard: TimeGuard,
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
@@ -45,6 +46,7 @@ impl Context {
             outbox: Outbox::new(chain.validator_id().map(PeerId::from), chain.height()),
             peers: PeerTable::new(&chain.spec),
             chain,
+            time_guard: TimeGuard::default(),
             rng,
             delayed_messages: Vec::new(),
             observers,

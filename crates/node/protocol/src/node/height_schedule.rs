@@ -43,14 +43,25 @@ impl HeightSchedule {
         // a node that left its peers' schedule would stay off it.
         let voting_time = now - proposal_received_at.unwrap_or(now);
         let min_elapsed = estimate_proposal_delay(chain, head_block) + voting_time;
+        let max_error = context.timers.scale_ms(MAX_ESTIMATE_ERROR_MS);
+        let own_elapsed = context.get_time_since_height_start();
+        // Without usable timestamps, heights start at multiples of `period` after `origin_ms`.
+        let compute_periodic_delay = |origin_ms: u64, period: Duration| {
+            let phase_ms = network_time_ms.saturating_sub(origin_ms) % period.as_millis() as u64;
+            let phase = Duration::from_millis(phase_ms);
+            // A faulty proposer can overstate `min_elapsed`, which must not raise the block rate.
+            let is_overdue = min_elapsed.min(own_elapsed) > phase + max_error;
+            if is_overdue { Duration::ZERO } else { period - phase }
+        };
+        if context.estimate_trusted_time_ms().is_none() {
+            return now + compute_periodic_delay(self.scheduled_ms, interval);
+        }
         let min_lead = min_elapsed.saturating_add(delay).saturating_sub(interval);
         if min_lead.is_zero() {
             self.confidence =
                 MAX_CONFIDENCE.min(self.confidence + u32::from(proposal_received_at.is_some()));
             return now + delay;
         }
-        let max_error = context.timers.scale_ms(MAX_ESTIMATE_ERROR_MS);
-        let own_elapsed = context.get_time_since_height_start();
         let own_start_ms = network_time_ms.saturating_sub(own_elapsed.as_millis() as u64);
         let own_lead = Duration::from_millis(head_scheduled_ms.saturating_sub(own_start_ms));
         if self.confidence > 0 && own_lead <= max_error && delay <= interval + max_error {
@@ -62,11 +73,7 @@ impl HeightSchedule {
         let slewed_delay = if min_lead <= max_error {
             (chain.height_start + slewed_interval).saturating_sub(now)
         } else {
-            // The timestamps are unusable, so heights start at multiples of the slewed interval.
-            let phase = Duration::from_millis(network_time_ms % slewed_interval.as_millis() as u64);
-            // A faulty proposer can overstate `min_elapsed`, which must not raise the block rate.
-            let is_overdue = min_elapsed.min(own_elapsed) > phase + max_error;
-            if is_overdue { Duration::ZERO } else { slewed_interval - phase }
+            compute_periodic_delay(0, slewed_interval)
         };
         now + delay.min(slewed_delay)
     }

@@ -141,6 +141,7 @@ impl Node {
         // A killed process leaves unsynced blocks, on which the next vote record will rely.
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
+        context.accept_head_time();
         if let Some(block) = head_block.clone() {
             context
                 .outbox
@@ -263,6 +264,7 @@ impl Node {
         self.server.publish_block(context, &finalized);
         self.current.producers.values_mut().for_each(|producer| producer.finish_height(context));
         context.advance_head(finalized.clone(), head.clone());
+        context.observe_chain_time(self.current.consensus.proposal_received_at.is_some());
         context.chain.height_start = self.schedule.schedule_height(
             context,
             &finalized.block,
@@ -305,7 +307,9 @@ impl Node {
         }
         context.poll_delayed_messages();
         self.read_barrier.poll(context, self.recovery.voting_state == VotingState::Voting);
-        self.backfill.poll(context, &self.replicas, self.recovery.is_caught_up(&context.chain));
+        let is_caught_up = self.recovery.is_caught_up(&context.chain);
+        context.poll_time_guard(is_caught_up);
+        self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
         self.write_ahead.poll(context);
         self.report_status();

@@ -9,3 +9,4 @@ pub(crate) mod quota;
 pub(crate) mod retry;
 mod sources;
 pub(crate) mod stall_detector;
+pub(crate) mod time_guard;

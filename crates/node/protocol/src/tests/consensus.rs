@@ -154,6 +154,25 @@ fn sends_each_vote_only_after_its_write() {
 }
 
 #[test]
+fn prevotes_no_new_block_that_names_another_proposer() {
+    for (block_round, expected) in [(1, vec![Prevoted(1)]), (2, vec![])] {
+        let proposal = receive_proposal(1, build_block(block_round), None);
+        start_voter().check_steps(describe_action, [(end_round(0), vec![]), (proposal, expected)]);
+    }
+}
+
+#[test]
+fn prevotes_no_new_block_with_a_timestamp_in_the_future() {
+    for (lead_ms, expected) in [(0, vec![Prevoted(0)]), (1, vec![])] {
+        let (mut node, block) = (start_voter(), build_block(0));
+        let timestamp_ms = node.node.context.estimate_network_time_ms() + lead_ms;
+        let block = GENESIS.build_block(block.header.proposer, timestamp_ms, block.body.clone());
+        let proposal = receive_proposal(0, Arc::new(block.unwrap()), None);
+        node.check_steps(describe_action, [(proposal, expected)]);
+    }
+}
+
+#[test]
 fn prevotes_before_verification_and_precommits_after_it() {
     start_voter().check_steps(
         describe_action,

@@ -21,7 +21,8 @@ use crate::genesis::TestChain;
 use crate::lanes::Lanes;
 use crate::{Scenario, Violation};
 
-const START_UNIX_MS: u64 = 1_800_000_000_000;
+/// The true time at the start of every simulation.
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// Other inputs and jobs can overtake a completion within this time.
 const MAX_COMPLETION_DELAY: Duration = Duration::from_micros(500);
 
@@ -350,6 +351,7 @@ impl Simulation {
             Event::RecoveryStarted { .. } => self.counters.add("node.recovery_started", 1),
             Event::SliceStored(_) => self.counters.add("node.slice_stored", 1),
             Event::HistoryUnavailable { .. } => self.counters.add("node.history_unavailable", 1),
+            Event::ChainTimeDiverged { .. } => self.counters.add("node.chain_time_diverged", 1),
             Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
             _ => {}
         }

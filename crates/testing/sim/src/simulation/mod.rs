@@ -22,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::clients::Clients;
 use self::host::Host;
+pub use self::machine::START_UNIX_MS;
 use self::machine::{Machine, ProcessEvent};
 pub use self::network::Traffic;
 use self::network::{Direction, Link, Transit};

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use basalt_protocol::Message;
-use basalt_sim::{Behavior, Fault, FaultKind, Scenario, Simulation, Violation};
+use basalt_sim::{
+    Behavior, Fault, FaultKind, Outage, START_UNIX_MS, Scenario, Simulation, Violation,
+};
 use basalt_types::{PeerId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,6 +52,98 @@ fn check_schedule(simulation: &mut Simulation, block_count: usize) -> Result<Dur
     println!("max_spread {max_spread:?}");
     assert!(max_spread <= MAX_START_SPREAD);
     Ok(first_starts[block_count - 1] - first_starts[0])
+}
+
+/// Returns by how much the head's timestamp is ahead of the true time of its finality.
+fn get_chain_lead_ms(simulation: &Simulation) -> i64 {
+    let record = simulation.blocks().last().unwrap();
+    let true_time_ms = START_UNIX_MS + record.finalized_at.as_millis() as u64;
+    record.finalized.block.header.timestamp_ms as i64 - true_time_ms as i64
+}
+
+/// Returns a network whose clocks were a day ahead at the genesis, 5 s after their correction.
+fn start_a_day_ahead() -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(1, 7, 2);
+    let (kind, nodes) =
+        (FaultKind::ClockSkew { offset_ms: DAY_MS }, scenario.iter_nodes().collect());
+    scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(25 * SECOND)?;
+    assert!(get_chain_lead_ms(&simulation) > DAY_MS - 5000);
+    assert!(simulation.counters().get("node.chain_time_diverged") > 0);
+    Ok(simulation)
+}
+
+fn inject_everywhere(simulation: &mut Simulation, kind: FaultKind, duration: Duration) {
+    simulation.inject_fault(kind, Vec::from_iter(iter_validators(simulation)), duration);
+}
+
+#[track_caller]
+fn assert_chain_time_is_true(simulation: &Simulation) {
+    let lead_ms = get_chain_lead_ms(simulation);
+    assert!((-4000..=1000).contains(&lead_ms), "lead_ms {lead_ms}");
+}
+
+#[test]
+fn step_of_all_clocks_is_reported_and_moves_neither_the_chain_time_nor_the_block_rate() -> TestResult
+{
+    let cases = [(7_200_000, 5), (7_200_350, 120), (71_000, 30), (3650 * DAY_MS, 30)];
+    cases.into_par_iter().try_for_each(|(offset_ms, seconds)| {
+        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let first_height = simulation.head().height();
+        inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms }, seconds * SECOND);
+        simulation.run_for(seconds * SECOND)?;
+        assert_chain_time_is_true(&simulation);
+        let block_count = simulation.head().height().count_blocks_since(first_height);
+        assert!(block_count.abs_diff(seconds.into()) <= 2, "{block_count} blocks in {seconds} s");
+        assert!(simulation.counters().get("node.chain_time_diverged") > 0);
+        simulation.run_for(10 * SECOND)?;
+        assert_chain_time_is_true(&simulation);
+        check_schedule(&mut simulation, 5).map(drop)
+    })
+}
+
+#[test]
+fn correction_of_slow_clocks_is_no_step() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -DAY_MS }, 20 * SECOND);
+    simulation.run_for(30 * SECOND)?;
+    simulation.set_interceptor(build_filter(|_, _, _| None));
+    simulation.run_for(30 * SECOND)?;
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 3)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
+fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let first_height = simulation.head().height();
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), SECOND);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 7_200_000 }, 14 * SECOND);
+    simulation.run_for(14 * SECOND)?;
+    assert!(simulation.head().height().count_blocks_since(first_height) >= 4);
+    simulation.run_for(20 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
+fn chain_time_follows_a_halt_of_weeks() -> TestResult {
+    // Paused processes have measured the halt, and new ones wait before they believe it.
+    let halt = 21 * 86_400 * SECOND;
+    let cases = [(FaultKind::Pause, 5), (FaultKind::Outage(Outage::PowerLoss), 20)];
+    cases.into_par_iter().try_for_each(|(kind, block_count)| {
+        let mut scenario = Scenario::new(1, 7, 2);
+        scenario.workload.requests_per_second = 0;
+        let mut simulation = start_simulation(scenario)?;
+        inject_everywhere(&mut simulation, kind, halt);
+        simulation.run_for(halt)?;
+        finalize_blocks(&mut simulation, block_count)?;
+        assert_chain_time_is_true(&simulation);
+        Ok(())
+    })
 }
 
 #[test]
@@ -115,10 +209,7 @@ fn clock_jump_of_one_validator_is_reported_and_costs_no_round() -> TestResult {
 
 #[test]
 fn heights_start_together_while_timestamps_are_a_day_ahead() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
-    let kind = FaultKind::ClockSkew { offset_ms: DAY_MS };
-    simulation.inject_fault(kind, (0..7).map(PeerId), 10 * SECOND);
-    simulation.run_for(15 * SECOND)?;
+    let mut simulation = start_a_day_ahead()?;
     let elapsed = check_schedule(&mut simulation, 51)?;
     assert!(elapsed.abs_diff(51 * SECOND) <= MAX_START_SPREAD, "50 heights took {elapsed:?}");
     Ok(())
@@ -147,10 +238,8 @@ fn blocks_stay_on_schedule_when_the_clocks_catch_up_with_the_timestamps() -> Tes
 #[test]
 fn paused_validator_rejoins_the_schedule_while_timestamps_are_ahead() -> TestResult {
     (0..5).into_par_iter().try_for_each(|phase_index| {
-        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
-        let kind = FaultKind::ClockSkew { offset_ms: DAY_MS };
-        simulation.inject_fault(kind, (0..7).map(PeerId), 10 * SECOND);
-        simulation.run_for(15 * SECOND + SECOND * phase_index / 5)?;
+        let mut simulation = start_a_day_ahead()?;
+        simulation.run_for(SECOND * phase_index / 5)?;
         simulation.inject_fault(FaultKind::Pause, [PeerId(0)], SECOND);
         simulation.run_for(10 * SECOND)?;
         check_schedule(&mut simulation, 20).map(drop)
