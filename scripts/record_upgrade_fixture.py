@@ -1,15 +1,20 @@
 #!/usr/bin/env python3
 """Record the files that a release writes, for the upgrade tests. Requires Linux.
 
-    scripts/record_upgrade_fixture.py OLD_BINARY crates/basalt/tests/fixtures/version-1.tar.xz
+    scripts/record_upgrade_fixture.py BINARY_0_1_0 version-1.tar.xz --stop lock
+    scripts/record_upgrade_fixture.py BINARY_0_2_0 version-2.tar.xz --stop load
 
 Four validators and an archive run until they have written snapshots and index segments, which takes
-five minutes. A file size limit then kills each node at its next block write, so the block of that
-height survives only as the lock in the vote records. The keys are generated and protect nothing.
+five minutes. The keys are generated and protect nothing. The network stops in one of two ways:
+
+lock: A file size limit kills each node at its next block write, so the block of that height survives
+      only as the lock in the vote records.
+load: All nodes get SIGKILL while payments with ids arrive and credits are in flight.
 """
 
 import argparse
 import json
+import os
 import resource
 import shutil
 import socket
@@ -18,16 +23,19 @@ import tarfile
 import tempfile
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 from typing import Any
 
 VALIDATORS = ["v0", "v1", "v2", "v3"]
 HOMES = [*VALIDATORS, "archive"]
 ACCOUNTS = ["BP98-0", "BP95-1", "BP92-2", "BP89-3"]
-BASE_PORT = 13370
+BASE_PORT = 22370
 # Above the snapshot interval and the number of chunks in an index segment.
 MIN_HEIGHT = 270
 TIMEOUT_SECONDS = 600
+PAYMENT_INTERVAL_SECONDS = 0.1
+PAYMENT_COUNT = 60
 
 
 class Recorder:
@@ -53,10 +61,17 @@ class Recorder:
             raise RuntimeError(f"basalt {arguments} exited with {process.returncode}: {output}")
         return output.strip()
 
-    def spawn_transfer(self, sender: int, recipient: int, amount: int) -> subprocess.Popen[str]:
+    def spawn_nodes(self, options: str = "") -> list[subprocess.Popen[str]]:
+        arguments = f"--set log.filter=error {options}"
+        return [self.spawn_command(f"node --home {home} {arguments}") for home in HOMES]
+
+    def spawn_transfer(
+        self, sender: int, recipient: int, amount: int, options: str = ""
+    ) -> subprocess.Popen[str]:
         return self.spawn_command(
             f"transfer --json --timeout 5 --key user.key --from {ACCOUNTS[sender]}"
             f" --to {ACCOUNTS[recipient]} --amount {amount} --currency JPY --reference año-{amount}"
+            f" {options}"
         )
 
     def write_lines(self, name: str, lines: list[str]) -> None:
@@ -159,9 +174,9 @@ def record_responses(recorder: Recorder) -> dict[str, Any]:
     return {path: get_json(path) for path in paths}
 
 
-def record_network(recorder: Recorder, block_interval_ms: int) -> None:
-    nodes = [recorder.spawn_command(f"node --home {home} --set log.filter=error") for home in HOMES]
-    responses = record_responses(recorder)
+def stop_with_lock(
+    recorder: Recorder, nodes: list[subprocess.Popen[str]], block_interval_ms: int
+) -> dict[str, Any]:
     locked_height = wait_for_height(wait_for_height(1) + 1) + 2
     # The first transfer is debited below the locked block, and the others in it.
     rows = [(0, 1, 10), (1, 2, 200), (2, 3, 3000)]
@@ -180,12 +195,48 @@ def record_network(recorder: Recorder, block_interval_ms: int) -> None:
     locks = [read_lock(recorder.directory / home, locked_height) for home in VALIDATORS]
     if locks.count(None) > 1:
         raise RuntimeError(f"expected a quorum of locks at height {locked_height}, got {locks}")
-    expected = {
-        "responses": responses,
+    return {
         "locked_height": locked_height,
         "locked_block_hash": next(filter(None, locks)),
         "unfinished_transfers": [read_transaction_id(transfer) for transfer in transfers],
     }
+
+
+def generate_payment_id() -> str:
+    random_bits = int.from_bytes(os.urandom(10)) & ~(0xF << 76 | 0x3 << 62)
+    return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | random_bits))
+
+
+def stop_under_load(recorder: Recorder) -> dict[str, Any]:
+    """Return each payment, with the result that its client got before the kill or else None."""
+    recorder.stop_processes()
+    # Each credit now lands one block after its debit, so every block leaves some in flight.
+    nodes = recorder.spawn_nodes("--set protocol.same_block_credits=false")
+    wait_for_height(wait_for_height(1) + 3)
+    payments: list[dict[str, Any]] = []
+    transfers = []
+    for index in range(PAYMENT_COUNT):
+        row, payment_id = (index % 4, (index + 1) % 4, 10 + index), generate_payment_id()
+        payments.append({"payment_id": payment_id, "from": row[0], "to": row[1], "amount": row[2]})
+        transfers.append(recorder.spawn_transfer(*row, f"--payment-id {payment_id}"))
+        time.sleep(PAYMENT_INTERVAL_SECONDS)
+    for node in nodes:
+        node.kill()
+    for payment, transfer in zip(payments, transfers, strict=True):
+        output = transfer.communicate(timeout=TIMEOUT_SECONDS)[0]
+        payment["result"] = json.loads(output) if transfer.returncode == 0 else None
+    if len({payment["result"] is None for payment in payments}) < 2:
+        raise RuntimeError(f"expected finished and unfinished payments, got {payments}")
+    return {"payments": payments}
+
+
+def record_network(recorder: Recorder, stop_method: str, block_interval_ms: int) -> None:
+    nodes = recorder.spawn_nodes()
+    expected = {"responses": record_responses(recorder)}
+    if stop_method == "lock":
+        expected |= stop_with_lock(recorder, nodes, block_interval_ms)
+    else:
+        expected |= stop_under_load(recorder)
     (recorder.directory / "expected.json").write_text(json.dumps(expected, indent=2))
 
 
@@ -214,6 +265,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("output_path", type=Path)
+    parser.add_argument("--stop", choices=["lock", "load"], required=True)
     parser.add_argument("--block-interval-ms", type=int, default=1000)
     arguments = parser.parse_args()
     check_ports()
@@ -222,7 +274,7 @@ def main() -> None:
     try:
         create_homes(recorder, arguments.block_interval_ms)
         record_load_reports(recorder)
-        record_network(recorder, arguments.block_interval_ms)
+        record_network(recorder, arguments.stop, arguments.block_interval_ms)
     finally:
         recorder.stop_processes()
     for name in ["node.log", "node.pid"]:

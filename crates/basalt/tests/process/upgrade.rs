@@ -1,25 +1,35 @@
-//! Opens the files of protocol version 1 that `scripts/record_upgrade_fixture.py` recorded.
+//! Opens the files of releases 0.1.0 and 0.2.0 that `scripts/record_upgrade_fixture.py` recorded.
 
 use std::{fs, process::Command};
 
 use basalt_client::build_http_client;
-use basalt_types::{Height, ProtocolVersion};
+use basalt_types::{AccountId, Height, ProtocolVersion};
 use serde_json::Value;
 
 use crate::harness::{
     ChainFollower, Ledger, Process, Reservation, Workspace, wait_for_value, wait_until,
 };
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1.tar.xz");
-const RECORDED_BASE_PORT: u16 = 13_370;
+/// The files of one release.
+#[derive(Clone, Copy)]
+struct Fixture {
+    file_name: &'static str,
+    base_port: u16,
+}
+
+const VERSION_1: Fixture = Fixture { file_name: "version-1.tar.xz", base_port: 13_370 };
+const VERSION_2: Fixture = Fixture { file_name: "version-2.tar.xz", base_port: 22_370 };
 const HOMES: [&str; 5] = ["v0", "v1", "v2", "v3", "archive"];
 const NETWORK: &str = "--network bundle/network.json";
-/// The balances of accounts 0 to 3 after the recorded transfers, including the unfinished ones.
-const UPGRADED_BALANCES: [u64; 4] = [99_987, 99_807, 97_206, 103_000];
+/// The balances of accounts 0 to 3 after the transfers that both fixtures begin with.
+const COMMON_BALANCES: [u64; 4] = [99_997, 99_997, 100_006, 100_000];
+/// Those transfers, one of which is declined, and the opening of an account.
+const COMMON_TRANSACTION_COUNT: usize = 5;
 
-fn extract_fixture(workspace: &Workspace, member: &str) {
+fn extract_fixture(workspace: &Workspace, fixture: Fixture, member: &str) {
+    let path = format!("{}/tests/fixtures/{}", env!("CARGO_MANIFEST_DIR"), fixture.file_name);
     let mut command = Command::new("tar");
-    command.args(["-xpf", FIXTURE_PATH, member]).current_dir(workspace.resolve_path(""));
+    command.args(["-xpf", &path, member]).current_dir(workspace.resolve_path(""));
     assert!(command.status().unwrap().success());
 }
 
@@ -53,6 +63,7 @@ fn assert_includes(actual: &Value, expected: &Value, path: &str) {
 
 /// The recorded production network, moved to reserved ports.
 struct RecordedNetwork {
+    fixture: Fixture,
     workspace: Workspace,
     ledger: Ledger,
     expected: Value,
@@ -60,20 +71,21 @@ struct RecordedNetwork {
 }
 
 impl RecordedNetwork {
-    async fn extract() -> Self {
+    async fn extract(fixture: Fixture) -> Self {
         let (reservation, workspace) = (Reservation::acquire().await, Workspace::new());
-        extract_fixture(&workspace, ".");
+        extract_fixture(&workspace, fixture, ".");
         let config_paths = HOMES.map(|home| format!("{home}/config.toml"));
         for path in config_paths.iter().map(String::as_str).chain(["bundle/network.json"]) {
             let replace_port = |text: String, offset| {
-                let [recorded, reserved] = [RECORDED_BASE_PORT, reservation.base_port]
+                let [recorded, reserved] = [fixture.base_port, reservation.base_port]
                     .map(|base_port: u16| format!(":{}", base_port + offset));
                 text.replace(&recorded, &reserved)
             };
             workspace.write_file(path, (0..10_u16).fold(workspace.read_file(path), replace_port));
         }
         let ledger = Ledger::open(&workspace.resolve_path("bundle/network.json"));
-        Self { expected: read_json(&workspace, "expected.json"), workspace, ledger, reservation }
+        let expected = read_json(&workspace, "expected.json");
+        Self { fixture, expected, workspace, ledger, reservation }
     }
 
     fn start_node(&self, home: &str) -> Process {
@@ -124,6 +136,51 @@ impl RecordedNetwork {
         self.ledger.wait_for_blocks(2).await
     }
 
+    /// Verifies the chain through its first block of the latest version, and returns that height.
+    async fn find_switch_height(&self) -> u64 {
+        let mut follower = ChainFollower::new(&self.ledger);
+        loop {
+            let block = follower.apply_next_block(&self.ledger).await;
+            if block.header.version != ProtocolVersion::V2 {
+                assert_eq!(
+                    (block.header.version, block.body.chunks.len()),
+                    (ProtocolVersion::V3, 0)
+                );
+                return block.header.height.0;
+            }
+        }
+    }
+
+    /// Checks that each recorded payment kept its result, or was executed at most once if it had
+    /// none. Returns the resulting balances, and the statuses of the executed payments.
+    async fn check_payments(&self, height: Height) -> ([u64; 4], Vec<Value>) {
+        let (mut balances, mut statuses) = (COMMON_BALANCES, Vec::new());
+        for payment in self.expected["payments"].as_array().unwrap() {
+            let [from, to, amount] =
+                ["from", "to", "amount"].map(|name| payment[name].as_u64().unwrap());
+            let path = format!("/v1/accounts/{}/statement?min_height={height}", AccountId(from));
+            let statement = self.get_json(0, &path, |_| true).await;
+            let entries = statement["entries"].as_array().unwrap().iter();
+            let debits = entries.filter(|entry| entry["payment_id"] == payment["payment_id"]);
+            match debits.count() {
+                0 if payment["result"].is_null() => continue,
+                debit_count => assert_eq!(debit_count, 1, "{payment}"),
+            }
+            let id = payment["payment_id"].as_str().unwrap();
+            let path = format!("/v1/accounts/{}/payments/{id}", AccountId(from));
+            let status = self.get_json(0, &path, |status| status["state"] == "credited").await;
+            for name in ["id", "debit_height", "credit_height", "timestamp_ms", "operation"] {
+                if let Some(expected) = payment["result"].get(name) {
+                    assert_includes(&status[name], expected, &format!("{path}.{name}"));
+                }
+            }
+            balances[from as usize] -= amount;
+            balances[to as usize] += amount;
+            statuses.push(status);
+        }
+        (balances, statuses)
+    }
+
     /// Compares the answers of one node at `height` or later with the recorded ones.
     async fn check_responses(&self, node_index: usize, height: Height) {
         for (path, mut expected) in self.expected["responses"].as_object().unwrap().clone() {
@@ -149,54 +206,96 @@ impl RecordedNetwork {
         assert_eq!(futures::future::join_all(reads).await, expected, "node {node_index}");
     }
 
-    fn check_audit_and_backup(&self, min_height: Height) {
+    fn check_audit_and_backup(&self, min_height: Height, transaction_count: usize) {
         let report: Value =
             self.workspace.run_command(&format!("audit --json {NETWORK}")).parse().unwrap();
-        assert_eq!([&report["from_height"], &report["transaction_count"]], [0, 9]);
+        assert_eq!([&report["from_height"], &report["transaction_count"]], [0, transaction_count]);
         self.workspace.run_command(&format!("audit {NETWORK} --snapshot backup"));
         self.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
         let manifest = read_json(&self.workspace, "backup/manifest.json");
         assert!(manifest["last_height"].as_u64() >= Some(min_height.0), "{manifest}");
         self.workspace.run_command("snapshot verify --dir backup --genesis bundle/genesis.json");
     }
+
+    /// Checks the recorded history, a new payment, the audit, and three ways to replace a disk.
+    async fn check_upgraded_network(
+        &self,
+        nodes: [Process; 5],
+        height: Height,
+        balances: [u64; 4],
+        transaction_count: usize,
+    ) {
+        let workspace = &self.workspace;
+        for node_index in 0..HOMES.len() {
+            self.check_responses(node_index, height).await;
+        }
+        self.check_balances(0, balances).await;
+        workspace.run_command(&format!(
+            "transfer {NETWORK} --key user.key --from BP98-0 --to BP95-1 --amount 7 --currency JPY"
+        ));
+        self.check_audit_and_backup(height, transaction_count + 1);
+
+        // An empty disk, the disk from before the upgrade, and the backup that spans it.
+        let [first, second, third, fourth] = balances;
+        let mut nodes = nodes.map(Some);
+        for (node_index, home) in HOMES.into_iter().enumerate().take(3) {
+            nodes[node_index].take().unwrap().terminate().await;
+            fs::remove_dir_all(workspace.resolve_path(home).join("data")).unwrap();
+            match home {
+                "v1" => extract_fixture(workspace, self.fixture, "./v1/data"),
+                "v2" => {
+                    drop(workspace.run_command("snapshot restore --dir backup --home v2 --offline"))
+                }
+                _ => {}
+            }
+            nodes[node_index] = Some(self.start_node(home));
+            self.check_balances(node_index, [first - 7, second + 7, third, fourth]).await;
+        }
+    }
 }
 
 #[tokio::test]
-async fn network_killed_with_a_lock_continues_under_version_2() {
-    let network = RecordedNetwork::extract().await;
-    let workspace = &network.workspace;
-    let mut nodes = HOMES.map(|home| Some(network.start_node(home)));
+async fn version_1_network_killed_with_a_lock_continues_under_version_3() {
+    let network = RecordedNetwork::extract(VERSION_1).await;
+    let nodes = HOMES.map(|home| network.start_node(home));
     let height = network.check_unfinished_transfers(network.check_switch().await).await;
-    for node_index in 0..HOMES.len() {
-        network.check_responses(node_index, height).await;
-    }
-    network.check_balances(0, UPGRADED_BALANCES).await;
-    workspace.run_command(&format!(
-        "transfer {NETWORK} --key user.key --from BP98-0 --to BP95-1 --amount 7 --currency JPY"
-    ));
-    network.check_audit_and_backup(height);
+    let balances = [99_987, 99_807, 97_206, 103_000];
+    network.check_upgraded_network(nodes, height, balances, COMMON_TRANSACTION_COUNT + 3).await;
+}
 
-    // An empty disk, the disk from before the upgrade, and the backup that spans it.
-    let [first, second, third, fourth] = UPGRADED_BALANCES;
-    for (node_index, home) in HOMES.into_iter().enumerate().take(3) {
-        nodes[node_index].take().unwrap().terminate().await;
-        fs::remove_dir_all(workspace.resolve_path(home).join("data")).unwrap();
-        match home {
-            "v1" => extract_fixture(workspace, "./v1/data"),
-            "v2" => {
-                drop(workspace.run_command("snapshot restore --dir backup --home v2 --offline"))
-            }
-            _ => {}
-        }
-        nodes[node_index] = Some(network.start_node(home));
-        network.check_balances(node_index, [first - 7, second + 7, third, fourth]).await;
-    }
+#[tokio::test]
+async fn version_2_network_killed_under_load_continues_under_version_3() {
+    let network = RecordedNetwork::extract(VERSION_2).await;
+    let nodes = HOMES.map(|home| network.start_node(home));
+    let switch_height = network.find_switch_height().await;
+    let height = network.ledger.wait_for_blocks(3).await;
+    let (balances, statuses) = network.check_payments(height).await;
+    let spans_switch = |status: &Value| {
+        let [debit, credit] = ["debit_height", "credit_height"].map(|name| status[name].as_u64());
+        (debit..credit).contains(&Some(switch_height))
+    };
+    assert!(statuses.iter().any(spans_switch), "no credit was in flight");
+
+    // A repeat pays nothing, however old its id is by now.
+    let payment = &network.expected["payments"][0];
+    let repeat = network.workspace.run_command(&format!(
+        "transfer {NETWORK} --json --key user.key --from BP98-0 --to BP95-1 --amount 10
+         --currency JPY --reference año-10 --payment-id {}",
+        payment["payment_id"].as_str().unwrap()
+    ));
+    assert_eq!(repeat.parse::<Value>().unwrap()["id"], payment["result"]["id"]);
+    let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
+    network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }
 
 #[test]
 fn opens_descriptors_bundle_backup_test_network_and_load_reports() {
+    [VERSION_1, VERSION_2].into_iter().for_each(open_files);
+}
+
+fn open_files(fixture: Fixture) {
     let workspace = Workspace::new();
-    extract_fixture(&workspace, ".");
+    extract_fixture(&workspace, fixture, ".");
     let read_chain_id = |directory| {
         read_json(&workspace, &format!("{directory}/network.json"))["chain_id"]
             .as_str()
