@@ -2,6 +2,8 @@
 //!
 //! They form one test binary so that [`harness`] can bound the number of concurrent networks.
 
+#[cfg(target_os = "linux")]
+mod abuse;
 mod audit;
 mod back_ends;
 mod duplicate;

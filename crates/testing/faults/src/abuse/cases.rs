@@ -115,6 +115,7 @@ async fn submit_batch(target: &Target, batch: &[SignedTransaction]) -> bool {
 /// Uses every other nonce of `sender_count` senders, and returns the height of the largest chunk.
 async fn fill_nonce_ranges(target: &Arc<Target>, sender_count: u64) -> Result<Height> {
     const TASK_COUNT: u64 = 64;
+    let sender_count = target.scale_count(sender_count);
     let fill_senders = |first_index| {
         let target = target.clone();
         async move {
@@ -143,6 +144,7 @@ async fn fill_nonce_ranges(target: &Arc<Target>, sender_count: u64) -> Result<He
 }
 
 async fn send_declines(target: Arc<Target>, sender_count: u64, batches_per_second: u32) {
+    let sender_count = target.scale_count(sender_count);
     let (mut timer, mut requests) = (interval(SECOND / batches_per_second), JoinSet::new());
     for nonce in 2 * NONCE_RANGE_COUNT.. {
         timer.tick().await;

@@ -1,4 +1,4 @@
-//! An open-loop client that never retries.
+//! An open-loop client. It never retries, except in a light run.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,11 +8,15 @@ use basalt_api::{
 };
 use basalt_types::{Amount, Height};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval};
+use tokio::time::{Instant, interval, sleep};
 
 use super::target::Target;
 
 const TRANSFERS_PER_SECOND: u64 = 200;
+const HEIGHT_EVENT: &[u8] = b"event: height";
+/// Ends the retries of a light run. It detects a lockout, and is no assertion on speed.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(180);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The abusive client has the senders below this index.
 pub(super) const FIRST_SENDER_INDEX: u64 = 1000;
 /// Each is read once a second, on a new connection.
@@ -42,11 +46,15 @@ pub(super) async fn measure_honest_client(
     let http_client = http_client.timeout(READ_TIMEOUT).build()?;
     let expiry_height = target.estimate_expiry_height();
     let (mut transfers, mut reads) = (JoinSet::new(), JoinSet::new());
-    let mut timer = interval(Duration::from_millis(1000 / TRANSFERS_PER_SECOND));
-    for index in 0..seconds * TRANSFERS_PER_SECOND {
+    let rate = target.scale_count(TRANSFERS_PER_SECOND);
+    let retry_deadline = Instant::now() + RETRY_TIMEOUT * target.is_light.into();
+    let mut timer = interval(Duration::from_millis(1000 / rate));
+    for index in 0..seconds * rate {
         let scheduled_at = timer.tick().await;
-        for path in READ_PATHS.iter().filter(|_| index % TRANSFERS_PER_SECOND == 0) {
-            reads.spawn(read_response(http_client.get(format!("{}{path}", target.api_url))));
+        for path in READ_PATHS.iter().filter(|_| index % rate == 0) {
+            let (http_client, url) = (http_client.clone(), format!("{}{path}", target.api_url));
+            reads
+                .spawn(retry_request(retry_deadline, move || read_response(http_client.get(&url))));
         }
         let sender_index = FIRST_SENDER_INDEX + index;
         let signed =
@@ -54,7 +62,8 @@ pub(super) async fn measure_honest_client(
         let transaction = TransactionJson::from_signed(&target.spec, &signed[0]);
         let target = target.clone();
         transfers.spawn(async move {
-            (wait_for_credit(&target, transaction).await, Instant::now() - scheduled_at)
+            let send_transfer = || wait_for_credit(&target, transaction.clone());
+            (retry_request(retry_deadline, send_transfer).await, Instant::now() - scheduled_at)
         });
     }
     let (mut results, mut latencies): (Vec<_>, Vec<_>) =
@@ -66,6 +75,18 @@ pub(super) async fn measure_honest_client(
         request_count: results.len(),
         errors: results.into_iter().filter_map(Result::err).collect(),
     })
+}
+
+async fn retry_request<F: Future<Output = Result<()>>>(
+    deadline: Instant,
+    send_request: impl Fn() -> F,
+) -> Result<()> {
+    loop {
+        match send_request().await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
 }
 
 async fn wait_for_credit(target: &Target, transaction: TransactionJson) -> Result<()> {
@@ -83,9 +104,11 @@ async fn read_response(request: reqwest::RequestBuilder) -> Result<()> {
     if response.url().path() != routes::EVENTS {
         return Ok(response.bytes().await.map(drop)?);
     }
-    let mut text = String::new();
-    while !text.contains("event: height") {
-        text += &String::from_utf8_lossy(&response.chunk().await?.context("the stream ended")?);
+    let mut bytes = Vec::new();
+    while !bytes.windows(HEIGHT_EVENT.len()).any(|window| window == HEIGHT_EVENT) {
+        // Only the end of the searched bytes can begin a match. A block's events take megabytes.
+        bytes.drain(..bytes.len().saturating_sub(HEIGHT_EVENT.len()));
+        bytes.extend(response.chunk().await?.context("the stream ended")?);
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ mod target;
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{Parser, ValueEnum};
 
 use cases::Case;
 use honest::measure_honest_client;
@@ -18,7 +18,7 @@ const MAX_ADDED_LATENCY: Duration = Duration::from_secs(1);
 
 /// Start a local network for each case, abuse one validator's API, and measure its memory and an
 /// honest client from the same address
-#[derive(Args)]
+#[derive(Parser)]
 pub struct AbuseOptions {
     /// The basalt executable
     #[arg(long, value_name = "FILE")]
@@ -32,6 +32,10 @@ pub struct AbuseOptions {
     /// Duration of the abuse. The baseline before it takes half as long
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(2..=60))]
     seconds: u64,
+    /// Check only what holds on any machine: the validator survives within its memory limit, and the
+    /// honest client succeeds with retries. It uses fewer accounts and transfers, but all connections
+    #[arg(long)]
+    light: bool,
 }
 
 /// Prints a row for each case. Fails if an honest request failed or a limit was exceeded.
@@ -44,7 +48,8 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
     for &case in cases {
         let directory = options.directory.join(format!("{case:?}"));
         let (localnet, target) =
-            Target::start(&options.binary, &directory, case.get_file_limit()).await?;
+            Target::start(&options.binary, &directory, case.get_file_limit(), options.light)
+                .await?;
         let target = Arc::new(target);
         let baseline = measure_honest_client(&target, options.seconds / 2, 0).await?;
         let mut abusers = case.start_abusers(&target).await?;
@@ -63,7 +68,7 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
         result.errors.iter().take(3).for_each(|error| eprintln!("  {error:#}"));
         if result.errors.is_empty()
             && peak_mb.is_some_and(|peak_mb| peak_mb < MAX_RESIDENT_MB)
-            && result.credit_p99 <= baseline.credit_p99 + MAX_ADDED_LATENCY
+            && (options.light || result.credit_p99 <= baseline.credit_p99 + MAX_ADDED_LATENCY)
         {
             fs::remove_dir_all(&directory)?;
         } else {

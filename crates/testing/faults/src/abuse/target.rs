@@ -18,8 +18,10 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::cluster::POLL_INTERVAL;
 
-/// Each shard has as many accounts as one of 64 shards with 40 million accounts.
-const LOCALNET_ARGUMENTS: &str = "--validators 8 --shards 2 --accounts 1250000 --base-port 0";
+/// As many as one of 64 shards has with 40 million accounts.
+const ACCOUNTS_PER_SHARD: u64 = 625_000;
+/// A light run divides the numbers of accounts and transfers by this.
+const LIGHT_DIVISOR: u64 = 20;
 /// Spreads consecutive indexes over a shard, so that their Merkle paths differ.
 const ACCOUNT_STRIDE: u64 = 61;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -41,6 +43,7 @@ pub(super) struct Target {
     pub client: NodeClient,
     pub api_url: String,
     pub spec: ChainSpec,
+    pub is_light: bool,
     started_at: Instant,
     keys: DerivedKeys,
     pid: u32,
@@ -51,12 +54,18 @@ impl Target {
         binary: &Path,
         directory: &Path,
         file_limit: Option<u32>,
+        is_light: bool,
     ) -> Result<(Localnet, Self)> {
         fs::create_dir(directory).with_context(|| format!("cannot create {directory:?}"))?;
         let (log_path, network_path) = (directory.join("localnet.log"), directory.join("net"));
         let log = File::create(&log_path)?;
         let prelude = file_limit.map(|limit| format!("ulimit -n {limit} &&")).unwrap_or_default();
-        let script = format!(r#"{prelude} exec "$0" localnet --dir "$1" {LOCALNET_ARGUMENTS}"#);
+        let (validator_count, divisor) = if is_light { (4, LIGHT_DIVISOR) } else { (8, 1) };
+        let arguments = format!(
+            "--validators {validator_count} --shards 2 --accounts {} --base-port 0",
+            2 * ACCOUNTS_PER_SHARD / divisor
+        );
+        let script = format!(r#"{prelude} exec "$0" localnet --dir "$1" {arguments}"#);
         let mut command = Command::new("sh");
         command.args(["-c", &script]).args([binary, &network_path]);
         let mut localnet = Localnet(command.stdout(log.try_clone()?).stderr(log).spawn()?);
@@ -73,11 +82,17 @@ impl Target {
                 .with_timeout(REQUEST_TIMEOUT),
             api_url: node.api_url.clone(),
             spec: ChainSpec::new(network.read_genesis()?)?,
+            is_light,
             started_at: Instant::now(),
             keys: network.test_accounts.context("network.json has no test_accounts")?.get_keys(),
             pid: node.pid.context("network.json has no pid")?,
         };
         Ok((localnet, target))
+    }
+
+    /// Returns the number of accounts or transfers that replaces `count` in this run.
+    pub fn scale_count(&self, count: u64) -> u64 {
+        if self.is_light { count / LIGHT_DIVISOR } else { count }
     }
 
     /// Returns `None` if the validator has exited.
@@ -100,7 +115,9 @@ impl Target {
         expiry_height: Height,
         transfers: impl IntoIterator<Item = (u64, u64)>,
     ) -> Vec<SignedTransaction> {
-        let get_account = |shard, index| AccountId(2 * (index * ACCOUNT_STRIDE % 625_000) + shard);
+        let account_count = self.scale_count(ACCOUNTS_PER_SHARD);
+        let get_account =
+            |shard, index| AccountId(2 * (index * ACCOUNT_STRIDE % account_count) + shard);
         let from = get_account(0, sender_index);
         let key = self.keys.derive_account_key(from);
         let sign_transfer = |(nonce, recipient_index)| {
