@@ -7,8 +7,8 @@
 Four validators and an archive run until they have written snapshots and index segments, which takes
 five minutes. The keys are generated and protect nothing. The network stops in one of two ways:
 
-lock: A file size limit kills each node at its next block write, so the block of that height survives
-      only as the lock in the vote records.
+lock: A file size limit kills each node at its next block write, so the block of that height
+      survives only as the lock in the vote records.
 load: All nodes get SIGKILL while payments with ids arrive and credits are in flight.
 """
 

@@ -134,6 +134,8 @@ async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies
     let node = &nodes[replicas[0]];
     let arguments = format!("--network net/network.json --node {}", node.api_url());
     assert_eq!(run_audit(&network, &arguments)["transaction_count"], 1);
+    wait_until("the node reports no gap", async || list_chunk_gaps(node).await == Some(vec![]))
+        .await;
     for &replica in &replicas {
         let path = format!("{}/data/shards/0/chunks/0000000000.log", network.get_home(replica));
         let file = fs::OpenOptions::new().write(true).open(network.workspace.resolve_path(&path));

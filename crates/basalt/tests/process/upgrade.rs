@@ -167,7 +167,8 @@ impl RecordedNetwork {
                 debit_count => assert_eq!(debit_count, 1, "{payment}"),
             }
             let id = payment["payment_id"].as_str().unwrap();
-            let path = format!("/v1/accounts/{}/payments/{id}", AccountId(from));
+            let path =
+                format!("/v1/accounts/{}/payments/{id}?min_height={height}", AccountId(from));
             let status = self.get_json(0, &path, |status| status["state"] == "credited").await;
             for name in ["id", "debit_height", "credit_height", "timestamp_ms", "operation"] {
                 if let Some(expected) = payment["result"].get(name) {
