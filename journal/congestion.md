@@ -36,6 +36,9 @@ saturated link below gave 1.1 to 1.7% loss with a share of 0.69 to 0.78, and 3.1
 The cost is that each peer must lose one burst before it is slowed. A node that sends a region under one part a second
 thus rarely slows down, but its average is then below the minimum rate anyway.
 
+Retransmissions are not paced, so a peer that acknowledged only pings had its data resent without end. A connection now
+fails after 16 losses per packet. A limit of 8 disconnected an honest peer of the second saturated link.
+
 The loss rate for repair packets was an average over packets, so one peer that downloaded a snapshot decided it. It is
 now an average over peers, weighted by stake, with each peer's rate capped at 8%.
 

@@ -1,7 +1,6 @@
 //! Measures the CPU time, memory and reconnection time of one node with many peers, on Linux.
 //!
-//! Run `fanout echo ADDRESS` in one process, and `fanout measure ADDRESS` or
-//! `fanout probe ADDRESS` in another.
+//! Run `fanout echo ADDRESS` in one process, and another mode in a second one.
 
 use std::{
     fs,
@@ -18,6 +17,8 @@ use tokio::time::sleep;
 
 const ROUND_COUNT: usize = 20;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const SPARSE_INTERVAL: Duration = Duration::from_millis(30);
+const SPARSE_MESSAGE_COUNT: usize = 200;
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -26,6 +27,8 @@ enum Mode {
     Echo,
     /// Print the CPU time per echoed message and the memory per connection
     Measure,
+    /// Print the CPU time and wake-ups per echo at the message rate of an idle validator
+    Sparse,
     /// Print the number of echoes in each 100 ms, for partition experiments
     Probe,
 }
@@ -40,24 +43,30 @@ struct Arguments {
     /// Use QUIC instead of TCP
     #[arg(long)]
     quic: bool,
+    /// Put the peers in another region, which adds repair packets
+    #[arg(long)]
+    remote: bool,
 }
 
 fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
     let derive_seed = |index: u16| std::array::from_fn(|offset| index.to_le_bytes()[offset % 2]);
     let derive_key = |index| SecretKey::from_seed(&derive_seed(index)).get_public_key();
-    let address = arguments.address.to_string();
-    let observer_count = if index == 0 { arguments.peer_count } else { 0 };
+    let build_endpoint = |index| ValidatorEndpoint {
+        public_key: derive_key(index),
+        // The other validators do not listen.
+        address: if index == 0 { arguments.address.to_string() } else { String::new() },
+        region: if index == 0 || !arguments.remote { "local" } else { "remote" }.into(),
+        stake: 1,
+    };
+    // Each peer knows only the measured node.
+    let indexes =
+        if index == 0 { Vec::from_iter(0..=arguments.peer_count) } else { vec![0, index] };
     NetworkConfig {
         chain_id: Hash([0; 32]),
         secret_seed: derive_seed(index),
         listen_address: (index == 0).then_some(arguments.address),
-        validators: vec![ValidatorEndpoint {
-            public_key: derive_key(0),
-            address,
-            region: String::new(),
-            stake: 1,
-        }],
-        observers: (1..=observer_count).map(derive_key).collect(),
+        validators: indexes.into_iter().map(build_endpoint).collect(),
+        observers: Vec::new(),
         max_message_bytes: 1 << 20,
         transport: if arguments.quic { Transport::Quic } else { Transport::Tcp },
         sends_repair_packets: true,
@@ -66,7 +75,7 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
 }
 
 fn read_proc_field(path: &str, index: usize) -> Result<usize> {
-    Ok(fs::read_to_string(path)?.split(' ').nth(index).context("missing field")?.parse()?)
+    Ok(fs::read_to_string(path)?.split_whitespace().nth(index).context("missing field")?.parse()?)
 }
 
 async fn echo_messages(config: NetworkConfig) -> Result<()> {
@@ -104,6 +113,27 @@ async fn measure_costs(config: &NetworkConfig, peers: &[PeerId]) -> Result<()> {
     Ok(())
 }
 
+async fn measure_sparse_costs(config: &NetworkConfig, peers: &[PeerId]) -> Result<()> {
+    let read_counts = || [0, 2].map(|index| read_proc_field("/proc/thread-self/schedstat", index));
+    let (network, _driver) = Network::start(config)?;
+    while network.count_connected_peers() < peers.len() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    let [start_ns, start_count] = read_counts();
+    for &peer in peers.iter().cycle().take(SPARSE_MESSAGE_COUNT) {
+        let expires_at = Instant::now() + MESSAGE_LIFETIME;
+        network.send_message(&[peer], Priority::Consensus, vec![1; 200].into(), expires_at);
+        network.receive_message().await;
+        sleep(SPARSE_INTERVAL).await;
+    }
+    let [end_ns, end_count] = read_counts();
+    let cpu_ns = (end_ns? - start_ns?) / SPARSE_MESSAGE_COUNT;
+    let wakeup_count = (end_count? - start_count?) as f64 / SPARSE_MESSAGE_COUNT as f64;
+    println!("{cpu_ns} ns and {wakeup_count:.2} wake-ups per echo");
+    Ok(())
+}
+
 async fn probe_peers(config: &NetworkConfig, peers: &[PeerId]) -> Result<()> {
     let (network, _driver) = Network::start(config)?;
     loop {
@@ -120,7 +150,7 @@ async fn probe_peers(config: &NetworkConfig, peers: &[PeerId]) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let peers: Vec<_> = (0..arguments.peer_count).map(PeerId::from_observer_index).collect();
+    let peers: Vec<_> = (1..=arguments.peer_count).map(PeerId).collect();
     match arguments.mode {
         Mode::Echo => {
             let tasks = (1..=arguments.peer_count)
@@ -128,6 +158,7 @@ async fn main() -> Result<()> {
             tokio::task::JoinSet::from_iter(tasks).join_next().await.context("no peers")??
         }
         Mode::Measure => measure_costs(&build_config(&arguments, 0), &peers).await,
+        Mode::Sparse => measure_sparse_costs(&build_config(&arguments, 0), &peers).await,
         Mode::Probe => probe_peers(&build_config(&arguments, 0), &peers).await,
     }
 }

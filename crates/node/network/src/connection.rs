@@ -46,6 +46,8 @@ pub(crate) enum ConnectionError {
     Replaced,
     #[error("the peer held too much of an exhausted memory budget")]
     Evicted,
+    #[error("the peer acknowledges pings, but almost no data")]
+    Lossy,
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -63,6 +65,7 @@ impl ConnectionError {
             Self::Closed | Self::Io(_) => "closed",
             Self::Replaced => "replaced",
             Self::Evicted => "evicted",
+            Self::Lossy => "lossy",
             Self::Tls(_) | Self::Frame(_) | Self::Record(_) => "malformed",
         }
     }

@@ -10,8 +10,8 @@ use std::{
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Idle time before the kernel probes a connection.
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
+/// Idle time before a connection is probed. Some NATs forget a UDP flow after 30 s.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(25);
 /// Shorter, because a validator that abandons a connection to an observer cannot dial a new one.
 const OBSERVER_KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// A connection fails when data or a probe is unacknowledged for this long. That also caps TCP's

@@ -81,7 +81,11 @@ impl EventLoop {
                 // The connection tasks that were woken may be queued on this thread.
                 tokio::task::yield_now().await;
             }
-            timer.as_mut().reset(self.get_next_deadline());
+            let deadline = self.get_next_deadline();
+            if deadline != timer.deadline() {
+                // `reset` would leave an earlier deadline in tokio's wheel, and wake the thread then.
+                timer.set(tokio::time::sleep_until(deadline));
+            }
             let accepts_messages = self.executor.has_capacity();
             let accepts_requests = accepts_messages && self.pending_replies.has_capacity();
             // The branches are polled in random order, so no source starves another.

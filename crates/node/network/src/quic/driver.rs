@@ -58,7 +58,6 @@ impl Driver {
         mut timer: Pin<&mut Sleep>,
         context: &mut Context<'_>,
     ) -> bool {
-        self.socket.flush_writes(context);
         let mut sources = [RecvMeta::default(); BATCH_SIZE];
         let count = self.socket.read_batch(&mut self.read_buffer, &mut sources);
         let (mut engine, now) = (self.shared.engine.lock(), Instant::now());
@@ -78,7 +77,8 @@ impl Driver {
             let _ = self.requests.try_send(Incoming::new(self.shared.clone(), request));
         }
         if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
-            timer.as_mut().reset(deadline);
+            // `reset` would leave the earlier deadline in tokio's wheel, and wake the thread then.
+            timer.set(tokio::time::sleep_until(deadline));
         }
         (deadline.is_some() && timer.poll(context).is_ready())
             || self.socket.poll_work(context).is_ready()

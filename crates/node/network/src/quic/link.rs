@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::{
     congestion::{Feedback, SharedWindow},
-    liveness::Liveness,
+    liveness::{Liveness, LossBudget},
     output::Output,
     reader::Reader,
     settings::{MIN_DATAGRAM_BYTES, STREAM_COUNT},
@@ -45,6 +45,7 @@ struct Attachment {
     reader: Reader,
     writers: [Writer; PRIORITY_COUNT],
     liveness: Liveness,
+    loss_budget: LossBudget,
 }
 
 pub(super) struct Link {
@@ -100,6 +101,7 @@ impl Link {
             reader: Reader::new(mesh, peer),
             writers: Priority::ALL.map(Writer::new),
             liveness: Liveness::new(keepalive + delay, now),
+            loss_budget: LossBudget::default(),
         });
     }
 
@@ -132,9 +134,11 @@ impl Link {
     pub fn process_input(&mut self, mesh: &Mesh, now: Instant) -> Feedback {
         let feedback = self.window.0.lock().take_feedback(now);
         let result = self.handle_events(mesh).and_then(|()| {
-            let Some(Attachment { reader, liveness, .. }) = &mut self.attachment else {
+            let Some(Attachment { reader, liveness, loss_budget, .. }) = &mut self.attachment
+            else {
                 return Ok(());
             };
+            loss_budget.record_feedback(&feedback)?;
             if feedback.has_acknowledgement {
                 liveness.record_acknowledgement(now);
                 if self.window.0.lock().has_data_in_flight() {
@@ -177,6 +181,7 @@ impl Link {
         match writer.write_record(source, &mut self.connection, output, policy, &self.waker) {
             Ok(byte_count) => {
                 self.window.0.lock().record_write(byte_count);
+                attachment.loss_budget.record_write(byte_count);
                 attachment.liveness.expect_acknowledgement(output.now);
             }
             Err(error) => self.report_failure(error),

@@ -1,13 +1,43 @@
-//! Detects a peer that has stopped acknowledging.
+//! Detects a peer that has stopped acknowledging, or that acknowledges only pings.
 
 use std::{
     io,
     time::{Duration, Instant},
 };
 
-use crate::socket::ACKNOWLEDGEMENT_TIMEOUT;
+use super::{congestion::Feedback, settings::MIN_DATAGRAM_BYTES};
+use crate::{connection::ConnectionError, socket::ACKNOWLEDGEMENT_TIMEOUT};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// How often each written packet may be lost, on average.
+const LOSSES_PER_PACKET: u64 = 16;
+const INITIAL_LOSS_BUDGET: u64 = 64;
+/// Several times the largest congestion window.
+const MAX_LOSS_BUDGET: u64 = 8192;
+
+/// The number of packets that a connection may still lose. Retransmissions are not paced, so a peer
+/// that reports all data as lost could otherwise cause unlimited traffic.
+pub(super) struct LossBudget(u64);
+
+impl Default for LossBudget {
+    fn default() -> Self {
+        Self(INITIAL_LOSS_BUDGET)
+    }
+}
+
+impl LossBudget {
+    pub fn record_write(&mut self, byte_count: usize) {
+        let packet_count = byte_count.div_ceil(MIN_DATAGRAM_BYTES.into()) as u64;
+        self.0 = MAX_LOSS_BUDGET.min(self.0 + LOSSES_PER_PACKET * packet_count);
+    }
+
+    /// Fails if the budget is exhausted.
+    pub fn record_feedback(&mut self, feedback: &Feedback) -> Result<(), ConnectionError> {
+        let budget = (self.0 + feedback.delivered_packets).checked_sub(feedback.lost_packets);
+        self.0 = MAX_LOSS_BUDGET.min(budget.ok_or(ConnectionError::Lossy)?);
+        Ok(())
+    }
+}
 
 pub(super) struct Liveness {
     keepalive_interval: Duration,

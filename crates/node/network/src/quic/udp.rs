@@ -11,7 +11,7 @@ use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, Type};
-use tokio::io::Interest;
+use tokio::io::{Interest, unix::AsyncFd};
 
 use super::{
     output::{OversizedDatagram, PacketSink},
@@ -30,7 +30,10 @@ pub(super) const READ_BUFFER_BYTES: usize = 64 << 10;
 const MAX_BLOCKED_WRITES: usize = 256;
 
 pub(super) struct Socket {
-    socket: tokio::net::UdpSocket,
+    /// Registered only for reading. Otherwise, every packet that leaves would wake the thread.
+    socket: AsyncFd<UdpSocket>,
+    /// A second descriptor of the socket, which waits for space while writes are blocked.
+    write_readiness: Option<tokio::net::UdpSocket>,
     state: UdpSocketState,
     blocked_writes: VecDeque<(Transmit, Vec<u8>)>,
     warnings: WarningLimit,
@@ -46,7 +49,8 @@ impl Socket {
         enlarge_buffers(&socket)?;
         let state = UdpSocketState::new((&socket).into())?;
         Ok(Self {
-            socket: socket.try_into()?,
+            socket: register_for_reading(socket)?,
+            write_readiness: None,
             state,
             blocked_writes: VecDeque::new(),
             warnings: WarningLimit::default(),
@@ -54,13 +58,13 @@ impl Socket {
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        self.socket.get_ref().local_addr()
     }
 
-    /// Is ready when a datagram has arrived, or when a blocked write can be repeated.
-    pub fn poll_work(&self, context: &mut Context<'_>) -> Poll<()> {
-        let is_ready = self.socket.poll_recv_ready(context).is_ready()
-            || (self.is_blocked() && self.socket.poll_send_ready(context).is_ready());
+    /// Is ready when a datagram has arrived, or when the blocked writes have been completed.
+    pub fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let is_ready = (self.is_blocked() && self.poll_flush(context).is_ready())
+            || self.socket.poll_read_ready(context).is_ready();
         if is_ready { Poll::Ready(()) } else { Poll::Pending }
     }
 
@@ -79,8 +83,9 @@ impl Socket {
             segment_size: transmit.segment_size,
             src_ip: transmit.src_ip,
         };
-        let write = || self.state.try_send((&self.socket).into(), &transmit);
-        let Err(error) = self.socket.try_io(Interest::WRITABLE, write) else { return Ok(true) };
+        let Err(error) = self.state.try_send((&self.socket).into(), &transmit) else {
+            return Ok(true);
+        };
         let packet_bytes = datagram_bytes as u32 + get_header_bytes(destination);
         match Errno::from_io_error(&error) {
             _ if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
@@ -101,26 +106,38 @@ impl Socket {
     }
 
     /// Repeats the blocked writes. If some remain, the socket wakes `context` once it has space.
-    pub fn flush_writes(&mut self, context: &mut Context<'_>) {
-        while self.is_blocked()
-            && let Poll::Ready(Ok(())) = self.socket.poll_send_ready(context)
-            && let Some((transmit, contents)) = self.blocked_writes.pop_front()
-        {
-            if let Ok(false) = self.try_write(&transmit, &contents) {
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let register = || self.socket.get_ref().try_clone().ok()?.try_into().ok();
+        let Some(readiness) = self.write_readiness.take().or_else(register) else {
+            // Nothing would wake the driver, so the writes become packet loss.
+            self.blocked_writes.clear();
+            return Poll::Ready(());
+        };
+        while let Poll::Ready(Ok(())) = readiness.poll_send_ready(context) {
+            let Some((transmit, contents)) = self.blocked_writes.pop_front() else {
+                return Poll::Ready(());
+            };
+            let write = || match self.try_write(&transmit, &contents) {
+                Ok(false) => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            };
+            if readiness.try_io(Interest::WRITABLE, write).is_err() {
                 self.blocked_writes.push_front((transmit, contents));
             }
         }
+        self.write_readiness = Some(readiness);
+        Poll::Pending
     }
 
     /// Reads once. Returns the number of filled `sources`, each with its chunk of `buffer`.
     pub fn read_batch(&self, buffer: &mut [u8], sources: &mut [RecvMeta; BATCH_SIZE]) -> usize {
         let mut count = 0;
         // An error of a UDP socket concerns one earlier packet.
-        let _ = self.socket.try_io(Interest::READABLE, || {
+        let _ = self.socket.try_io(Interest::READABLE, |socket| {
             let mut chunks = buffer.chunks_mut(READ_BUFFER_BYTES);
             let mut slices: [_; BATCH_SIZE] =
                 std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-            count = self.state.recv((&self.socket).into(), &mut slices, sources)?;
+            count = self.state.recv(socket.into(), &mut slices, sources)?;
             // Clearing the readiness after a short read saves a system call.
             if count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
@@ -157,6 +174,12 @@ impl PacketSink for Socket {
     }
 }
 
+#[allow(unsafe_code)]
+fn register_for_reading(socket: UdpSocket) -> io::Result<AsyncFd<UdpSocket>> {
+    // SAFETY: `socket` owns its descriptor, and no code takes a mutable reference to replace it.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
+}
+
 fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     enable_dual_stack(SockRef::from(&socket), address)?;
@@ -177,4 +200,42 @@ fn enlarge_buffers(socket: &UdpSocket) -> io::Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::tests::{namespaces::create_linked_hosts, run_with_timeout};
+
+    #[tokio::test]
+    async fn completes_blocked_writes_in_order_once_send_buffer_has_space() {
+        let Some([sending_host, receiving_host]) = create_linked_hosts() else { return };
+        sending_host.run_script("tc qdisc add dev eth0 root tbf rate 2mbit burst 2k limit 1m");
+        let destination: SocketAddr = "10.0.0.2:7000".parse().unwrap();
+        receiving_host.enter_namespace();
+        let receiver = tokio::net::UdpSocket::bind(destination).await.unwrap();
+        sending_host.enter_namespace();
+        let mut socket = Socket::bind(Some(([0; 4], 7000).into())).unwrap();
+        SockRef::from(&socket.socket).set_send_buffer_size(8192).unwrap();
+        for round in 0..2 {
+            for tag in 0..50 {
+                let transmit = Transmit {
+                    destination,
+                    ecn: None,
+                    size: 1200,
+                    segment_size: None,
+                    src_ip: None,
+                };
+                assert!(socket.send_packets(transmit, &[tag; 1200]).is_ok());
+            }
+            assert!(socket.is_blocked(), "round {round}");
+            run_with_timeout(std::future::poll_fn(|context| socket.poll_work(context))).await;
+            assert!(!socket.is_blocked(), "round {round}");
+            for tag in 0..50 {
+                let mut buffer = [0];
+                run_with_timeout(receiver.recv(&mut buffer)).await.unwrap();
+                assert_eq!(buffer, [tag]);
+            }
+        }
+    }
 }

@@ -3,7 +3,7 @@
 mod authentication;
 mod delivery;
 #[cfg(target_os = "linux")]
-mod namespaces;
+pub(crate) mod namespaces;
 mod quic;
 mod requests;
 
@@ -34,7 +34,7 @@ fn derive_public_key(index: u8) -> PublicKey {
     SecretKey::from_seed(&[index; 32]).get_public_key()
 }
 
-async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
+pub(crate) async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TEST_TIMEOUT, future).await.expect("TEST_TIMEOUT elapsed")
 }
 

@@ -16,7 +16,7 @@ const PART_BYTES: usize = 58_000;
 const IPV4_ADDRESSES: [&str; 2] = ["10.0.0.1:7000", "10.0.0.2:7000"];
 
 /// A network namespace without a name, which ends with its last user.
-struct Host {
+pub(crate) struct Host {
     namespace: File,
 }
 
@@ -33,12 +33,12 @@ impl Host {
     }
 
     /// Moves the calling thread, and the threads and processes that it starts, to this host.
-    fn enter_namespace(&self) {
+    pub(crate) fn enter_namespace(&self) {
         move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Network))
             .unwrap();
     }
 
-    fn run_script(&self, script: &str) {
+    pub(crate) fn run_script(&self, script: &str) {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 self.enter_namespace();
@@ -83,7 +83,7 @@ impl Drop for Nodes {
 }
 
 /// Returns two hosts whose interfaces `eth0` are linked, or `None` if the test must be skipped.
-fn create_linked_hosts() -> Option<[Host; 2]> {
+pub(crate) fn create_linked_hosts() -> Option<[Host; 2]> {
     let has_tools = ["ip", "tc"].iter().all(|name| Command::new(name).arg("-V").output().is_ok());
     let hosts = Host::create().zip(Host::create());
     let is_required = hosts.is_some() && std::env::var_os("CI").is_some();
@@ -181,10 +181,9 @@ async fn connects_over_ipv6_with_default_listen_address(
 }
 
 #[tokio::test]
-async fn delivers_all_messages_through_full_send_buffer() {
+async fn delivers_all_messages_through_slow_interface() {
     let Some(hosts) = create_linked_hosts() else { return };
     let pair = start_pair(&hosts, &IPV4_ADDRESSES).await;
-    // The queue exceeds the largest send buffer, so the socket fills before it drops a packet.
     hosts[0].run_script("tc qdisc add dev eth0 root tbf rate 100mbit burst 100k limit 50m");
     exchange_parts(&pair, 120).await;
     assert_eq!(pair[0].nodes[0].count_disconnections("timeout"), 0);

@@ -43,9 +43,9 @@ fn acknowledges_message_with_one_packet(#[case] byte_count: usize, #[case] packe
 #[test]
 fn sends_one_packet_per_keepalive_interval_when_idle() {
     let mut simulation = Simulation::new(1, 1, 160).connect_nodes();
-    simulation.advance_time(20_000);
+    simulation.advance_time(30_000);
     simulation.clear_measurements();
-    simulation.advance_time(60_000);
+    simulation.advance_time(100_000);
     assert_eq!([0, 1].map(|index| simulation.nodes[index].packet_sizes.len()), [4, 4]);
 }
 
@@ -91,4 +91,18 @@ fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
         simulation.nodes[0].packet_sizes[0]
     });
     assert_eq!(packet_sizes, [1353, 1480]);
+}
+
+#[test]
+#[should_panic(expected = "node 0 failed: the peer acknowledges pings, but almost no data")]
+fn disconnects_peer_that_reports_all_data_as_lost() {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
+    simulation.clear_measurements();
+    simulation.path_mtu = 200;
+    simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+    for _ in 0..1000 {
+        simulation.advance_time(10);
+        let sent_bytes: usize = simulation.nodes[0].packet_sizes.iter().sum();
+        assert!(sent_bytes < 20 * PART_BYTES, "sent_bytes {sent_bytes}");
+    }
 }
