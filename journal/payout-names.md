@@ -55,3 +55,25 @@ accepts a name: a finished one beside next month's file, and one that a rerun sh
 `1,250` under `to,amount,reference` was read as the amount 1 on purpose, to allow numeric references. It now needs `1.00`. The
 rule is no longer a pattern: the two fields are joined and parsed. It applies only if the last column may be omitted, since the
 field count reveals every other split. Units in titles remain a list of words, so runs print the titles that they skip.
+
+## Measurements
+
+Release builds, 100,000 rows, `localnet` with 4 validators and 2 shards, a new network for each run. The nodes and the wallet were
+pinned to four cores of a shared 32-core machine with a load average of 38 to 57. The versions alternated.
+
+| Run | 0.2.0 | With names |
+|---|---|---|
+| First | 11.5, 10.3, 11.7 s | 11.3, 13.0, 11.9 s |
+| Rerun | 3.0, 2.4, 3.3 s | 3.6, 3.0, 3.0 s |
+| Rerun without the journal | 5.5, 5.9, 6.6 s | 4.7, 5.4, 5.1 s |
+
+The lock adds a block to the first run. A new payout reads the sender's whole statement, which `--date` used to bound: a dry run
+took 4.6 s after 100,000 earlier debits, and 2.9 s without them (single runs, not pinned). An index of payment ids by sender and
+phase would remove that cost, and is not built.
+
+The model test passed 56 seeds, with 691 runs before the final ones: 216 paid, 198 were killed, and 277 were refused or declined. It failed
+when Python ignored the lock's digest (rows paid twice), and when it ignored a payment without a row. Of 129 re-saved variants
+of two payout files, none was misread.
+
+The wallet's payout code did not shrink as planned: 2,123 lines instead of 2,257, and 1,890 instead of 1,842 without tests. The heuristics
+went, but the lock, the `id` column, the dry run and the migration of old journals took their place.
