@@ -18,6 +18,8 @@ neither sent nor replaced.
 
 Only the last option was built. The replay inserts the recorded outcomes into the set and compares each root with the header's, so it
 needs no accounts. It outlives its query, because it can take longer than a query's timeout; the client sees `overloaded` and repeats.
+Replaying the 4,096 chunks between two sparse snapshots, with 400 payments each, took 2.5 s on one core of a busy machine (one run of the optimized
+test profile, without the disk reads).
 A batch starts with its newest id. The first draft started with the oldest, where ids beyond the retention used up the request's four sets
 and hid younger ids that could be proved.
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use basalt_files::{CsvReader, CsvRow, parse_amount};
+use basalt_files::{CsvReader, CsvRow, PublicKeyError, parse_amount};
 use basalt_genesis::{CurrencyPlan, UserAccounts};
 use basalt_runtime::Account;
 use basalt_types::{AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, PublicKey};
@@ -89,7 +89,10 @@ fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<BalanceRow> {
         account: row.parse_with("account", parse_account)?,
         currency: CurrencyId(index as u8),
         amount: row.parse_with("amount", |text| parse_amount(text, &currencies[index].currency))?,
-        public_key: row.parse("public_key")?,
+        // The usual error would quote the cell, which may hold a secret key.
+        public_key: row.get("public_key").parse().map_err(|_| {
+            anyhow::anyhow!("line {}: public_key: {}", row.line(), PublicKeyError::Malformed)
+        })?,
         line: row.line(),
     })
 }
@@ -124,10 +127,8 @@ fn check_rows(sorted_rows: &[BalanceRow]) -> Result<()> {
             bail!("lines {} and {} give account {number} {conflict}", left.line, right.line);
         }
     }
-    match sorted_rows.par_iter().find_first(|row| !row.public_key.is_usable()) {
-        Some(BalanceRow { line, public_key, .. }) => {
-            bail!("line {line}: public_key {public_key} is not a usable Ed25519 public key")
-        }
+    match sorted_rows.par_iter().find_first(|row| !row.public_key.has_prime_order()) {
+        Some(row) => bail!("line {}: public_key: {}", row.line, PublicKeyError::NotOnCurve),
         None => Ok(()),
     }
 }
@@ -200,7 +201,7 @@ mod tests {
             ((2, 2, 0), "account 1 has no row, but line 3 has account 2"),
             ((0, 2, 1), "lines 2 and 3 give account 0 different values of public_key"),
             ((0, 1, 0), "lines 2 and 3 give account 0 two balances in one currency"),
-            ((1, 0, 0), "line 3: public_key 0000"),
+            ((1, 0, 0), "line 3: public_key: this is not an Ed25519 public key"),
         ];
         for (second_row, expected) in cases {
             let message = check_fields(&[(0, 1, 0), second_row]).unwrap_err();

@@ -1,6 +1,6 @@
 //! The API behind `deploy/nginx.conf`.
 
-use basalt_api::routes;
+use basalt_api::{limits::MAX_BODY_BYTES, routes};
 use reqwest::{Certificate, Client, StatusCode};
 
 use crate::harness::{Network, NetworkOptions, Nginx, TIMEOUT, has_programs};
@@ -30,6 +30,10 @@ async fn authenticates_clients_and_streams_events_through_nginx() {
         let response = client.get(format!("{url}{path}")).send().await.unwrap();
         assert_eq!(response.status(), expected, "url={url} path={path}");
     }
+
+    let request = client.post(format!("{authenticated_url}{}", routes::TRANSACTION_BATCH));
+    let response = request.body(vec![0; MAX_BODY_BYTES + 1]).send().await.unwrap();
+    assert_eq!(response.status(), StatusCode::PAYLOAD_TOO_LARGE);
 
     // A buffering proxy would deliver the first event together with dozens of later ones.
     let request = client.get(format!("{authenticated_url}/v1/events?shard=0&min_height=1"));

@@ -278,3 +278,23 @@ async fn streams_a_chunk_that_exceeds_one_page_without_gaps() {
         Amount(997_500)
     );
 }
+
+#[tokio::test]
+async fn stream_ignores_an_empty_last_event_id_and_escapes_line_separators() {
+    let mut cluster = start_gateways();
+    let (currency, reference) = (basalt_types::CurrencyId(0), "a\u{2028}b\u{85}".parse().unwrap());
+    let operation = basalt_types::Operation::Transfer {
+        to: ACCOUNT,
+        currency,
+        amount: basalt_types::Amount(1),
+        reference,
+    };
+    cluster.finalize_block(&[cluster.ledger.sign_operation(ACCOUNT, 0, operation)], &[]);
+    let url = cluster.format_url(0, &format!("{}?shard=0&from_height=2", routes::EVENTS));
+    let mut response = cluster.client.get(url).header("last-event-id", "").send().await.unwrap();
+    let mut bytes = Vec::new();
+    while !String::from_utf8_lossy(&bytes).contains("event: height") {
+        bytes.extend(response.chunk().await.unwrap().unwrap());
+    }
+    assert!(bytes.is_ascii() && String::from_utf8_lossy(&bytes).contains(r"a\u2028b\u0085"));
+}
