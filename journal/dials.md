@@ -30,6 +30,10 @@ Handshakes are limited by rate. A limit on their number would adapt to load, but
 `quinn-udp` hides `EMSGSIZE`, and the kernel refuses a whole segmented write. The engine now sees the refusal and resets
 the MTU of every connection that could send such a packet. Otherwise each of 800 connections loses its next large message.
 
+Twelve validators in one namespace carried 1,500 transfers a second while the MTU fell from 1500, one run each. At 1380,
+release 0.2.0 finalized no block in the next 15 s, and the new code included every chunk. At 1200 it changed to TCP, kept
+its block interval and omitted 2% of the run's chunks.
+
 A detector of our own for paths that drop large packets was built and removed. It reset the path when several packets
 were lost and no later large one had arrived. A saturated link looks the same, and its simulated loss rose from 5% to
 between 24 and 45%. quinn's detector needs 810 ms at a round trip of 160 ms, which suffices.

@@ -28,6 +28,8 @@ use crate::{
 };
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Below the ephemeral ports, which the UDP sockets of dials take at random.
+const TEST_PORTS: std::ops::Range<u16> = 2000..7000;
 const MAX_MESSAGE_BYTES: u32 = 4 << 20;
 
 fn derive_public_key(index: u8) -> PublicKey {
@@ -80,10 +82,11 @@ struct TestMesh {
 impl TestMesh {
     fn new(validator_count: usize, transport: Transport) -> Self {
         let reserve_port = |_| loop {
+            let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(TEST_PORTS)));
             let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseaddr(true).unwrap();
-            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-            if std::net::UdpSocket::bind(socket.local_addr().unwrap()).is_ok() {
+            if socket.bind(address).is_ok() && std::net::UdpSocket::bind(address).is_ok() {
+                // Set after the bind, so that only a listener can share the port.
+                socket.set_reuseaddr(true).unwrap();
                 break socket;
             }
         };
