@@ -212,7 +212,9 @@ impl Volume {
     /// parent.
     pub fn open_directory(&self, path: &str) -> Result<Vec<String>> {
         self.run_repair("create", path, || self.file_system.create_directory(path))?;
-        self.map_error("list", path, self.file_system.list_directory(path))
+        // A read-only volume cannot create the directories that an older release did not have.
+        let names = allow_error(self.file_system.list_directory(path), ErrorKind::NotFound);
+        Ok(self.map_error("list", path, names)?.unwrap_or_default())
     }
 
     pub fn sync_directory(&self, path: &str) -> Result<()> {
