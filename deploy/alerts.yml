@@ -47,6 +47,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards produce no chunks."
+      - alert: BasaltRepairStuck
+        expr: max by (job) (basalt_missing_replicas and basalt_ready == 1) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} overdue replicas have no successor."
       - alert: BasaltNodeBehind
         expr: max by (job) (basalt_height) - on (job) group_right basalt_height > 120
         for: 2m

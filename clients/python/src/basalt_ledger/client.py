@@ -203,6 +203,13 @@ class Client:
             page["from_height"], page["to_height"], page["is_unfinished"], opening, closing
         )
 
+    def list_replicas(self, shard: int) -> list[int]:
+        """Return the ids of the validators that a majority of up to 12 nodes lists for `shard`.
+
+        The list has no proof, and is empty without such a majority.
+        """
+        return run_coroutine(self._session.fetch_replicas(shard))
+
     def iter_events(
         self, from_height: int | None = None, account_id: str | None = None
     ) -> Iterator[BlockEvents]:

@@ -39,16 +39,11 @@ class Payout:
         self._client = client = self._stack.enter_context(Client.from_network_file(network_file))
         self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
         self.ids = PayoutIds(client.genesis, sender, payout_id, rows)
-        nodes, shard = (
-            json.loads(network_file.read_bytes())["nodes"],
-            client.genesis.get_shard(sender),
+        self._nodes = nodes = json.loads(network_file.read_bytes())["nodes"]
+        self._shard = client.genesis.get_shard(sender)
+        self._connect_replicas(
+            [node for node in nodes if self._shard in node.get("shards", ())] or nodes
         )
-        self._replicas = [
-            self._stack.enter_context(
-                Client(client.genesis, [node["api_url"]], transaction_timeout_seconds=5)
-            )
-            for node in [node for node in nodes if shard in node.get("shards", ())] or nodes
-        ]
         self._from_height = max(1, unpaid_below_height)
         self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
         self._declines: dict[int, Receipt] = {}
@@ -106,16 +101,41 @@ class Payout:
                     if predicate(transfer, payment_id):
                         debits[entry["id"], transfer, payment_id] = transfer, entry
 
-        with ThreadPoolExecutor() as executor:
-            futures = [executor.submit(read_statement, replica) for replica in self._replicas]
-        errors = [error for future in futures if (error := future.exception())]
-        if 2 * len(errors) >= len(futures):
+        def read_statements() -> list[BaseException]:
+            """Return the errors, or none if a majority has answered."""
+            with ThreadPoolExecutor() as executor:
+                futures = [executor.submit(read_statement, replica) for replica in self._replicas]
+            errors = [error for future in futures if (error := future.exception())]
+            return errors if 2 * len(errors) >= len(futures) else []
+
+        if (errors := read_statements()) and self._find_moved_replicas():
+            errors = read_statements()
+        if errors:
             raise ValueError(
                 f"the ledger cannot show what payout {self._payout_id!r} has paid. Use a network "
                 f"file of archives or, if no run has paid any of it, pass --unpaid-below-height "
                 f"{height} and never raise that number in a rerun: {errors[0]}"
             ) from errors[0]
         return list(debits.values())
+
+    def _connect_replicas(self, nodes: Sequence[Json]) -> None:
+        self._replica_nodes = nodes
+        self._replicas = [
+            self._stack.enter_context(
+                Client(self._client.genesis, [node["api_url"]], transaction_timeout_seconds=5)
+            )
+            for node in nodes
+        ]
+
+    def _find_moved_replicas(self) -> bool:
+        """Switch to the shard's current replicas. Return whether those are other, known nodes."""
+        if all("validator" not in node for node in self._nodes):
+            return False
+        ids = self._client.list_replicas(self._shard)
+        nodes = [node for node in self._nodes if node.get("validator") in ids]
+        if has_moved := 0 < len(nodes) == len(ids) and nodes != self._replica_nodes:
+            self._connect_replicas(nodes)
+        return has_moved
 
     def _list_paid(self) -> list[SentPayment]:
         return [(transfer, payment_id) for payment_id, (transfer, _) in self._paid.items()]

@@ -26,6 +26,7 @@ T = TypeVar("T")
 MAX_STALENESS_SECONDS = 1.0
 # The number of nodes whose heads are compared, so that one of them may be stale.
 HEAD_CONFIRMATION_COUNT = 2
+MAX_COMPARED_NODES = 12
 HEAD_WAIT_BLOCKS = 3
 BARRIER_BLOCKS = 2
 MAX_CREDIT_DELAY_BLOCKS = 10
@@ -192,6 +193,20 @@ class Session:
             return self.verifier.verify_receipt(json.dumps(response)), response
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
+
+    async def fetch_replicas(self, shard: int) -> list[int]:
+        lists: list[list[int]] = []
+
+        async def fetch_from_node(node: Node) -> None:
+            listing = await node.fetch_json("shards")
+            lists.append(sorted({int(entry) for entry in listing["shards"][shard]["replicas"]}))
+
+        # A shorter hedge delay would let the fastest nodes form the majority.
+        timeout_seconds = self.read_timeout_seconds
+        await self.pool.call_any(
+            fetch_from_node, timeout_seconds, None, timeout_seconds / 3, MAX_COMPARED_NODES
+        )
+        return next((replicas for replicas in lists if 2 * lists.count(replicas) > len(lists)), [])
 
     async def fetch_statement_page(self, account_id: str, bounds: Json, cursor: str | None) -> Json:
         """Return a page with entries in descending order."""

@@ -56,9 +56,19 @@ async fn clients_keep_working_after_every_replica_of_a_shard_is_replaced() {
     assert!(status.shards.iter().any(|stored| stored.shard == ShardId(0)), "{status:?}");
     assert_eq!(network.ledger.get_balance_changes([0, 1, 3]).await, [-25, 45, -20]);
 
+    // Most of the listed replicas are gone, so a payout must find their successors.
+    let stakes = network.ledger.spec.genesis_validators().clone();
+    let mut lightest = genesis_replicas.clone();
+    lightest.sort_by_key(|&id| stakes.get_validator(id).stake);
+    assert!(3 * stakes.sum_stake(lightest[..3].iter().copied()) < stakes.total_stake());
+    network.kill_nodes(lightest[..3].iter().map(|id| id.as_index()));
+    network.workspace.write_file("rows.csv", "to,amount\n1,2.00\n");
+
     let run_command =
         |command| network.workspace.run_command(&format!("{command} --network net/network.json"));
     assert!(run_command("statement 0").contains("0.25"));
+    run_command("payout rows.csv --from 0 --currency USD --payout-id a");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [245]);
     run_command("load --rate 100 --seconds 3 --report report.json");
     let report: Value = network.workspace.read_file("report.json").parse().unwrap();
     assert_eq!((&report["unfinished"], &report["credited"]), (&0.into(), &report["scheduled"]));

@@ -56,7 +56,7 @@ pub struct NetworkNode {
     /// The node's home on its own machine. Absent in a production network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<PathBuf>,
-    /// The shards that the node stores.
+    /// The shards that the node stored at first. It is a hint, because replicas move.
     #[serde(default)]
     pub shards: Vec<ShardId>,
     /// Voting weight, 0 for an observer.

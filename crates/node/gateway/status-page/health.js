@@ -42,17 +42,17 @@ function describeHalt({ blocks, headAgeMs }, onlineShare) {
   return `${halt}${cause} No payment completes, unless only this node is cut off.`;
 }
 
-function describeStalledShards({ genesis }, stalledShards, missingValidators) {
+function describeStalledShards(stalledShards, missingValidators) {
   const consequence = "accounts can neither send nor receive.";
   if (stalledShards.length > MAX_DESCRIBED_SHARDS) {
     return [`${formatList("Shard", stalledShards.map(({ shard }) => shard))} are stalled: their ${consequence}`];
   }
-  return stalledShards.map(({ shard, last_chunk_height, account_count }) => {
-    const replicas = [...genesis.validators.keys()].filter((id) => genesis.validators[id].shards.includes(shard));
+  return stalledShards.map(({ shard, last_chunk_height, account_count, replicas, learners }) => {
     const onlineCount = replicas.filter((id) => !missingValidators?.includes(id)).length;
     const replicaState = missingValidators ? ` Replicas online: ${onlineCount} of ${replicas.length}.` : "";
+    const repair = learners.length ? ` It is being copied to ${formatList("validator", learners)}.` : "";
     const stall = `Shard ${shard} has been stalled since height ${formatNumber(last_chunk_height)}`;
-    return `${stall}: its ${formatNumber(account_count)} ${consequence}${replicaState}`;
+    return `${stall}: its ${formatNumber(account_count)} ${consequence}${replicaState}${repair}`;
   });
 }
 
@@ -92,7 +92,7 @@ export function assessHealth(view) {
   const problems = [
     ...(node.phase in PHASE_PROBLEMS ? [PHASE_PROBLEMS[node.phase]] : []),
     ...(isHalted ? [describeHalt(view, onlineShare)] : []),
-    ...(isStale ? [] : [...describeStalledShards(view, stalledShards, missingValidators), ...describeOmissions(view)]),
+    ...(isStale ? [] : [...describeStalledShards(stalledShards, missingValidators), ...describeOmissions(view)]),
     ...describeMissingValidators(view, missingValidators, onlineShare),
   ];
   const [, label, className] = [
@@ -103,8 +103,9 @@ export function assessHealth(view) {
     [true, "Live", "primary"],
   ].find(([condition]) => condition);
   const validatorDescriptions = missingValidators?.map((id) => {
-    const { region, shards } = genesis.validators[id];
-    const storage = shards.length ? `, stores ${formatList("shard", shards)}` : "";
+    const { region } = genesis.validators[id];
+    const storedShards = shards.filter(({ replicas }) => replicas.includes(id)).map(({ shard }) => shard);
+    const storage = storedShards.length ? `, stores ${formatList("shard", storedShards)}` : "";
     return `Validator ${id}: region ${region}, ${formatShare(getStakeShare(id))} of stake${storage}`;
   });
   return { label, className, problems, isStale, onlineShare, validatorDescriptions };

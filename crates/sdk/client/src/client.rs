@@ -1,12 +1,12 @@
 //! Verified reads with failover and monotonic heights.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse, StatementQuery,
     StatementResponse,
 };
-use basalt_types::{AccountId, Block, ChainSpec, Chunk, ChunkHeader, Height, ShardId};
+use basalt_types::{AccountId, Block, ChainSpec, Chunk, ChunkHeader, Height, ShardId, ValidatorId};
 use rand::seq::SliceRandom;
 
 use crate::{
@@ -57,6 +57,7 @@ pub struct Client {
     pub(crate) pool: NodePool,
     pub(crate) verifier: Verifier,
     pub(crate) head_cache: HeadCache,
+    pub(crate) validator_urls: BTreeMap<ValidatorId, String>,
 }
 
 impl Client {
@@ -73,7 +74,20 @@ impl Client {
         let pool = NodePool::new(endpoints, options.request_timeout)
             .map_err(|error| ClientError::Configuration(error.to_string()))?;
         let verifier = Verifier::new(spec.clone());
-        Ok(Self { spec, options, pool, verifier, head_cache: HeadCache::default() })
+        Ok(Self {
+            spec,
+            options,
+            pool,
+            verifier,
+            head_cache: HeadCache::default(),
+            validator_urls: BTreeMap::new(),
+        })
+    }
+
+    /// Names the validator behind each endpoint, so that [`Self::confirm_statement`] can find the
+    /// successors of replicas that have been replaced.
+    pub fn with_validator_urls(self, validator_urls: BTreeMap<ValidatorId, String>) -> Self {
+        Self { validator_urls, ..self }
     }
 
     /// The chain's genesis and derived tables.

@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Number of nodes outside a shard's known replicas that one pass asks to route a request for it.
 const MAX_ROUTING_NODES: usize = 4;
 /// Maximum number of nodes whose answers without a proof are compared.
-const MAX_COMPARED_NODES: usize = 12;
+pub(crate) const MAX_COMPARED_NODES: usize = 12;
 /// Each this many failures in a pass add one concurrent request, so that a search through hundreds
 /// of nodes ends within seconds. Nodes that ask for a delay do not count.
 const FAILURES_PER_EXTRA_REQUEST: usize = 8;

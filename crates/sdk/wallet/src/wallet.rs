@@ -1,5 +1,6 @@
 //! The connection to a network, and the parsing of values that depend on it.
 
+use std::collections::BTreeMap;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
@@ -88,7 +89,11 @@ impl Wallet {
         };
         let mut endpoints: Vec<Endpoint> =
             arguments.nodes.iter().map(|url| url[..].into()).collect();
+        let mut validator_urls = BTreeMap::new();
         if endpoints.is_empty() {
+            validator_urls.extend(
+                nodes.iter().filter_map(|node| Some((node.validator?, node.api_url.clone()))),
+            );
             endpoints.extend(
                 nodes
                     .into_iter()
@@ -99,7 +104,8 @@ impl Wallet {
             (ClientOptions::default(), Duration::from_secs(arguments.timeout.into()));
         let read_timeout = defaults.read_timeout.min(timeout);
         let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
-        let client = Client::new(ChainSpec::new(genesis)?.into(), endpoints, options)?;
+        let client = Client::new(ChainSpec::new(genesis)?.into(), endpoints, options)?
+            .with_validator_urls(validator_urls);
         Ok(Self { client, test_accounts })
     }
 

@@ -107,6 +107,10 @@ impl Checker {
         self.view_heights.retain(|&(owner, _), _| owner != node);
     }
 
+    pub fn forget_view(&mut self, node: PeerId, shard: ShardId) {
+        self.view_heights.remove(&(node, shard));
+    }
+
     pub fn check_block(
         &mut self,
         node: PeerId,

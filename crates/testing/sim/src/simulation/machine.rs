@@ -303,7 +303,10 @@ impl Simulation {
             tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
         }
         match event {
-            Event::ShardOpened { .. } | Event::ShardClosed { .. } => {
+            Event::ShardOpened { shard } | Event::ShardClosed { shard } => {
+                // For this shard it is a restart: the mempool is lost, and the state is reloaded.
+                self.checker.forget_view(node, shard);
+                self.forget_acceptances(node, shard);
                 let process = self.get_process(node);
                 process.views = process.node.get_shard_views();
             }
