@@ -135,3 +135,16 @@ tests:
             exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}
           - exp_labels: {job: ahead, severity: critical}
             exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}
+  - name: reports a repair that does not finish, but not one that does
+    interval: 1m
+    input_series:
+      - {series: 'basalt_missing_replicas{job="stuck"}', values: 2x40}
+      - {series: 'basalt_missing_replicas{job="repaired"}', values: 2x20 0x20}
+      - {series: 'basalt_ready{job="stuck"}', values: 1x40}
+      - {series: 'basalt_ready{job="repaired"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: BasaltRepairStuck
+        exp_alerts:
+          - exp_labels: {job: stuck, severity: warning}
+            exp_annotations: {summary: 2 overdue replicas have no successor.}

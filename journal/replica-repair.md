@@ -1,0 +1,46 @@
+# Replica repair
+
+## Problem
+
+A shard with fewer than three running replicas of twelve stopped for good, which took 0.35% of stake on the reference network.
+A shard that survived only on an observer stayed stalled, because validators dropped every answer of an observer.
+
+## Committees under moves
+
+Committees leave out a shard's replicas, and the quorum tables assume the largest excluded stake. Options:
+
+| Option | Verdict |
+|---|---|
+| Exclude the current replicas, with tables for a fixed 1/32 of stake | Not built. A proposer knows the next seed when it includes or omits a readiness, so it could choose between committees. That needs a delay of 32 blocks. A block alone would no longer give its committees, so the API and the history checker would need the placement of every past height |
+| Exclude nobody in version 3 | Not built. It changes every draw and the independent checker, and gains nothing over the next option |
+| Keep excluding the genesis replicas | **Chosen.** The bound counts only faulty stake, so it holds for any fixed excluded set. No table, draw or checker changed, and a move needs only the two heights of delay that all duties have |
+
+The cost is that a successor can endorse its own shard's chunks, as replicas with over an eighth of stake already do.
+
+## Choice of learners
+
+Three first ideas gave faulty validators a choice. All three were found by reasoning, before they were built.
+
+- **A cursor into the draw.** A faulty replica goes silent, an honest learner is drawn, the replica returns, and the cursor has moved. Repeating
+  that reaches any faulty candidate. Now the first eligible validator of a fixed order is chosen, and only a timeout or a departure removes one.
+- **Recorded presence as the filter.** Two faulty proposers in a row can make the honest candidate absent. The filter is now an
+  acknowledgement within 32 blocks.
+- **The rarest region first.** A validator with a label of its own would win every repair. Now only regions that had the seat at genesis are preferred.
+
+A replica that returned between promotion and departure would have enlarged its shard for free, so the promotion fixes the departure.
+
+## Timeouts
+
+Dropping a learner at its timeout would never finish a sync that is slower than the timeout, and a longer timeout lets a faulty learner
+block a repair for longer. A timed-out learner therefore stops counting, but keeps syncing.
+
+A shard without chunks gets additions that stay. Removing them once it runs would let its withholding replicas stop it again.
+The rule is off while most shards have stopped, or a long outage of endorsers would permanently double every validator's load.
+
+## Nodes
+
+A learner pulls chunks like an observer, so a producer uploads nothing for it. An open shard stays open in the store, which keeps
+every reference to it free of locks; closing drops the state, the mempool and the backfill task, once no job would return to them.
+
+The seed generator's first runs with moves failed two checks, both of the simulator: a reopened shard reloads an older state, and a closed
+one loses its mempool. A restart does both too, and the simulator now treats them alike.
