@@ -132,6 +132,23 @@ fn learners_take_over_a_shard_that_survives_only_on_an_observer() {
 }
 
 #[test]
+fn learners_rebuild_a_shard_whose_replicas_never_return() {
+    check_seeds(|seed| {
+        let parameters = build_scenario(seed).parameters;
+        let mut simulation =
+            start_simulation(Scenario { parameters, ..Scenario::new(seed, 32, 8) })?;
+        simulation.run_until(600 * SECOND, |state| {
+            state.head().state().snapshot_cycles().find_certified(SHARD).is_some()
+        })?;
+        let stopped = list_replicas(&simulation, SHARD);
+        stop_nodes(&mut simulation, &stopped);
+        wait_for_departure(&mut simulation, &stopped, 100)?;
+        assert!(simulation.counters().get("node.recovery_started") > 0);
+        simulation.run_until_recovered()
+    });
+}
+
+#[test]
 fn move_survives_power_loss_of_every_node_at_each_height() {
     (0..7_u32).into_par_iter().for_each(|block_count| {
         let check_height = || {
