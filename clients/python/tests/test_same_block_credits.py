@@ -5,7 +5,7 @@ from uuid import UUID
 
 import pytest
 
-from basalt_ledger import ProofError, ProofVerifier
+from basalt_ledger import Genesis, ProofError, ProofVerifier
 
 
 def verify_lookup(genesis, answers):
@@ -45,3 +45,10 @@ def test_refuses_a_saved_receipt_of_a_credit_that_fell_back(vectors, genesis):
 def test_reports_the_block_of_a_late_chunk_and_its_credit(vectors, genesis, verify_answers):
     receipts = [verify_answers(genesis, answers) for answers in vectors["late_chunk"]]
     assert [(item.debit_height, item.credit_height) for item in receipts] == [(3, None), (3, 4)]
+
+
+@pytest.mark.parametrize("verify_answers", [verify_lookup, verify_transaction])
+def test_accepts_only_the_applied_credits_of_a_divided_batch(vectors, verify_answers):
+    divided = vectors["divided_batch"]
+    receipts = [verify_answers(Genesis(divided["genesis"]), item) for item in divided["answers"]]
+    assert [item.credit_height for item in receipts] == [3, None, None]

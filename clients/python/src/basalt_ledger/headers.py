@@ -39,6 +39,22 @@ class ShardSummary:
 
 
 @dataclass(frozen=True)
+class PartialBatch:
+    """The batch that a chunk has applied through the credit with `last_key`."""
+
+    execution_height: int
+    source: int
+    last_key: tuple[int, int]
+    """An account number and a currency index."""
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        execution_height, source, _destination = (reader.read_varint() for _ in range(3))
+        _credit_count = reader.read_integer(2)
+        return cls(execution_height, source, (reader.read_varint(), reader.read_varint()))
+
+
+@dataclass(frozen=True)
 class ChunkHeader:
     """The fields of a chunk header that a client needs. A pointer is a height and a hash."""
 
@@ -53,6 +69,7 @@ class ChunkHeader:
     applied_ages: list[int]
     credited_sources: int
     """The bitmap of the shards whose credits of this same height the chunk has applied."""
+    partial_batch: PartialBatch | None
     chunk_hash: bytes
 
     @classmethod
@@ -73,6 +90,8 @@ class ChunkHeader:
                 credited_sources = reader.read_integer(reader.read_integer(4))
                 reader.read_bytes(3 * HASH_BYTES)
         delay_blocks = reader.read_integer(1) if version > 2 else 0
+        has_partial_batch = version > 2 and reader.read_integer(1)
+        partial_batch = PartialBatch.from_reader(reader) if has_partial_batch else None
         return cls(
             height,
             height - delay_blocks,
@@ -83,6 +102,7 @@ class ChunkHeader:
             outcomes_root,
             applied_ages,
             credited_sources,
+            partial_batch,
             compute_hash(Domain.CHUNK_HEADER, reader.data[: reader.offset]),
         )
 
@@ -90,8 +110,16 @@ class ChunkHeader:
         if (self.height, self.chunk_hash) != pointer:
             raise ProofError(f"the chunk header of height {self.height} does not match its pointer")
 
-    def covers_chunk(self, source: "ChunkHeader") -> bool:
-        """Return whether this chunk or an earlier one of its shard has the credits of `source`."""
+    def covers_credit(self, source: "ChunkHeader", key: tuple[int, int]) -> bool:
+        """Return whether this chunk or an earlier one of its shard has a credit from `source`.
+
+        `key` is the credit's account number and currency index.
+        """
+        if (partial := self.partial_batch) and (partial.execution_height, partial.source) == (
+            source.execution_height,
+            source.shard,
+        ):
+            return key <= partial.last_key
         if self.credited_sources >> source.shard & 1:
             return self.execution_height >= source.execution_height
         age = self.applied_ages[source.shard]

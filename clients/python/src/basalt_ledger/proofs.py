@@ -163,10 +163,17 @@ class ProofVerifier(HeaderVerifier):
         }
         verify_path(chunk.outcomes_root, chunk.transaction_count, hashes, path)
 
-        credit_heights = {chunk.shard: chunk.height}
+        shard_credits: dict[int, list[ChunkHeader]] = {}
         for credit in sorted(credits, key=lambda credit: credit.height):
-            if credit.covers_chunk(chunk):
-                credit_heights.setdefault(credit.shard, credit.height)
+            shard_credits.setdefault(credit.shard, []).append(credit)
+
+        def find_credit_height(transfer: Transfer) -> int | None:
+            destination = genesis.get_shard(transfer.to)
+            if destination == chunk.shard:
+                return chunk.height
+            key = (parse_account_id(transfer.to), genesis.currency_codes.index(transfer.currency))
+            headers = shard_credits.get(destination, [])
+            return next((item.height for item in headers if item.covers_credit(chunk, key)), None)
 
         def decode_receipt(encoded: bytes, digest: bytes, outcome: bytes) -> Receipt:
             transaction = Transaction.decode(encoded, genesis.currency_codes)
@@ -178,7 +185,7 @@ class ProofVerifier(HeaderVerifier):
             elif outcome[0] == 1:
                 opened_account = format_account_id(Reader(outcome[1:]).read_varint())
             elif isinstance(operation, Transfer):
-                credit_height = credit_heights.get(genesis.get_shard(operation.to))
+                credit_height = find_credit_height(operation)
                 state = "credited" if credit_height else "debited"
             return Receipt(
                 id=format_transaction_id(transaction.expiry_height, sender, digest),

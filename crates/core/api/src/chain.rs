@@ -173,8 +173,11 @@ pub struct ReceiptBatchJson {
     #[serde(default)]
     #[schema(value_type = u64)]
     pub execution_height: Height,
-    /// Sorted by account and currency.
+    /// Those that this chunk applied, sorted by account and currency.
     pub credits: Vec<CreditJson>,
+    /// Whether later chunks apply further credits of the batch.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 /// A transaction of a chunk, with its outcome.

@@ -43,6 +43,8 @@ pub enum HashDomain {
     Readiness = 80,
     CreditedSources = 48,
     ReceiptsRoot = 49,
+    DivisibleBatch = 50,
+    CreditSegment = 51,
 }
 
 impl Hash {

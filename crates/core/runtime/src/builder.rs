@@ -3,21 +3,22 @@
 //! Selection follows keys, replay keys, balances, grants and sizes, so execution needs no rollback.
 //! A transfer that will be declined is valid, and needs no grant.
 
-use std::collections::{BTreeMap, hash_map::Entry};
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use basalt_types::{
-    AccountId, BatchId, Chunk, ChunkBody, Credit, CurrencyId, Hash, ReceiptBatch, ReceiptDelivery,
-    SignedTransaction, Transaction,
+    BatchId, Chunk, ChunkBody, Credit, CreditKey, Hash, ReceiptDelivery, SignedTransaction,
+    Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 
+use crate::batch_selection::{SelectedBatch, select_batches};
 use crate::execution::ChunkInput;
 use crate::header_rules::validate_previous;
 use crate::payments::{ChunkPayments, PathCounter, PaymentView, RecordKey, is_pruning_due};
 use crate::signatures::compute_signature_hints;
 use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, write_witness};
-use crate::witness_size::{WitnessSizeCounter, estimate_credit_bytes};
+use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
     Authority, ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError,
     ShardState, TransactionError, TransferState, VerifiedBatch, VerifiedTransaction,
@@ -64,9 +65,9 @@ pub enum BuildError {
 /// Builds the chunk that follows `context` from `batches`, in any order, and `candidates`, in
 /// order of priority. A candidate that cannot be included is skipped and delays no other.
 ///
-/// The witness stays within `byte_budget`, with one exception: the mandatory batches, or else the
-/// oldest available batch, and a due pruning are always applied and do not reduce the
-/// transactions' reserve.
+/// The witness stays within `byte_budget`, with one exception: the credits that are mandatory in
+/// some block that may include the chunk, or else the oldest available segment, and a due pruning
+/// are always applied and do not reduce the transactions' reserve.
 /// With `has_hints`, it spends 64 bytes per transaction on a
 /// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
@@ -85,22 +86,28 @@ pub fn build_chunk(
         .min(candidates.len() * RESERVED_BYTES_PER_CANDIDATE);
 
     let credits = batches.iter().flat_map(|batch| &batch.batch().credits);
+    let credits = credits.take(byte_budget / HASH_BYTES);
     state.prefetch_accounts(spec, credits.map(|credit| credit.account));
     state.prefetch_accounts(spec, candidates.iter().map(|entry| entry.signed.transaction.from));
 
     let inbox = context.ledger.get_inbox(shard);
     let mut selector = Selector::new(context, state, candidates.len(), has_hints);
-    let batches = selector.select_batches(&inbox, batches, byte_budget - reserved_bytes)?;
+    let batches =
+        select_batches(context, shard, &mut selector.size, batches, byte_budget - reserved_bytes)?;
+    for credit in batches.iter().flat_map(SelectedBatch::get_credits) {
+        selector.change_balance(credit.get_key(), credit.amount.0.into());
+    }
     selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
 
-    let incoming: Vec<ReceiptBatch> = batches.iter().map(|batch| batch.batch().clone()).collect();
-    let proofs: Vec<&[Hash]> = batches.iter().map(|batch| &batch.delivery().proof[..]).collect();
+    let incoming = Vec::from_iter(batches.iter().map(SelectedBatch::to_incoming));
+    let proofs = Vec::from_iter(batches.iter().map(SelectedBatch::build_proof));
+    let partial_batch = batches.iter().find_map(SelectedBatch::find_partial_id);
     let input = ChunkInput::new(context, shard, &selector.demands, &incoming, &transactions);
-    let input = ChunkInput { is_pruning, ..input };
+    let input = ChunkInput { is_pruning, partial_batch, ..input };
     let mut payments = ChunkPayments::new(&input, selector.payments);
     let payment_proof = payments.build_proof().map_err(ExecutionError::from)?;
     let partial_state = state.extract_partial_state(&input);
@@ -126,9 +133,6 @@ pub fn build_chunk(
         TransferState { accounts: execution.state, trie, witness_bytes: witness.len() };
     Ok(BuiltChunk { chunk, witness, credit_witness: None, transfer_state, deliveries, invalid })
 }
-
-/// Transfers with the same recipient and currency share one credit.
-type CreditKey = (AccountId, CurrencyId);
 
 /// The hash maps are never iterated, so selection is deterministic.
 struct Selector<'a> {
@@ -179,42 +183,6 @@ impl<'a> Selector<'a> {
         }
     }
 
-    fn select_batches(
-        &mut self,
-        inbox: &[InboxEntry],
-        batches: &'a [Arc<VerifiedBatch>],
-        max_bytes: usize,
-    ) -> Result<Vec<&'a VerifiedBatch>, BuildError> {
-        let ChunkContext { spec, ledger, .. } = self.context;
-        // The root is part of the key because a rival of the included chunk has the same batch ids.
-        let available: BTreeMap<_, &VerifiedBatch> = batches
-            .iter()
-            .map(|batch| ((batch.batch().id, batch.receipts_root()), batch.as_ref()))
-            .collect();
-        let mandatory_count = ledger.count_mandatory_batches(spec, self.state.shard);
-        let mut is_source_skipped = vec![false; spec.shard_count().into()];
-        let mut selected = Vec::new();
-        for (index, entry) in inbox.iter().enumerate() {
-            let is_skipped = &mut is_source_skipped[entry.id.source.as_index()];
-            let is_mandatory = index < mandatory_count;
-            let max_bytes =
-                if is_mandatory || selected.is_empty() { usize::MAX } else { max_bytes };
-            match available.get(&(entry.id, &entry.receipts_root)) {
-                Some(&batch)
-                    if !*is_skipped && self.size.try_add_batch(batch.batch(), max_bytes) =>
-                {
-                    for &Credit { account, currency, amount } in &batch.batch().credits {
-                        self.change_balance((account, currency), amount.0.into());
-                    }
-                    selected.push(batch);
-                }
-                _ if is_mandatory => return Err(BuildError::MissingBatch(entry.id)),
-                _ => *is_skipped = true,
-            }
-        }
-        Ok(selected)
-    }
-
     /// Returns whether pruning is due and fits within `max_bytes`. Otherwise a later chunk prunes.
     fn select_pruning(&mut self, max_bytes: usize) -> Result<bool, ExecutionError> {
         let summary = self.state.payments.summary();
@@ -232,11 +200,11 @@ impl<'a> Selector<'a> {
 
     /// Offers to receive as many credits per block as fit `max_bytes`, which so far hold only the
     /// `selected` batches. The window is below the default only after overdue credits did not fit, and
-    /// for as long as the sources demand half of it: overdue batches are mandatory at any size.
+    /// for as long as the sources demand half of it: credits near their deadline are mandatory at any size.
     fn declare_credit_window(
         &mut self,
         inbox: &[InboxEntry],
-        selected: &[&VerifiedBatch],
+        selected: &[SelectedBatch],
         max_bytes: usize,
     ) {
         let (ChunkContext { spec, ledger, .. }, shard) = (self.context, self.state.shard);
@@ -244,7 +212,7 @@ impl<'a> Selector<'a> {
         let [default_window, previous_window] = [0, ledger.get_demand(shard, shard)]
             .map(|window| self.credit_limits.clamp_window(window) as usize);
         let inbox_count: usize = inbox.iter().map(|entry| usize::from(entry.credit_count)).sum();
-        let selected_count: usize = selected.iter().map(|batch| batch.batch().credits.len()).sum();
+        let selected_count: usize = selected.iter().map(|batch| batch.get_credits().len()).sum();
         let fitting_count = match selected_count {
             0 => max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), previous_window),
             _ => selected_count * max_bytes / self.size.byte_count(),
@@ -253,7 +221,7 @@ impl<'a> Selector<'a> {
         let demand: usize =
             sources.map(|source| usize::from(ledger.get_demand(source, shard))).sum();
         let is_overloaded =
-            inbox_count > fitting_count && ledger.count_mandatory_batches(spec, shard) > 0;
+            inbox_count > fitting_count && ledger.count_mandatory_credits(spec, shard) > 0;
         let window = if is_overloaded {
             fitting_count / 2
         } else if previous_window < default_window && demand > fitting_count / 2 {

@@ -17,7 +17,7 @@ use crate::hashing::hash_large_value;
 use crate::header_rules::validate_previous;
 use crate::partial_state::{LeafAccess, PartialState, find_leaf_index};
 use crate::witness::{Varint, validate_witness_bytes, write_batch, write_leaves};
-use crate::witness_reader::WitnessReader;
+use crate::witness_reader::{Extent, WitnessReader};
 use crate::witness_size::WitnessSizeCounter;
 use crate::{
     AccountProofError, BuiltChunk, ChunkContext, ExecutionError, ShardState, VerifiedBatch,
@@ -71,7 +71,7 @@ impl TransferState {
             if previous_source.replace(source) >= Some(source) || source.0 >= spec.shard_count() {
                 return Err(ExecutionError::IncomingBatch { id }.into());
             }
-            Ok((id, credit_count as usize))
+            Ok((id, Extent::Whole(ledger.rules().version, credit_count as usize)))
         })?;
         if batches.is_empty() {
             return Ok(());
@@ -210,11 +210,14 @@ impl BuiltChunk {
                 let supply = remaining.get_mut(credit.currency.as_index())?;
                 *supply = supply.checked_sub(credit.amount.0)?;
             }
-            size.try_add_batch(batch, max_bytes).then(|| (*grant, supplies) = (0, remaining))
+            size.try_add_batch(&batch.credits, 0, max_bytes)
+                .then(|| (*grant, supplies) = (0, remaining))
         };
         let mut selected = Vec::from_iter(batches.iter().map(Arc::as_ref));
         selected.sort_by_key(|verified| verified.batch().credits.len());
-        selected.retain(|verified| try_select(verified.batch()).is_some());
+        selected.retain(|verified| {
+            verified.matches_version(header.version) && try_select(verified.batch()).is_some()
+        });
         selected.sort_by_key(|verified| verified.batch().id);
         selected
     }

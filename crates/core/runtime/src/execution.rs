@@ -11,8 +11,8 @@ use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash, HashDomain,
-    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, ProtocolVersion, PublicKey, ReceiptBatch,
-    SameBlockCredits, ShardId, ShardSummary, SignedTransaction, Transaction,
+    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PartialBatch, ProtocolVersion, PublicKey,
+    ReceiptBatch, SameBlockCredits, ShardId, ShardSummary, SignedTransaction, Transaction,
 };
 use foldhash::HashMap;
 
@@ -84,6 +84,8 @@ pub(crate) struct ChunkInput<'a> {
     pub recipients: RecipientSource<'a>,
     pub credit_demands: &'a [u16],
     pub incoming: &'a [ReceiptBatch],
+    /// The batch of `incoming` that stays in the inbox.
+    pub partial_batch: Option<BatchId>,
     pub transactions: &'a [SignedTransaction],
     /// Names the sources of the last batches of `incoming`. Its hashes are trusted.
     pub same_block_credits: Option<&'a SameBlockCredits>,
@@ -120,6 +122,7 @@ impl<'a> ChunkInput<'a> {
             recipients: RecipientSource::Ledger(&context.ledger),
             credit_demands,
             incoming,
+            partial_batch: None,
             transactions,
             same_block_credits: None,
         }
@@ -227,7 +230,7 @@ pub(crate) fn apply_chunk(
     };
     let (inbox_batches, same_block_batches) =
         SameBlockCredits::split_incoming(input.same_block_credits, input.incoming);
-    let applied_ages = executor.apply_inbox_batches(inbox_batches)?;
+    let (applied_ages, partial_batch) = executor.apply_inbox_batches(inbox_batches)?;
     let transactions = input.transactions.iter().map(|signed| &signed.transaction);
     let transaction_hashes = hash_transactions(input.spec, transactions);
     let mut outcomes = Vec::with_capacity(transaction_hashes.len());
@@ -247,6 +250,7 @@ pub(crate) fn apply_chunk(
         hash_values(HashDomain::TransactionOutcome, transaction_hashes.iter().zip(&outcomes));
     let outgoing = OutgoingReceipts::new(
         input.spec,
+        input.version,
         input.height,
         input.shard,
         input.transactions,
@@ -271,6 +275,7 @@ pub(crate) fn apply_chunk(
         credit_counts: outgoing.count_credits(),
         credit_demands: input.credit_demands.to_vec(),
         applied_ages,
+        partial_batch,
         payments: payments.apply_chunk(input, &transaction_hashes, &outcomes)?,
         same_block_credits: input.same_block_credits.cloned(),
     };
@@ -293,24 +298,38 @@ impl Executor<'_> {
         Some(*position.expect("the partial state has every existing account of the input") as usize)
     }
 
-    /// Returns the header's `applied_ages`.
+    /// Returns the header's `applied_ages` and `partial_batch`.
     fn apply_inbox_batches(
         &mut self,
         batches: &[ReceiptBatch],
-    ) -> Result<Vec<u64>, ExecutionError> {
+    ) -> Result<(Vec<u64>, Option<PartialBatch>), ExecutionError> {
         let ChunkInput { spec, height, shard, .. } = *self.input;
         let mut applied_ages = vec![0; spec.shard_count().into()];
+        let mut partial_batch: Option<PartialBatch> = None;
         for &ReceiptBatch { id, ref credits, .. } in batches {
             // The batches of one source apply oldest first. The inbox orders those of all sources.
-            let age = height.count_blocks_since(id.height);
+            let (age, error) =
+                (height.count_blocks_since(id.height), ExecutionError::IncomingBatch { id });
             let is_valid = |previous_age: &&mut u64| {
-                id.destination == shard && age > 0 && (**previous_age == 0 || age < **previous_age)
+                id.destination == shard
+                    && age > 0
+                    && (**previous_age == 0 || age < **previous_age)
+                    && partial_batch.is_none_or(|partial| partial.id.source != id.source)
             };
-            let applied_age = applied_ages.get_mut(id.source.as_index()).filter(is_valid);
-            *applied_age.ok_or(ExecutionError::IncomingBatch { id })? = age;
+            let Some(applied_age) = applied_ages.get_mut(id.source.as_index()).filter(is_valid)
+            else {
+                return Err(error);
+            };
+            if self.input.partial_batch == Some(id) {
+                let fields = u16::try_from(credits.len()).ok().zip(credits.last());
+                let (credit_count, last) = fields.ok_or(error)?;
+                partial_batch = Some(PartialBatch { id, credit_count, last_key: last.get_key() });
+            } else {
+                *applied_age = age;
+            }
             credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
         }
-        Ok(applied_ages)
+        Ok((applied_ages, partial_batch))
     }
 
     fn apply_same_block_batches(&mut self, batches: &[ReceiptBatch]) -> Result<(), ExecutionError> {

@@ -2,10 +2,10 @@
 
 use basalt_types::{
     BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD,
-    MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion, ShardId, ShardSummary,
+    MAX_INCLUSION_DELAY_BLOCKS, PartialBatch, ProtocolVersion, ShardId, ShardSummary,
 };
 
-use crate::LedgerState;
+use crate::{InboxEntry, LedgerState};
 
 /// A chunk header that cannot follow the current ledger.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +41,8 @@ pub enum HeaderError {
     AppliedAge { source_shard: ShardId, age: u64 },
     #[error("the chunk must apply the overdue batch {id:?}")]
     MandatoryBatch { id: BatchId },
+    #[error("credit_count {credit_count} of batch {id:?} is not the next segments of its source")]
+    PartialBatch { id: BatchId, credit_count: u16 },
     #[error(
         "the credited sources of shard {shard} must be a nonempty bitmap of {shard_count} bits, without its own"
     )]
@@ -179,10 +181,32 @@ impl LedgerState {
         if let Some((source_shard, age)) = sources.find(|&(_, age)| age > 0) {
             return Err(HeaderError::AppliedAge { source_shard, age });
         }
-        let mandatory = &inbox[..self.count_mandatory_batches(spec, header.shard)];
-        match mandatory.iter().find(|entry| !header.covers_inbox_batch(entry.id)) {
-            Some(entry) => Err(HeaderError::MandatoryBatch { id: entry.id }),
-            None => Ok(()),
+        validate_partial_batch(header, &inbox)?;
+        let mut mandatory_count = self.count_mandatory_credits(spec, header.shard);
+        for &InboxEntry { id, credit_count, .. } in &inbox {
+            let required_count = mandatory_count.min(credit_count.into());
+            let partial_count = header.find_partial_batch(id).map_or(0, |part| part.credit_count);
+            if usize::from(partial_count) < required_count && !header.covers_inbox_batch(id) {
+                return Err(HeaderError::MandatoryBatch { id });
+            }
+            mandatory_count -= required_count;
         }
+        Ok(())
     }
+}
+
+/// Checks that the partial batch is the oldest one of its source that `header` leaves in `inbox`,
+/// and that the chunk applies whole segments of it.
+fn validate_partial_batch(header: &ChunkHeader, inbox: &[InboxEntry]) -> Result<(), HeaderError> {
+    let Some(PartialBatch { id, credit_count, .. }) = header.partial_batch else { return Ok(()) };
+    let oldest = inbox
+        .iter()
+        .find(|entry| entry.id.source == id.source && !header.covers_inbox_batch(entry.id));
+    let is_valid = oldest.is_some_and(|entry| {
+        entry.id == id
+            && entry.debit_height < header.get_execution_height()
+            && (1..entry.credit_count).contains(&credit_count)
+            && entry.round_up_credits(credit_count.into()) == usize::from(credit_count)
+    });
+    if is_valid { Ok(()) } else { Err(HeaderError::PartialBatch { id, credit_count }) }
 }

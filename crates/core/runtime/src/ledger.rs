@@ -12,6 +12,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::segments::{SEGMENT_CREDITS, is_divisible};
 use crate::{CreditLimits, HeaderError, grants::allocate_grants};
 
 /// A shard is stalled once this many consecutive blocks lack its chunk.
@@ -22,17 +23,33 @@ pub const OVERDUE_AGE_BLOCKS: u64 = 3;
 /// holds two minimum drains, and a shard that does not stall has a chunk every [`STALL_BLOCKS`].
 pub const MAX_CREDIT_DELAY_BLOCKS: u64 = OVERDUE_AGE_BLOCKS + 2 * STALL_BLOCKS - 1;
 
-/// A batch that is debited and not yet applied.
+/// A batch that is debited and not yet wholly applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InboxEntry {
     /// The batch's origin and destination.
     pub id: BatchId,
     /// Height of the block in which the debits became final.
     pub debit_height: Height,
-    /// Number of credits in the batch.
+    /// Number of unapplied credits, which are the last of the batch.
     pub credit_count: u16,
+    /// The version of the source chunk.
+    pub version: ProtocolVersion,
     /// The `receipts_root` of the source chunk.
     pub receipts_root: Hash,
+}
+
+impl InboxEntry {
+    /// Returns whether a chunk may apply only some of the unapplied credits.
+    pub fn is_divisible(&self) -> bool {
+        is_divisible(self.version, self.credit_count.into())
+    }
+
+    /// Returns the fewest credits from `min_count` on that a chunk can apply, or all unapplied ones.
+    pub(crate) fn round_up_credits(&self, min_count: usize) -> usize {
+        let credit_count = usize::from(self.credit_count);
+        let step = if self.is_divisible() { SEGMENT_CREDITS } else { credit_count };
+        min_count.next_multiple_of(step).min(credit_count)
+    }
 }
 
 /// A number of credits for each destination shard.
@@ -86,15 +103,29 @@ pub struct LedgerState {
     /// The grants of the shards that the last block lacks, because their chunks are still
     /// includable. Empty before version 3.
     held_grants: BTreeMap<ShardId, CreditCounts>,
+    /// For each shard whose stall a version-3 chunk has ended, the last height of that stall.
+    stall_heights: BTreeMap<ShardId, Height>,
     grants: GrantCache,
 }
 
 impl BorshSerialize for LedgerState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { position, shards, pending_chunks, demands, held_grants, grants: _ } = self;
+        let Self {
+            position,
+            shards,
+            pending_chunks,
+            demands,
+            held_grants,
+            stall_heights,
+            grants: _,
+        } = self;
         (position, shards, pending_chunks, demands).serialize(writer)?;
         let delays = Vec::from_iter(pending_chunks.iter().map(|chunk| chunk.delay_blocks));
-        position.get_version().write_field(ProtocolVersion::V3, &(delays, held_grants), writer)
+        position.get_version().write_field(
+            ProtocolVersion::V3,
+            &(delays, held_grants, stall_heights),
+            writer,
+        )
     }
 }
 
@@ -104,7 +135,7 @@ impl BorshDeserialize for LedgerState {
         let (shards, mut pending_chunks, demands): (_, Vec<PendingChunk>, _) =
             BorshDeserialize::deserialize_reader(reader)?;
         let version = position.get_version();
-        let (delays, held_grants): (Vec<u8>, _) =
+        let (delays, held_grants, stall_heights): (Vec<u8>, _, _) =
             version.read_field(ProtocolVersion::V3, reader)?;
         if version >= ProtocolVersion::V3 && delays.len() != pending_chunks.len() {
             return Err(build_invalid_data("each pending chunk must have one delay"));
@@ -113,7 +144,7 @@ impl BorshDeserialize for LedgerState {
             chunk.delay_blocks = delay_blocks;
         }
         let grants = GrantCache::default();
-        Ok(Self { position, shards, pending_chunks, demands, held_grants, grants })
+        Ok(Self { position, shards, pending_chunks, demands, held_grants, stall_heights, grants })
     }
 }
 
@@ -127,6 +158,7 @@ impl LedgerState {
             shards: shards.collect(),
             pending_chunks: Vec::new(),
             held_grants: BTreeMap::new(),
+            stall_heights: BTreeMap::new(),
             grants: GrantCache::default(),
         }
     }
@@ -172,8 +204,17 @@ impl LedgerState {
     /// Returns whether the last [`STALL_BLOCKS`] blocks all lack a chunk of `shard`, which must
     /// exist.
     pub fn is_stalled(&self, shard: ShardId) -> bool {
+        self.find_stall_height(shard, self.height()) == Some(self.height())
+    }
+
+    /// Returns the last known height at which `shard` was stalled, if it has no further chunk through
+    /// `height`.
+    pub(crate) fn find_stall_height(&self, shard: ShardId, height: Height) -> Option<Height> {
         let last_height = self.shards[shard.as_index()].last_chunk.height;
-        self.position.height.count_blocks_since(last_height) >= STALL_BLOCKS
+        if height.count_blocks_since(last_height) >= STALL_BLOCKS {
+            return Some(height);
+        }
+        self.stall_heights.get(&shard).copied()
     }
 
     /// Returns the unapplied batches of `destination`, in the order in which they became final.
@@ -181,15 +222,16 @@ impl LedgerState {
         self.iter_inbox(destination).collect()
     }
 
-    fn iter_inbox(&self, destination: ShardId) -> impl Iterator<Item = InboxEntry> {
+    pub(crate) fn iter_inbox(&self, destination: ShardId) -> impl Iterator<Item = InboxEntry> {
         self.pending_chunks.iter().filter_map(move |chunk| {
             let PendingChunk { height: debit_height, receipts_root, ref unapplied, .. } = *chunk;
             let credit_count = *unapplied.0.get(destination.as_index())?;
             let id = chunk.get_batch_id(destination);
-            (credit_count > 0).then_some(InboxEntry {
+            (credit_count > 0).then(|| InboxEntry {
                 id,
                 debit_height,
                 credit_count,
+                version: self.get_protocol_rules(debit_height).version,
                 receipts_root,
             })
         })
@@ -219,26 +261,6 @@ impl LedgerState {
     /// Returns the limits of the next height.
     pub fn get_credit_limits(&self, spec: &ChainSpec) -> CreditLimits {
         CreditLimits::new(spec.genesis(), self.rules().version)
-    }
-
-    /// Returns how many leading entries of its inbox the next chunk of `shard` must apply.
-    pub fn count_mandatory_batches(&self, spec: &ChainSpec, shard: ShardId) -> usize {
-        let (limits, is_stalled) = (self.get_credit_limits(spec), self.is_stalled(shard));
-        let mut credit_count = 0;
-        let is_mandatory = |entry: &InboxEntry| {
-            let age = self.height().next().count_blocks_since(entry.debit_height);
-            let is_last_chance = age + STALL_BLOCKS > MAX_CREDIT_DELAY_BLOCKS;
-            let is_needed = match limits.version {
-                _ if is_stalled => credit_count == 0,
-                ProtocolVersion::V2 | ProtocolVersion::V3 if is_last_chance => true,
-                _ => credit_count < limits.min_applied_credits,
-            };
-            credit_count += u32::from(entry.credit_count);
-            is_needed
-                && age >= OVERDUE_AGE_BLOCKS
-                && credit_count <= limits.get_max_mandatory_credits()
-        };
-        self.iter_inbox(shard).take_while(is_mandatory).count()
     }
 
     /// Returns how many credits `source`, which must exist, may send to each destination at the
@@ -335,11 +357,20 @@ impl LedgerState {
 
     fn record_header(&mut self, header: &ChunkHeader) {
         let shard = header.shard;
+        if header.version >= ProtocolVersion::V3
+            && let Some(stall_height) =
+                self.find_stall_height(shard, header.height.saturating_sub(1))
+        {
+            self.stall_heights.insert(shard, stall_height);
+        }
         self.shards[shard.as_index()] = header.compute_summary();
         self.demands[shard.as_index()].0.clone_from(&header.credit_demands);
         for chunk in &mut self.pending_chunks {
-            if header.covers_batch(chunk.get_batch_id(shard)) {
+            let id = chunk.get_batch_id(shard);
+            if header.covers_batch(id) {
                 chunk.unapplied.0[shard.as_index()] = 0;
+            } else if let Some(partial) = header.find_partial_batch(id) {
+                chunk.unapplied.0[shard.as_index()] -= partial.credit_count;
             }
         }
     }

@@ -15,6 +15,7 @@
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
 mod account;
+mod batch_selection;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;
 mod builder;
@@ -26,11 +27,13 @@ mod grants;
 mod hashing;
 mod header_rules;
 mod ledger;
+mod mandatory_credits;
 mod nonces;
 mod partial_state;
 mod payments;
 mod receipts;
 mod replay;
+mod segments;
 mod signatures;
 mod snapshot;
 mod state;
@@ -62,6 +65,7 @@ pub use receipts::{
     BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
 };
 pub use replay::{MAX_SUBTREE_COUNT, SubtreeReplay, find_subtree_leaves};
+pub use segments::{SEGMENT_CREDITS, compute_batch_hash};
 pub use snapshot::{
     FrozenState, SnapshotError, SnapshotPart, count_account_parts, count_snapshot_parts,
     verify_snapshot_part,

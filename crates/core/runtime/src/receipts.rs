@@ -2,13 +2,14 @@
 
 use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Outcome, ReceiptBatch,
-    ReceiptDelivery, ShardId, SignedTransaction, Transaction,
+    BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Outcome, ProtocolVersion,
+    ReceiptBatch, ReceiptDelivery, ShardId, SignedTransaction, Transaction,
 };
 use smallvec::SmallVec;
 
-use crate::append_encoded;
-use crate::hashing::{hash_transactions, hash_values};
+use crate::hashing::hash_transactions;
+use crate::segments::{compute_batch_hash, find_divisible_hash, hash_batches, is_divisible};
+use crate::{InboxEntry, append_encoded};
 
 /// A batch with up to this many transfers lists them without an allocation.
 const INLINE_TRANSFER_COUNT: usize = 14;
@@ -32,9 +33,9 @@ pub fn compute_details_hash(spec: &ChainSpec, transfers: &[Transaction]) -> Hash
 fn sum_credits<'a>(transfers: impl ExactSizeIterator<Item = &'a Transaction>) -> Vec<Credit> {
     let mut credits = Vec::with_capacity(transfers.len());
     credits.extend(transfers.filter_map(|transfer| transfer.operation.get_credit()));
-    credits.sort_unstable_by_key(|credit| (credit.account, credit.currency));
+    credits.sort_unstable_by_key(Credit::get_key);
     credits.dedup_by(|credit, sum| {
-        let is_duplicate = (credit.account, credit.currency) == (sum.account, sum.currency);
+        let is_duplicate = credit.get_key() == sum.get_key();
         if is_duplicate {
             // Debited amounts sum to less than 2^63. Only a forged delivery saturates, and its
             // details_hash then fails verification.
@@ -60,10 +61,12 @@ pub struct VerifiedBatch {
     batch: ReceiptBatch,
     delivery: ReceiptDelivery,
     receipts_root: Hash,
+    is_divisible: bool,
 }
 
 impl VerifiedBatch {
-    /// Derives the batch of `delivery` and checks its proof against `receipts_root`.
+    /// Derives the batch of `delivery` and checks its proof against `receipts_root`, which also
+    /// determines whether a large batch is divisible.
     pub fn new(
         spec: &ChainSpec,
         delivery: ReceiptDelivery,
@@ -74,16 +77,37 @@ impl VerifiedBatch {
             credits: sum_credits(delivery.transfers.iter()),
             details_hash: compute_details_hash(spec, &delivery.transfers),
         };
-        let (id, leaf) = (batch.id, (batch.id.destination.0.into(), batch.compute_hash()));
-        let actual = compute_root(spec.shard_count().into(), &[leaf], &delivery.proof)
-            .map_err(|error| BatchError::Proof { id, error })?;
-        validate_receipts_root(id, actual, *receipts_root)?;
-        Ok(Self { batch, delivery, receipts_root: *receipts_root })
+        let id = batch.id;
+        let validate_proof = |version| {
+            let leaf = (id.destination.0.into(), compute_batch_hash(version, &batch));
+            let actual = compute_root(spec.shard_count().into(), &[leaf], &delivery.proof)
+                .map_err(|error| BatchError::Proof { id, error })?;
+            validate_receipts_root(id, actual, *receipts_root)
+        };
+        let mut is_divisible = is_divisible(ProtocolVersion::LATEST, batch.credits.len());
+        if let Err(error) = validate_proof(ProtocolVersion::LATEST) {
+            if !is_divisible || validate_proof(ProtocolVersion::V2).is_err() {
+                return Err(error);
+            }
+            is_divisible = false;
+        }
+        Ok(Self { batch, delivery, receipts_root: *receipts_root, is_divisible })
+    }
+
+    /// Returns whether a chunk of `version` can have emitted the batch.
+    pub(crate) fn matches_version(&self, version: ProtocolVersion) -> bool {
+        self.is_divisible == is_divisible(version, self.batch.credits.len())
     }
 
     /// The summed credits.
     pub fn batch(&self) -> &ReceiptBatch {
         &self.batch
+    }
+
+    /// Returns the credits that `entry`, the batch's inbox entry, lists as unapplied.
+    pub fn get_unapplied_credits(&self, entry: &InboxEntry) -> &[Credit] {
+        let credits = &self.batch.credits;
+        &credits[credits.len().saturating_sub(entry.credit_count.into())..]
     }
 
     /// The individual transfers and the proof.
@@ -110,6 +134,7 @@ impl OutgoingReceipts {
     /// Groups the applied transfers to other shards by destination.
     pub fn new(
         spec: &ChainSpec,
+        version: ProtocolVersion,
         height: Height,
         source: ShardId,
         transactions: &[SignedTransaction],
@@ -151,8 +176,8 @@ impl OutgoingReceipts {
             });
         }
         let mut leaves = vec![Hash::default(); shard_count];
-        for (batch, hash) in
-            batches.iter().zip(hash_values(HashDomain::ReceiptBatch, batches.iter()))
+        let divisible_hashes = batches.iter().map(|batch| find_divisible_hash(version, batch));
+        for (batch, hash) in batches.iter().zip(hash_batches(&batches, divisible_hashes.collect()))
         {
             leaves[batch.id.destination.as_index()] = hash;
         }
@@ -163,7 +188,15 @@ impl OutgoingReceipts {
         let hashes =
             hash_transactions(spec, body.transactions.iter().map(|signed| &signed.transaction));
         let height = header.get_execution_height();
-        Self::new(spec, height, header.shard, &body.transactions, &body.outcomes, &hashes)
+        Self::new(
+            spec,
+            header.version,
+            height,
+            header.shard,
+            &body.transactions,
+            &body.outcomes,
+            &hashes,
+        )
     }
 
     /// The header's `receipts_root`.

@@ -288,6 +288,7 @@ impl ShardState {
             recipients: RecipientSource::CertifiedOutcomes(&body.outcomes),
             credit_demands: &header.credit_demands,
             incoming: &body.incoming,
+            partial_batch: header.partial_batch.map(|partial| partial.id),
             transactions: &body.transactions,
             same_block_credits: header.same_block_credits.as_ref(),
         })

@@ -153,7 +153,7 @@ pub struct TestLedger {
     pub context: ChunkContext,
     /// Indexed by shard.
     pub states: Vec<ShardState>,
-    /// The batches that are debited and not yet applied.
+    /// The batches that are debited and not yet wholly applied.
     pub batches: BTreeMap<BatchId, Arc<VerifiedBatch>>,
     /// Whether [`Self::build_all_chunks`] and [`Self::advance`] exchange the batches of a height.
     pub has_same_block_credits: bool,
@@ -168,9 +168,15 @@ impl Default for TestLedger {
 impl TestLedger {
     /// Creates a ledger at height 0.
     pub fn new(config: &TestConfig) -> Self {
+        Self::from_version(config, GENESIS_VERSION)
+    }
+
+    /// Creates a ledger at height 0 whose genesis has `version`.
+    pub fn from_version(config: &TestConfig, version: basalt_types::ProtocolVersion) -> Self {
         let states: Vec<_> =
             (0..config.shard_count).map(|id| config.build_state(ShardId(id))).collect();
-        Self::from_genesis(config.build_genesis(&states), states)
+        let parameters = config.parameters.clone().convert_to_version(version);
+        Self::from_genesis(Genesis { version, parameters, ..config.build_genesis(&states) }, states)
     }
 
     /// Creates a ledger at height 0 from `genesis` and the matching `states`.
@@ -338,8 +344,18 @@ impl TestLedger {
             let state = &mut self.states[chunk.header.shard.as_index()];
             state.commit(state.execute_certified(&spec, chunk).expect("the chunk must execute"));
             for batch in &chunk.body.incoming {
-                let pending = self.batches.remove(&batch.id);
-                assert_eq!(pending.expect("an applied batch must be pending").batch(), batch);
+                let pending =
+                    self.batches.get(&batch.id).expect("an applied batch must be pending");
+                let credits = &pending.batch().credits;
+                let inbox = self.context.ledger.get_inbox(batch.id.destination);
+                let entry = inbox.iter().find(|entry| entry.id == batch.id);
+                let start =
+                    entry.map_or(0, |entry| credits.len() - usize::from(entry.credit_count));
+                assert!(credits[start..].starts_with(&batch.credits));
+                assert_eq!(pending.batch().details_hash, batch.details_hash);
+                if start + batch.credits.len() == credits.len() {
+                    self.batches.remove(&batch.id);
+                }
             }
         }
         let headers: Vec<_> = chunks.iter().map(|chunk| &chunk.header).collect();

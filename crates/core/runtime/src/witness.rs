@@ -5,13 +5,14 @@
 //! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness,
 //! apart from an optional prefix of signature hints, whose values cannot change the verdict.
 
-use std::{convert::identity, io};
+use std::{cmp::Ordering, convert::identity, io};
 
 use basalt_trie::{PartialTrie, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
-    ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId, SignedTransaction,
+    BatchId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
+    SignedTransaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -72,27 +73,40 @@ pub(crate) fn pack_credit(spec: &ChainSpec, credit: &Credit) -> impl BorshSerial
 }
 
 /// Returns the index in `inbox` of each batch of `incoming`. Checks the order, the credit counts
-/// and that no batch precedes an older one from its source.
+/// and that no batch precedes an older one from its source. Only `partial_batch` lacks credits.
 pub(crate) fn find_inbox_indexes(
     spec: &ChainSpec,
     inbox: &[InboxEntry],
     incoming: &[ReceiptBatch],
+    partial_batch: Option<BatchId>,
 ) -> Result<Vec<u32>, ExecutionError> {
     let mut is_source_skipped = vec![false; spec.shard_count().into()];
     let mut indexes = Vec::with_capacity(incoming.len());
     for (index, entry) in (0..).zip(inbox) {
         let Some(batch) = incoming.get(indexes.len()) else { break };
         let is_skipped = &mut is_source_skipped[entry.id.source.as_index()];
-        *is_skipped |=
-            batch.id != entry.id || batch.credits.len() != usize::from(entry.credit_count);
+        let is_partial = partial_batch == Some(entry.id);
+        let expected_order = if is_partial { Ordering::Less } else { Ordering::Equal };
+        *is_skipped |= batch.id != entry.id
+            || batch.credits.len().cmp(&entry.credit_count.into()) != expected_order;
         if !*is_skipped {
             indexes.push(index);
         }
+        *is_skipped |= is_partial;
     }
     match incoming.get(indexes.len()) {
         Some(batch) => Err(ExecutionError::IncomingBatch { id: batch.id }),
         None => Ok(indexes),
     }
+}
+
+/// What links the applied credits of a batch to its `receipts_root`.
+#[derive(Clone)]
+pub(crate) struct BatchProof<'a> {
+    /// Unless the chunk applies the whole batch, the index of its first segment and their proof.
+    pub segments: Option<(u32, Vec<Hash>)>,
+    /// The path of the whole batch.
+    pub path: &'a [Hash],
 }
 
 /// Appends the witness of `input` to `buffer`, except for the state proof and the chunk hash.
@@ -101,7 +115,7 @@ pub(crate) fn write_witness(
     buffer: &mut Vec<u8>,
     input: &ChunkInput,
     inbox: &[InboxEntry],
-    receipt_proofs: &[&[Hash]],
+    receipt_proofs: &[BatchProof],
     payment_proof: &[u8],
     state: &PartialState,
 ) -> Result<(), ExecutionError> {
@@ -110,12 +124,19 @@ pub(crate) fn write_witness(
         append_encoded(buffer, &Varint(demand.into()));
     }
     append_encoded(buffer, &Varint(input.incoming.len() as u32));
-    let inbox_indexes = find_inbox_indexes(input.spec, inbox, input.incoming)?;
+    let inbox_indexes = find_inbox_indexes(input.spec, inbox, input.incoming, input.partial_batch)?;
     for ((batch, inbox_index), proof) in
         input.incoming.iter().zip(inbox_indexes).zip(receipt_proofs)
     {
-        append_encoded(buffer, &Varint(inbox_index));
-        write_batch(buffer, input.spec, batch, proof);
+        let Some((first_segment, segment_proof)) = &proof.segments else {
+            append_encoded(buffer, &Varint(inbox_index));
+            write_batch(buffer, input.spec, batch, proof.path);
+            continue;
+        };
+        let prefix = [inbox.len() as u32 + inbox_index, *first_segment, batch.credits.len() as u32];
+        append_encoded(buffer, &prefix.map(Varint));
+        write_batch(buffer, input.spec, batch, proof.path);
+        write_hashes(buffer, segment_proof);
     }
     append_encoded(buffer, &Varint(input.transactions.len() as u32));
     input.transactions.iter().for_each(|transaction| append_encoded(buffer, transaction));
@@ -182,7 +203,8 @@ pub(crate) fn count_receipt_proof_hashes(spec: &ChainSpec, destination: ShardId)
     count_path_hashes(spec.shard_count().into(), destination.0.into())
 }
 
-/// Returns the exact size of the witness of `input`, for a caller without the receipt proofs.
+/// Returns the size of the witness of `input`, for a caller without the receipt proofs. It is exact
+/// apart from the proofs of segments, which depend on credits outside the chunk.
 pub(crate) fn count_witness_bytes(
     input: &ChunkInput,
     inbox: &[InboxEntry],
@@ -192,7 +214,7 @@ pub(crate) fn count_witness_bytes(
 ) -> Result<usize, ExecutionError> {
     let proof = vec![Hash::default(); count_receipt_proof_hashes(input.spec, input.shard)];
     let mut buffer = Vec::new();
-    let receipt_proofs = vec![proof.as_slice(); input.incoming.len()];
+    let receipt_proofs = vec![BatchProof { segments: None, path: &proof }; input.incoming.len()];
     write_witness(&mut buffer, input, inbox, &receipt_proofs, payment_proof, state)?;
     Ok(buffer.len() + (state_proof_hash_count + 1) * HASH_BYTES)
 }
@@ -235,7 +257,7 @@ pub fn validate_transfer_witness(
     ledger.find_summary(shard)?;
     let demands = spec.iter_shards().map(|_| read_varint(&mut reader.remaining));
     let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
-    let incoming = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
+    let (incoming, partial_batch) = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
     let Varint(transaction_count) = reader.read()?;
     if hints.len() > transaction_count as usize {
         return Err(WitnessError::SurplusHints { hint_count: hints.len(), transaction_count });
@@ -244,6 +266,7 @@ pub fn validate_transfer_witness(
         reader.read_list(transaction_count as usize, identity)?;
 
     let mut input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
+    input.partial_batch = partial_batch;
     input.is_pruning = is_pruning_due(spec, &input.before.payments) && reader.read()?;
     let mut payments =
         ChunkPayments::read_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;

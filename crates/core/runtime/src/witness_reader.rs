@@ -5,18 +5,25 @@ use std::io;
 use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Credit, Hash, HashDomain, ReceiptBatch, ShardId,
+    AccountId, BatchId, ChainSpec, Credit, Hash, ProtocolVersion, ReceiptBatch, ShardId,
 };
 use borsh::BorshDeserialize;
 
 use crate::account::validate_state_root;
 use crate::execution::ChunkInput;
-use crate::hashing::hash_values;
 use crate::partial_state::{LeafAccess, PartialState};
 use crate::receipts::validate_receipts_root;
+use crate::segments::{BatchPart, SEGMENT_CREDITS, find_divisible_hash, hash_batches};
 use crate::witness::{HINTS_TAG, Varint, count_receipt_proof_hashes, find_inbox_indexes};
 use crate::witness_size::HASH_BYTES;
-use crate::{AccountProofError, InboxEntry, WitnessError};
+use crate::{AccountProofError, ExecutionError, InboxEntry, WitnessError};
+
+/// The credits of a batch that a witness has.
+pub(crate) enum Extent {
+    /// All, with the version of the source chunk and their count.
+    Whole(ProtocolVersion, usize),
+    Part(BatchPart),
+}
 
 pub(crate) struct WitnessReader<'a> {
     pub spec: &'a ChainSpec,
@@ -57,49 +64,80 @@ impl<'a> WitnessReader<'a> {
         Ok(self.read_hashes(2 * hint_count as usize)?.as_chunks().0)
     }
 
-    /// Reads the incoming batches and verifies them against `inbox`.
+    /// Reads the incoming batches and verifies them against `inbox`. Also returns the one that stays
+    /// in the inbox.
     pub fn read_incoming(
         &mut self,
         shard: ShardId,
         inbox: &[InboxEntry],
-    ) -> Result<Vec<ReceiptBatch>, WitnessError> {
-        let (mut entries, mut min_index) = (Vec::new(), 0);
+    ) -> Result<(Vec<ReceiptBatch>, Option<BatchId>), WitnessError> {
+        let (mut entries, mut min_index, mut partial_batch) = (Vec::new(), 0, None);
         let (incoming, roots) = self.read_batches(shard, |reader| {
-            let Varint(index) = reader.read()?;
+            // The index of a divided batch is raised by the length of the inbox.
+            let Varint(raised_index) = reader.read()?;
+            let divided_index = raised_index.checked_sub(inbox.len() as u32);
+            let index = divided_index.unwrap_or(raised_index);
             let entry = inbox.get(index as usize).filter(|_| index >= min_index);
             let entry =
                 entry.ok_or(WitnessError::InboxIndex { index, batch_count: inbox.len() })?;
             entries.push(entry);
             min_index = index + 1;
-            Ok((entry.id, entry.credit_count.into()))
+            let (id, version) = (entry.id, entry.version);
+            if divided_index.is_none() {
+                return Ok((id, Extent::Whole(version, entry.credit_count.into())));
+            }
+            let part = reader.read_part(entry)?;
+            if part.range.end < part.credit_count {
+                partial_batch = Some(id);
+            }
+            Ok((id, Extent::Part(part)))
         })?;
         for (entry, root) in entries.into_iter().zip(roots) {
             validate_receipts_root(entry.id, root, entry.receipts_root)?;
         }
-        find_inbox_indexes(self.spec, inbox, &incoming)?;
-        Ok(incoming)
+        find_inbox_indexes(self.spec, inbox, &incoming, partial_batch)?;
+        Ok((incoming, partial_batch))
+    }
+
+    /// The batch's hash commits to its credit count. So only the part that starts at the first
+    /// unapplied credit of `entry` has a proof, and only if the batch is divisible.
+    fn read_part(&mut self, entry: &InboxEntry) -> Result<BatchPart, WitnessError> {
+        let [Varint(first_segment), Varint(applied_count)] = self.read()?;
+        let start = first_segment as usize * SEGMENT_CREDITS;
+        let credit_count = start + usize::from(entry.credit_count);
+        let part = BatchPart::new(start..start + applied_count as usize, credit_count);
+        Ok(part.ok_or(ExecutionError::IncomingBatch { id: entry.id })?)
     }
 
     /// Reads batches for `shard`, and returns them with the root that the proof of each yields.
-    /// `read_prefix` returns the id and the credit count of the next one.
+    /// `read_prefix` returns the id and the extent of the next one.
     pub fn read_batches(
         &mut self,
         shard: ShardId,
-        mut read_prefix: impl FnMut(&mut Self) -> Result<(BatchId, usize), WitnessError>,
+        mut read_prefix: impl FnMut(&mut Self) -> Result<(BatchId, Extent), WitnessError>,
     ) -> Result<(Vec<ReceiptBatch>, Vec<Hash>), WitnessError> {
         let (Varint(batch_count), shard_count) = (self.read()?, self.spec.shard_count());
-        let (mut batches, mut paths) = (Vec::new(), Vec::new());
+        let (mut batches, mut paths, mut divisible_hashes) = (Vec::new(), Vec::new(), Vec::new());
         let path_hash_count = count_receipt_proof_hashes(self.spec, shard);
         for _ in 0..batch_count {
-            let (id, credit_count) = read_prefix(self)?;
+            let (id, extent) = read_prefix(self)?;
+            let credit_count = match &extent {
+                Extent::Whole(_, credit_count) => *credit_count,
+                Extent::Part(part) => part.range.len(),
+            };
             let credits = self.read_list(credit_count, |(Varint(index), currency, amount)| {
                 let account = AccountId::from_leaf_index(shard, index, shard_count);
                 Credit { account, currency, amount }
             })?;
-            batches.push(ReceiptBatch { id, credits, details_hash: self.read()? });
+            let batch = ReceiptBatch { id, credits, details_hash: self.read()? };
             paths.push(self.read_hashes(path_hash_count)?);
+            divisible_hashes.push(match extent {
+                Extent::Whole(version, _) => find_divisible_hash(version, &batch),
+                Extent::Part(part) => Some(part.compute_batch_hash(&batch, || self.read())?),
+            });
+            batches.push(batch);
         }
-        let leaves = hash_values(HashDomain::ReceiptBatch, batches.iter());
+        let leaves = hash_batches(&batches, divisible_hashes);
         Ok((batches, compute_path_roots(shard_count.into(), shard.0.into(), &leaves, &paths)))
     }
 

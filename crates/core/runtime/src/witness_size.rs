@@ -4,7 +4,7 @@ use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountAccess, ChainSpec, Genesis, MAX_ACCOUNTS_PER_SHARD, ReceiptBatch, SignedTransaction,
+    AccountAccess, ChainSpec, Credit, Genesis, MAX_ACCOUNTS_PER_SHARD, SignedTransaction,
 };
 
 use crate::witness::{count_receipt_proof_hashes, pack_credit};
@@ -12,7 +12,7 @@ use crate::{CreditLimits, ShardState};
 
 pub(crate) const HASH_BYTES: usize = 32;
 /// Maximum size of the varint of a demand or of an inbox index.
-const MAX_U16_VARINT_BYTES: usize = 3;
+pub(crate) const MAX_U16_VARINT_BYTES: usize = 3;
 /// Maximum size of a credit without its amount: the leaf index and the currency.
 const MAX_CREDIT_KEY_BYTES: usize = 5;
 /// Maximum size of the version, height, shard, batch count, transaction count and pruning flag.
@@ -67,15 +67,35 @@ impl<'a> WitnessSizeCounter<'a> {
         self.item_bytes + self.proof.hash_count() * HASH_BYTES
     }
 
-    /// Adds `batch` if the witness stays within `max_bytes`, and returns whether it did.
-    pub fn try_add_batch(&mut self, batch: &ReceiptBatch, max_bytes: usize) -> bool {
-        let (spec, state, credits) = (self.spec, self.state, batch.credits.iter());
+    /// Adds a batch with `credits` and `part_bytes` for the proof of their segments, if the witness
+    /// stays within `max_bytes`. Returns whether it did.
+    pub fn try_add_batch(
+        &mut self,
+        credits: &[Credit],
+        part_bytes: usize,
+        max_bytes: usize,
+    ) -> bool {
+        let path_hash_count = count_receipt_proof_hashes(self.spec, self.state.shard);
+        self.try_add_credits(
+            credits,
+            count_batch_overhead_bytes(path_hash_count) + part_bytes,
+            max_bytes,
+        )
+    }
+
+    /// Adds `credits` and `other_bytes` if the witness stays within `max_bytes`, and returns whether it did.
+    pub fn try_add_credits(
+        &mut self,
+        credits: &[Credit],
+        other_bytes: usize,
+        max_bytes: usize,
+    ) -> bool {
+        let (spec, state) = (self.spec, self.state);
         let credit_bytes: usize =
-            credits.clone().map(|credit| count_encoded_bytes(&pack_credit(spec, credit))).sum();
-        let overhead_bytes =
-            count_batch_overhead_bytes(count_receipt_proof_hashes(spec, state.shard));
-        let indexes = credits.filter_map(|credit| state.find_leaf_index(spec, credit.account));
-        self.try_add_item(overhead_bytes + credit_bytes, indexes, max_bytes)
+            credits.iter().map(|credit| count_encoded_bytes(&pack_credit(spec, credit))).sum();
+        let indexes =
+            credits.iter().filter_map(|credit| state.find_leaf_index(spec, credit.account));
+        self.try_add_item(other_bytes + credit_bytes, indexes, max_bytes)
     }
 
     /// Adds `byte_count` if the witness stays within `max_bytes`, and returns whether it did.

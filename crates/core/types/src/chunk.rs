@@ -8,8 +8,9 @@ use crate::encoding::{
     build_invalid_data, read_value, read_varint, read_varints, write_varint, write_varints,
 };
 use crate::{
-    BatchId, GenesisShard, Hash, HashDomain, Height, Outcome, PaymentSetSummary, ProtocolVersion,
-    ReceiptBatch, SameBlockCredits, ShardId, SignedTransaction,
+    BatchId, CreditKey, GenesisShard, Hash, HashDomain, Height, MAX_CREDIT_KEY, Outcome,
+    PartialBatch, PaymentSetSummary, ProtocolVersion, ReceiptBatch, SameBlockCredits, ShardId,
+    SignedTransaction,
 };
 
 /// Precedes the version of a header. A version-1 header starts with its height, which is above 0.
@@ -63,8 +64,10 @@ pub struct ChunkHeader {
     /// own element is its credit window: the number of credits per block that it offers to receive.
     pub credit_demands: Vec<u16>,
     /// For each source, the execution height minus that of the newest inbox batch that this chunk
-    /// applied, or 0.
+    /// applied through its last credit, or 0.
     pub applied_ages: Vec<u64>,
+    /// The inbox batch that this chunk applied up to some credit. Absent before version 3.
+    pub partial_batch: Option<PartialBatch>,
     /// The payment set after the chunk. Absent in version 1.
     pub payments: PaymentSetSummary,
     /// Present if the chunk applies batches of its own height. Absent in version 1.
@@ -85,7 +88,11 @@ impl BorshSerialize for ChunkHeader {
         write_varints(&self.applied_ages, writer)?;
         let added_fields = (self.payments, &self.same_block_credits);
         self.version.write_field(ProtocolVersion::V2, &added_fields, writer)?;
-        self.version.write_field(ProtocolVersion::V3, &self.delay_blocks, writer)
+        self.version.write_field(
+            ProtocolVersion::V3,
+            &(self.delay_blocks, self.partial_batch),
+            writer,
+        )
     }
 }
 
@@ -123,6 +130,7 @@ impl BorshDeserialize for ChunkHeader {
             payments: version.read_field(ProtocolVersion::V2, reader)?,
             same_block_credits: version.read_field(ProtocolVersion::V2, reader)?,
             delay_blocks: version.read_field(ProtocolVersion::V3, reader)?,
+            partial_batch: version.read_field(ProtocolVersion::V3, reader)?,
         })
     }
 }
@@ -148,8 +156,27 @@ impl ChunkHeader {
         }
     }
 
-    /// Returns whether the header shows that this chunk or an earlier one applied `batch`.
-    /// Batches of one source apply in order, so the first such chunk is the one that applied it.
+    /// Returns whether the header shows that this chunk or an earlier one applied the credit of
+    /// `batch` with `key`. The credits of one source apply in order, so the first such chunk is the
+    /// one that applied it. The header must be a finalized one.
+    pub fn covers_credit(&self, batch: BatchId, key: CreditKey) -> bool {
+        self.find_last_covered_key(batch).is_some_and(|last_key| key <= last_key)
+    }
+
+    /// Returns the highest key for which [`Self::covers_credit`] holds.
+    pub fn find_last_covered_key(&self, batch: BatchId) -> Option<CreditKey> {
+        if self.covers_batch(batch) {
+            return Some(MAX_CREDIT_KEY);
+        }
+        self.find_partial_batch(batch).map(|partial| partial.last_key)
+    }
+
+    /// Returns `partial_batch` if it is a part of `batch`.
+    pub fn find_partial_batch(&self, batch: BatchId) -> Option<PartialBatch> {
+        self.partial_batch.filter(|partial| partial.id == batch)
+    }
+
+    /// Returns whether the header shows that this chunk or an earlier one completed `batch`.
     /// The header must be a finalized one, because a block may drop endorsed same-block credits.
     pub fn covers_batch(&self, batch: BatchId) -> bool {
         let has_source =

@@ -51,7 +51,10 @@ pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
 pub use posting::{AccountAccess, Effect, Posting};
-pub use receipt::{BatchId, Credit, CreditDetails, ReceiptBatch, ReceiptDelivery};
+pub use receipt::{
+    BatchId, Credit, CreditDetails, CreditKey, MAX_CREDIT_KEY, PartialBatch, ReceiptBatch,
+    ReceiptDelivery,
+};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
 pub use slice::{SliceCertificate, SliceId};

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, Height, Nonce, Operation, Outcome, ReplayKey,
-    ShardId, TransactionId,
+    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Outcome, ReplayKey,
+    TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -18,9 +18,10 @@ use crate::{Client, ClientError};
 /// Number of heights that are downloaded concurrently.
 const PREFETCH_BLOCK_COUNT: usize = 4;
 
-fn find_destination(spec: &ChainSpec, operation: &Operation) -> Option<ShardId> {
-    let Operation::Transfer { to, .. } = operation else { return None };
-    Some(spec.get_shard(*to))
+/// The transfers of one batch that are debited and not credited.
+struct DebitedTransfers {
+    debit_height: Height,
+    transfers: Vec<(CreditKey, TransactionId)>,
 }
 
 pub(crate) struct Tracker {
@@ -30,8 +31,7 @@ pub(crate) struct Tracker {
     /// The transactions that have not executed, in order of expiry.
     pending: BTreeMap<TransactionId, Option<Nonce>>,
     pending_by_nonce: HashMap<Nonce, TransactionId>,
-    /// The debited transactions, by their batch and the height of their block.
-    uncredited: BTreeMap<(BatchId, Height), Vec<TransactionId>>,
+    uncredited: BTreeMap<BatchId, DebitedTransfers>,
     statuses: Vec<(TransactionId, TransactionStatus)>,
 }
 
@@ -102,7 +102,8 @@ impl Tracker {
                 }
                 continue;
             }
-            let destination = find_destination(spec, &transaction.operation);
+            let credit = transaction.operation.get_credit();
+            let destination = credit.map(|credit| spec.get_shard(credit.account));
             let credit_height = (destination == Some(source)).then_some(height);
             let status = TransactionStatus::from_outcome(
                 outcome,
@@ -110,11 +111,12 @@ impl Tracker {
                 height,
                 credit_height,
             );
-            if let (TransactionState::Debited, Some(destination)) = (status.state, destination) {
-                self.uncredited
-                    .entry((chunk.header.get_batch_id(destination), height))
-                    .or_default()
-                    .push(id);
+            if let (TransactionState::Debited, Some(credit)) = (status.state, credit) {
+                let batch = chunk.header.get_batch_id(spec.get_shard(credit.account));
+                let create_entry =
+                    || DebitedTransfers { debit_height: height, transfers: Vec::new() };
+                let debited = self.uncredited.entry(batch).or_insert_with(create_entry);
+                debited.transfers.push((credit.get_key(), id));
             }
             self.statuses.push((id, status));
         }
@@ -122,15 +124,19 @@ impl Tracker {
 
     fn apply_block(&mut self, block: &Block) {
         let height = block.header.height;
-        let is_credited = |(batch, _): &(BatchId, Height), _: &mut _| {
-            let chunk = block.body.find_chunk(batch.destination);
-            chunk.is_some_and(|chunk| chunk.header.covers_batch(*batch))
-        };
-        for ((_, debit_height), ids) in self.uncredited.extract_if(.., is_credited) {
-            let status =
-                TransactionStatus::from_outcome(Outcome::Applied, true, debit_height, Some(height));
-            self.statuses.extend(ids.into_iter().map(|id| (id, status)));
-        }
+        self.uncredited.retain(|&batch, DebitedTransfers { debit_height, transfers }| {
+            let Some(chunk) = block.body.find_chunk(batch.destination) else { return true };
+            let status = TransactionStatus::from_outcome(
+                Outcome::Applied,
+                true,
+                *debit_height,
+                Some(height),
+            );
+            let credited =
+                transfers.extract_if(.., |(key, _)| chunk.header.covers_credit(batch, *key));
+            self.statuses.extend(credited.map(|(_, id)| (id, status)));
+            !transfers.is_empty()
+        });
         while let Some(&id) = self.pending.keys().next().filter(|id| id.expiry_height <= height) {
             self.expire_transaction(id);
         }

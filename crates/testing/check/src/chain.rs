@@ -88,13 +88,19 @@ impl Chain {
             && (0..STALL_BLOCKS).all(|age| self.get_chunk_header(shard, height - age).is_none())
     }
 
-    /// Returns the last permitted height of a credit. A stall of `destination` restarts the count.
-    pub fn get_credit_deadline(&self, destination: usize, debit_height: Height) -> Height {
+    /// Returns the last permitted height of a credit. A stall of `destination` restarts the count, and
+    /// so does each later height that `has_progress`, by applying credits that are at least as old.
+    pub fn get_credit_deadline(
+        &self,
+        destination: usize,
+        debit_height: Height,
+        has_progress: impl Fn(Height) -> bool,
+    ) -> Height {
         let mut deadline = debit_height + MAX_CREDIT_DELAY_BLOCKS;
-        let mut height = debit_height;
+        let (mut height, mut has_stalled) = (debit_height, false);
         while height <= deadline {
-            if self.is_stalled(destination, height) {
-                deadline = height + MAX_CREDIT_DELAY_BLOCKS;
+            if self.is_stalled(destination, height) || (has_stalled && has_progress(height)) {
+                (deadline, has_stalled) = (height + MAX_CREDIT_DELAY_BLOCKS, true);
             }
             height += 1;
         }

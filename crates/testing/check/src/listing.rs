@@ -142,7 +142,9 @@ impl Listings {
         // The model lacks the transfers of batches that were sent before the replay.
         let min_height = (replays.iter().flat_map(|replay| &replay.applied_batches))
             .filter(|(id, _)| id.debit_height < first_height)
-            .fold(first_height, |min_height, (_, &(height, _))| min_height.max(height + 1));
+            .fold(first_height, |min_height, (_, applied)| {
+                min_height.max(applied.get_last_height() + 1)
+            });
         let (mut listing_count, mut row_count) = (0, 0);
         for listing in self.0.values().flatten() {
             row_count += listing.check_rows(&expected[&listing.subject], min_height, report);
@@ -185,7 +187,11 @@ fn build_expected_rows(
                 Posting::Batch { id, height } => {
                     let debits =
                         replays.get(id.source).and_then(|source| source.listed_debits.get(&id));
-                    for &debit in debits.into_iter().flatten() {
+                    let is_credited = |debit: &&Entry| {
+                        debit.payment.and_then(|payment| replay.find_credit_height(&id, payment))
+                            == Some(height)
+                    };
+                    for &debit in debits.into_iter().flatten().filter(is_credited) {
                         add_entry(replay.shard, Entry { height, kind: EntryKind::Credit, ..debit });
                     }
                 }

@@ -35,6 +35,8 @@ struct Batch {
     source_shard: usize,
     debit_height: Height,
     credits: Vec<Credit>,
+    #[serde(default)]
+    is_partial: bool,
 }
 
 #[derive(Deserialize)]
@@ -82,10 +84,34 @@ impl CreditTotals {
     }
 }
 
+/// The order of a batch's credits: the account's number, then the currency's index.
+pub type CreditKey = (u64, Option<usize>);
+
+/// The credits of one batch that its destination has applied.
+#[derive(Default)]
+pub struct AppliedBatch {
+    pub totals: CreditTotals,
+    /// The height and the highest key of each part.
+    parts: Vec<(Height, CreditKey)>,
+    pub is_complete: bool,
+}
+
+impl AppliedBatch {
+    pub fn get_last_height(&self) -> Height {
+        self.parts.last().map_or(0, |&(height, _)| height)
+    }
+
+    /// Returns the height that applied the credit with `key`.
+    pub fn find_credit_height(&self, key: CreditKey) -> Option<Height> {
+        let part = self.parts.iter().find(|&&(_, last_key)| key <= last_key);
+        part.map(|&(height, _)| height).or(self.is_complete.then(|| self.get_last_height()))
+    }
+}
+
 /// A step of execution that statements or event streams may list.
 pub enum Posting {
     Local(Entry),
-    /// The entries are in `listed_debits` of the source shard.
+    /// The entries are those in `listed_debits` of the source shard that `height` credited.
     Batch {
         id: BatchId,
         height: Height,
@@ -99,12 +125,35 @@ pub struct ShardReplay {
     pub transaction_count: usize,
     pub compared_read_count: usize,
     pub sent_batches: FxHashMap<BatchId, CreditTotals>,
-    pub applied_batches: FxHashMap<BatchId, (Height, CreditTotals)>,
+    pub applied_batches: FxHashMap<BatchId, AppliedBatch>,
+    /// For each height that applied credits, the lowest debit height among them.
+    oldest_debit_heights: FxHashMap<Height, Height>,
+    /// The currencies in the order of their indexes.
+    currencies: Vec<Currency>,
     /// The change of the sum of all balances.
     pub total_change: i128,
     pub postings: Vec<Posting>,
     /// The cross-shard debits whose recipient has a listing.
     pub listed_debits: FxHashMap<BatchId, Vec<Entry>>,
+}
+
+impl ShardReplay {
+    fn get_credit_key(&self, account: Account, currency: Currency) -> CreditKey {
+        (account.0, self.currencies.iter().position(|&code| code == currency))
+    }
+
+    /// Returns the height at which this shard credited `payment`, a transfer of batch `id`.
+    pub fn find_credit_height(&self, id: &BatchId, payment: Payment) -> Option<Height> {
+        let key = self.get_credit_key(payment.to, payment.currency);
+        self.applied_batches.get(id)?.find_credit_height(key)
+    }
+
+    /// Returns the last permitted height of the next credit of a batch with `debit_height`.
+    pub fn get_credit_deadline(&self, chain: &Chain, debit_height: Height) -> Height {
+        chain.get_credit_deadline(self.shard, debit_height, |height| {
+            self.oldest_debit_heights.get(&height).is_some_and(|&oldest| oldest <= debit_height)
+        })
+    }
 }
 
 pub struct ReplayContext<'a> {
@@ -148,7 +197,11 @@ pub fn replay_shard(
         history,
         balances: FxHashMap::default(),
         used_replay_keys: FxHashSet::default(),
-        replay: ShardReplay { shard, ..ShardReplay::default() },
+        replay: ShardReplay {
+            shard,
+            currencies: network.genesis.currencies.iter().map(|entry| entry.code).collect(),
+            ..ShardReplay::default()
+        },
     };
     let has_chunk = |&height: &Height| chain.get_chunk_header(shard, height).is_some();
     let heights = Vec::from_iter(chain.heights.clone().filter(has_chunk));
@@ -227,7 +280,7 @@ impl ShardModel<'_> {
         let destination = self.replay.shard;
         let id =
             BatchId { debit_height: batch.debit_height, source: batch.source_shard, destination };
-        let mut totals = CreditTotals::default();
+        let mut applied = self.replay.applied_batches.remove(&id).unwrap_or_default();
         for &Credit { account, currency, amount: Decimal(amount) } in &batch.credits {
             require!(
                 self.report,
@@ -235,11 +288,22 @@ impl ShardModel<'_> {
                 account.get_shard(self.shard_count) == destination,
                 "{id:?} credits {account} of another shard"
             );
-            totals.add_payment(Payment { to: account, currency, amount });
+            applied.totals.add_payment(Payment { to: account, currency, amount });
             self.get_balance(account, currency).change += i128::from(amount);
         }
-        let is_first = self.replay.applied_batches.insert(id, (height, totals)).is_none();
+        let keys = batch.credits.iter();
+        let keys = keys.map(|credit| self.replay.get_credit_key(credit.account, credit.currency));
+        let is_first = !applied.is_complete
+            && applied
+                .parts
+                .last()
+                .is_none_or(|&(_, last_key)| keys.clone().min() > Some(last_key));
         require!(self.report, P4, is_first, "{id:?} was applied again at height {height}");
+        applied.parts.push((height, keys.max().unwrap_or_default()));
+        applied.is_complete = !batch.is_partial;
+        self.replay.applied_batches.insert(id, applied);
+        let oldest = self.replay.oldest_debit_heights.entry(height).or_insert(id.debit_height);
+        *oldest = id.debit_height.min(*oldest);
         let chain = self.context.chain;
         require!(
             self.report,
@@ -248,7 +312,7 @@ impl ShardModel<'_> {
                 || chain.get_chunk_header(id.source, id.debit_height).is_some(),
             "{id:?} was applied at height {height}, but the chunk of its debits was omitted"
         );
-        let deadline = chain.get_credit_deadline(destination, id.debit_height);
+        let deadline = self.replay.get_credit_deadline(chain, id.debit_height);
         require!(
             self.report,
             P4,

@@ -21,7 +21,8 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
     let (mut matched_count, mut same_block_count, mut in_flight_count) = (0, 0, 0);
     let mut supply_change: i128 = replays.iter().map(|replay| replay.total_change).sum();
     for replay in replays {
-        for (id, (height, totals)) in &replay.applied_batches {
+        for (id, applied) in &replay.applied_batches {
+            let height = applied.get_last_height();
             require!(report, P3, id.source < shard_count, "{id:?} has no source shard");
             if let Some(source) = find_replay(replays, id.source)
                 && id.debit_height >= *chain.heights.start()
@@ -29,18 +30,22 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
                 require!(
                     report,
                     P3,
-                    source.sent_batches.get(id) == Some(totals),
+                    source.sent_batches.get(id).is_some_and(|sent| if applied.is_complete {
+                        *sent == applied.totals
+                    } else {
+                        sent.amount > applied.totals.amount
+                    }),
                     "the credits of {id:?} at height {height} differ from its debits"
                 );
                 matched_count += 1;
-                same_block_count += u64::from(*height == id.debit_height);
+                same_block_count += u64::from(height == id.debit_height);
             }
         }
         for (id, totals) in &replay.sent_batches {
-            let destination = find_replay(replays, id.destination);
-            if destination.is_some_and(|destination| !destination.applied_batches.contains_key(id))
-            {
-                let deadline = chain.get_credit_deadline(id.destination, id.debit_height);
+            let Some(destination) = find_replay(replays, id.destination) else { continue };
+            let applied = destination.applied_batches.get(id);
+            if applied.is_none_or(|applied| !applied.is_complete) {
+                let deadline = destination.get_credit_deadline(chain, id.debit_height);
                 require!(
                     report,
                     P4,
@@ -48,7 +53,7 @@ pub fn check_receipts(chain: &Chain, replays: &[ShardReplay], shard_count: usize
                     "{id:?} was not applied by its deadline, height {deadline}"
                 );
                 in_flight_count += 1;
-                supply_change += totals.amount;
+                supply_change += totals.amount - applied.map_or(0, |applied| applied.totals.amount);
             }
         }
     }
@@ -83,7 +88,7 @@ pub fn check_outcomes(history: &History, chain: &Chain, replays: &[ShardReplay],
                     find_replay(replays, payment.to.get_shard(history.shards.len()))
             {
                 let batch_id = BatchId { debit_height: height, source, destination: replay.shard };
-                let batch_height = replay.applied_batches.get(&batch_id).map(|&(height, _)| height);
+                let batch_height = replay.find_credit_height(&batch_id, payment);
                 let credit_height =
                     if source == replay.shard { Some(height) } else { batch_height };
                 transfer.check_credit(id, credit_height, report);

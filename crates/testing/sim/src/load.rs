@@ -7,8 +7,8 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use basalt_types::{
-    AccountId, Amount, BatchId, CurrencyId, Hash, Height, Nonce, Operation, PeerId, Reference,
-    ShardId, Transaction,
+    AccountId, Amount, BatchId, CreditKey, CurrencyId, Hash, Height, Nonce, Operation, PeerId,
+    Reference, ShardId, Transaction,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -76,7 +76,7 @@ pub struct LoadGenerator {
     next_nonces: BTreeMap<AccountId, u64>,
     pending: Vec<PendingTransfer>,
     /// The batch and the scheduled time of each transfer that is only debited.
-    uncredited: Vec<(Height, BatchId, Duration)>,
+    uncredited: Vec<(Height, (BatchId, CreditKey), Duration)>,
 }
 
 /// The measurements of one interval.
@@ -196,11 +196,11 @@ impl LoadGenerator {
     }
 
     fn poll_credits(&mut self, credit_latencies: &mut Vec<Duration>) {
-        self.uncredited.retain(|&(debit_height, batch, scheduled_at)| {
+        self.uncredited.retain(|&(debit_height, (batch, key), scheduled_at)| {
             let record =
                 self.simulation.blocks()[debit_height.0 as usize - 1..].iter().find(|record| {
                     batch.source == batch.destination
-                        || record.chunks.iter().any(|chunk| chunk.header.covers_batch(batch))
+                        || record.chunks.iter().any(|chunk| chunk.header.covers_credit(batch, key))
                 });
             credit_latencies.extend(record.map(|record| record.finalized_at - scheduled_at));
             record.is_none()
@@ -213,13 +213,13 @@ impl LoadGenerator {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
                 debit_latencies.push(record.finalized_at - transfer.scheduled_at);
                 let transaction = &transfer.transaction;
-                let to = transaction.operation.get_credit().expect("it is a transfer").account;
+                let credit = transaction.operation.get_credit().expect("it is a transfer");
                 let [source, destination] =
-                    [transaction.from, to].map(|id| record.head.spec().get_shard(id));
+                    [transaction.from, credit.account].map(|id| record.head.spec().get_shard(id));
                 let chunk =
                     record.finalized.block.body.find_chunk(source).expect("it has the debit");
                 let batch = chunk.header.get_batch_id(destination);
-                self.uncredited.push((height, batch, transfer.scheduled_at));
+                self.uncredited.push((height, (batch, credit.get_key()), transfer.scheduled_at));
                 continue;
             }
             let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();

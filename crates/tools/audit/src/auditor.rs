@@ -118,8 +118,7 @@ impl Auditor {
         in_flight: Vec<VerifiedBatch>,
     ) -> Result<Self> {
         let shards: Vec<_> = states.iter().map(ShardState::shard).collect();
-        let in_flight = in_flight.iter().map(|verified| verified.batch().clone()).collect();
-        let credits = CreditTracker::new(head.ledger(), &shards, in_flight)?;
+        let credits = CreditTracker::new(head.ledger(), &shards, &in_flight)?;
         let base_height = head.height();
         let auditor = Self {
             base_height,

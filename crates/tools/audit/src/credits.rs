@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basalt_runtime::{InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS};
+use basalt_runtime::{InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, VerifiedBatch};
 use basalt_types::{BatchId, Credit, Height, ReceiptBatch, ShardId};
 
 use crate::{AuditError, CreditTotals, Result};
@@ -18,7 +18,7 @@ pub(crate) fn list_inbox_entries(ledger: &LedgerState, shards: &[ShardId]) -> Ve
 /// The batches in flight between the audited shards.
 pub(crate) struct CreditTracker {
     shards: Vec<ShardId>,
-    /// Each with the height of its debits' block.
+    /// The unapplied credits of each, with the height of its debits' block.
     in_flight: BTreeMap<BatchId, (Height, ReceiptBatch)>,
     /// For each shard, the last height at which it was stalled. Stalls before the audit are
     /// unknown, so this starts at the audit's base height.
@@ -31,17 +31,19 @@ impl CreditTracker {
     pub fn new(
         ledger: &LedgerState,
         shards: &[ShardId],
-        in_flight: Vec<ReceiptBatch>,
+        in_flight: &[VerifiedBatch],
     ) -> Result<Self> {
         let entries = list_inbox_entries(ledger, shards);
-        let debit_heights =
-            BTreeMap::from_iter(entries.iter().map(|entry| (entry.id, entry.debit_height)));
-        let add_height = |batch: ReceiptBatch| {
-            (batch.id, (debit_heights.get(&batch.id).copied().unwrap_or_default(), batch))
+        let entries = BTreeMap::from_iter(entries.into_iter().map(|entry| (entry.id, entry)));
+        let add_height = |verified: &VerifiedBatch| {
+            let (batch, entry) = (verified.batch(), entries.get(&verified.batch().id));
+            let credits = entry.map_or(&[][..], |entry| verified.get_unapplied_credits(entry));
+            let debit_height = entry.map(|entry| entry.debit_height).unwrap_or_default();
+            (batch.id, (debit_height, ReceiptBatch { credits: credits.to_vec(), ..*batch }))
         };
         let tracker = Self {
             shards: shards.to_vec(),
-            in_flight: in_flight.into_iter().map(add_height).collect(),
+            in_flight: in_flight.iter().map(add_height).collect(),
             last_stall_heights: vec![ledger.height(); ledger.shards().len()],
             totals: CreditTotals::default(),
         };
@@ -55,16 +57,22 @@ impl CreditTracker {
         }
     }
 
-    /// Checks that `batch`, which the block at `height` applies, is in flight and unaltered.
+    /// Checks that `batch`, which the block at `height` applies, has the next credits in flight.
     pub fn record_credit(&mut self, height: Height, batch: &ReceiptBatch) -> Result<()> {
         let id = batch.id;
         if self.shards.binary_search(&id.source).is_err() {
             return Ok(());
         }
         let debit = self.in_flight.remove(&id).filter(|&(debit_height, _)| debit_height <= height);
-        let (debit_height, debited) = debit.ok_or(AuditError::UnknownBatch { height, id })?;
-        if debited != *batch {
+        let (debit_height, mut debited) = debit.ok_or(AuditError::UnknownBatch { height, id })?;
+        if debited.details_hash != batch.details_hash
+            || !debited.credits.starts_with(&batch.credits)
+        {
             return Err(AuditError::AlteredBatch { height, id });
+        }
+        debited.credits.drain(..batch.credits.len());
+        if !debited.credits.is_empty() {
+            self.in_flight.insert(id, (debit_height, debited));
         }
         let (delay_blocks, totals) = (height.count_blocks_since(debit_height), &mut self.totals);
         totals.applied_count += batch.credits.len() as u64;
@@ -99,7 +107,10 @@ impl CreditTracker {
     /// Checks that the inboxes of `ledger` hold exactly the batches in flight.
     pub fn check_inboxes(&self, ledger: &LedgerState) -> Result<()> {
         let entries = list_inbox_entries(ledger, &self.shards);
-        let is_equal = entries.iter().map(|entry| &entry.id).eq(self.in_flight.keys());
+        let is_equal = entries
+            .iter()
+            .map(|entry| (entry.id, usize::from(entry.credit_count)))
+            .eq(self.in_flight.iter().map(|(&id, (_, batch))| (id, batch.credits.len())));
         if is_equal { Ok(()) } else { Err(AuditError::InboxMismatch { height: ledger.height() }) }
     }
 
@@ -121,7 +132,7 @@ mod tests {
 
     fn create_tracker(ledger: &TestLedger) -> CreditTracker {
         let mut tracker =
-            CreditTracker::new(ledger.ledger(), &[ID.source, ID.destination], Vec::new()).unwrap();
+            CreditTracker::new(ledger.ledger(), &[ID.source, ID.destination], &[]).unwrap();
         tracker.record_debit(ID.height, BATCH);
         tracker
     }

@@ -99,7 +99,10 @@ impl HistoryCopy<'_> {
                     .body
                     .incoming
                     .iter()
-                    .filter_map(|batch| in_flight.remove(&batch.id))
+                    .filter_map(|batch| match chunk.header.find_partial_batch(batch.id) {
+                        Some(_) => in_flight.get(&batch.id).cloned(),
+                        None => in_flight.remove(&batch.id),
+                    })
                     .collect();
                 // The node requests the details from other source shards by itself.
                 if let Some(stored) = store.get_shard(chunk.header.shard)

@@ -83,21 +83,17 @@ pub async fn export_trial_balance(
         file.write_all(rows.as_bytes()).with_path(path)?;
         shard_sums.push(sums);
     }
-    let batches = || base.in_flight.iter().map(|verified| verified.batch());
     let inboxes = spec.iter_shards().flat_map(|shard| base.head.ledger().get_inbox(shard));
-    let debit_heights = &BTreeMap::from_iter(inboxes.map(|entry| (entry.id, entry.debit_height)));
-    let rows = batches().flat_map(|batch| {
-        batch.credits.iter().map(|credit| {
-            format_row(
-                spec,
-                credit.account,
-                (credit.currency, credit.amount),
-                Some(debit_heights[&batch.id]),
-            )
-        })
+    let entries = BTreeMap::from_iter(inboxes.map(|entry| (entry.id, entry)));
+    let credits = base.in_flight.iter().flat_map(|verified| {
+        let entry = &entries[&verified.batch().id];
+        verified.get_unapplied_credits(entry).iter().map(|credit| (credit, entry.debit_height))
+    });
+    let rows = credits.clone().map(|(credit, debit_height)| {
+        format_row(spec, credit.account, (credit.currency, credit.amount), Some(debit_height))
     });
     file.write_all(String::from_iter(rows).as_bytes()).with_path(path)?;
-    let supply = check_supply(&base.head, &shard_sums, batches().flat_map(|batch| &batch.credits))?;
+    let supply = check_supply(&base.head, &shard_sums, credits.map(|(credit, _)| credit))?;
     file.commit()?;
     let timestamp_ms = base.finalized.map_or(0, |finalized| finalized.block.header.timestamp_ms);
     Ok(TrialBalance {

@@ -185,18 +185,20 @@ impl ProofVerifier {
         find_credit: impl FnOnce(ShardId) -> Result<Option<&'a ChunkHeader>, ProofError>,
     ) -> Result<TransactionStatus, ProofError> {
         let ChunkHeader { height, shard: source, .. } = debit.chunk_header.0;
-        let destination =
-            transaction.operation.get_credit().map(|credit| self.spec.get_shard(credit.account));
-        let credit_height = match destination {
-            Some(destination) if destination != source => find_credit(destination)?
-                .filter(|credit| {
-                    credit.covers_batch(debit.chunk_header.0.get_batch_id(destination))
-                })
-                .map(|credit| credit.height),
+        let credit = transaction.operation.get_credit();
+        let credit_height = match credit.map(|credit| (self.spec.get_shard(credit.account), credit))
+        {
+            Some((destination, credit)) if destination != source => {
+                let batch = debit.chunk_header.0.get_batch_id(destination);
+                let header = find_credit(destination)?;
+                header
+                    .filter(|header| header.covers_credit(batch, credit.get_key()))
+                    .map(|header| header.height)
+            }
             _ => Some(height),
         };
         let status =
-            TransactionStatus::from_outcome(outcome, destination.is_some(), height, credit_height);
+            TransactionStatus::from_outcome(outcome, credit.is_some(), height, credit_height);
         let block = &debit.shard.header.0;
         // A later block, whose shard has no newer chunk, proves the chunk but not its time.
         let timestamp_ms = (block.height == height).then_some(block.timestamp_ms);

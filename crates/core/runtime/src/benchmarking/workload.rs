@@ -138,7 +138,11 @@ impl Workload {
         let spec = self.fixture.spec();
         let batch = derive_batches(spec, chunk).remove(0);
         let delivery = derive_deliveries(spec, chunk).remove(0);
-        let root = compute_root(SHARD_COUNT.into(), &[(0, batch.compute_hash())], &delivery.proof);
+        let root = compute_root(
+            SHARD_COUNT.into(),
+            &[(0, crate::compute_batch_hash(chunk.header.version, &batch))],
+            &delivery.proof,
+        );
         chunk.header.receipts_root = root.unwrap();
         chunk.header.credit_counts[0] = batch.credits.len() as u16;
         VerifiedBatch::new(spec, delivery, &chunk.header.receipts_root).unwrap()

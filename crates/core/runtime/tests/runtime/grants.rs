@@ -201,8 +201,12 @@ fn two_chunks_drain_a_full_inbox_of_uneven_batches() {
         }));
         let mut chunks = vec![fixture.build_chunk(ShardId(1), &transfers, usize::MAX)];
         if height % 4 == 2 {
-            let mandatory_count =
-                fixture.ledger().count_mandatory_batches(fixture.spec(), ShardId(0));
+            let mut credit_count =
+                fixture.ledger().count_mandatory_credits(fixture.spec(), ShardId(0));
+            let batches = fixture.batches.values().map(|batch| batch.batch().credits.len());
+            let mandatory_count = batches
+                .map_while(|count| credit_count.checked_sub(count).map(|rest| credit_count = rest))
+                .count();
             let mut producer = fixture.clone();
             producer.batches = producer.batches.into_iter().take(mandatory_count).collect();
             chunks.insert(0, producer.build_chunk(ShardId(0), &[], 0));

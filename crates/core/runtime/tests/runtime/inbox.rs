@@ -7,8 +7,8 @@ use basalt_runtime::{
     BatchError, BuildError, ExecutionError, HeaderError, VerifiedBatch, build_chunk,
 };
 use basalt_types::{
-    AccountId, BatchId, ChunkHeader, ChunkPointer, Height, Nonce, Parameters, ReceiptDelivery,
-    ShardId,
+    AccountId, BatchId, ChunkHeader, ChunkPointer, Height, Nonce, Parameters, ProtocolVersion,
+    ReceiptDelivery, ShardId,
 };
 
 const DESTINATION: ShardId = ShardId(0);
@@ -19,9 +19,14 @@ fn build_id(height: u64, source: u16) -> BatchId {
 
 /// Omits shard 0 for `block_count` heights, while each other shard sends it one credit per height.
 fn build_backlog(block_count: u64) -> TestLedger {
+    build_versioned_backlog(ProtocolVersion::LATEST, block_count)
+}
+
+fn build_versioned_backlog(version: ProtocolVersion, block_count: u64) -> TestLedger {
     let parameters =
         Parameters { min_applied_credits: 8, max_batch_credits: 2, ..Parameters::default() };
-    let mut fixture = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let mut fixture =
+        TestLedger::from_version(&TestConfig { parameters, ..TestConfig::default() }, version);
     for nonce in 0..block_count {
         let transfers =
             [1, 2, 3].map(|from| fixture.sign_transfer(AccountId(from), AccountId(4), 1, nonce));
@@ -42,29 +47,35 @@ fn list_applied_without(
 }
 
 #[test]
-fn a_withheld_batch_blocks_only_its_source_until_it_is_overdue() {
+fn a_withheld_batch_blocks_only_its_source_until_it_is_mandatory() {
     let withheld = build_id(1, 2);
     let expected = vec![build_id(1, 1), build_id(1, 3), build_id(2, 1), build_id(2, 3)];
     assert_eq!(list_applied_without(&build_backlog(2), withheld), Ok(expected));
-    assert_eq!(
-        list_applied_without(&build_backlog(3), withheld),
-        Err(BuildError::MissingBatch(withheld))
-    );
+    for (version, withheld) in
+        [(ProtocolVersion::V2, withheld), (ProtocolVersion::V3, build_id(1, 1))]
+    {
+        assert_eq!(
+            list_applied_without(&build_versioned_backlog(version, 3), withheld),
+            Err(BuildError::MissingBatch(withheld))
+        );
+    }
 }
 
 #[test]
 fn a_stalled_shard_gets_no_grant_and_returns_with_one_batch() {
-    let mut fixture = build_backlog(4);
-    assert_eq!(fixture.ledger().get_grants(fixture.spec(), ShardId(1)), [0, 0, 2, 2]);
-    assert_eq!(fixture.ledger().iter_pending_chunks().count(), 12);
-    let applied_counts = [(); 3].map(|()| {
-        let chunks = [fixture.build_chunk(DESTINATION, &[], 0)];
-        fixture.include_chunks(&chunks);
-        chunks[0].chunk.body.incoming.len()
-    });
-    assert_eq!(applied_counts, [1, 8, 3]);
-    assert_eq!(fixture.get_balance(AccountId(4)).0, 1_000_012);
-    assert_eq!(fixture.ledger().iter_pending_chunks().count(), 0);
+    for (version, expected) in
+        [(ProtocolVersion::V2, vec![1, 8, 3]), (ProtocolVersion::V3, vec![1; 12])]
+    {
+        let mut fixture = build_versioned_backlog(version, 4);
+        assert_eq!(fixture.ledger().get_grants(fixture.spec(), ShardId(1)), [0, 0, 2, 2]);
+        assert_eq!(fixture.ledger().iter_pending_chunks().count(), 12);
+        for expected_count in expected {
+            let chunks = fixture.include_chunks(&[fixture.build_chunk(DESTINATION, &[], 0)]);
+            assert_eq!(chunks[0].body.incoming.len(), expected_count);
+        }
+        assert_eq!(fixture.get_balance(AccountId(4)).0, 1_000_012);
+        assert_eq!(fixture.ledger().iter_pending_chunks().count(), 0);
+    }
 }
 
 #[test]

@@ -9,5 +9,6 @@ mod nonces;
 mod payments;
 mod random_chains;
 mod same_block;
+mod segments;
 mod snapshots;
 mod witnesses;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig, TestLedger, build_transfer};
 use basalt_runtime::{
-    BuiltChunk, ExecutionError, HeaderError, VerifiedBatch, WitnessError, compute_details_hash,
-    validate_transfer_witness,
+    BuiltChunk, ExecutionError, HeaderError, VerifiedBatch, WitnessError, compute_batch_hash,
+    compute_details_hash, validate_transfer_witness,
 };
 use basalt_trie::Trie;
 use basalt_types::encoding::encode;
@@ -40,7 +40,10 @@ fn invent_batch(fixture: &TestLedger, id: BatchId, operations: &[Operation]) -> 
     let credits = operations.iter().filter_map(Operation::get_credit).collect();
     let details_hash = compute_details_hash(fixture.spec(), &transfers);
     let mut leaves = vec![Hash::default(); 4];
-    leaves[id.destination.as_index()] = ReceiptBatch { id, credits, details_hash }.compute_hash();
+    leaves[id.destination.as_index()] = compute_batch_hash(
+        fixture.ledger().rules().version,
+        &ReceiptBatch { id, credits, details_hash },
+    );
     let trie = Trie::from_leaves(leaves);
     let delivery = ReceiptDelivery { id, transfers, proof: trie.prove(&[id.destination.0.into()]) };
     Arc::new(VerifiedBatch::new(fixture.spec(), delivery, &trie.root()).unwrap())

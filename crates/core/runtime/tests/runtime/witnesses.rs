@@ -30,7 +30,7 @@ fn is_chunk_hash_error(error: &WitnessError) -> bool {
     matches!(error, WitnessError::Execution(ExecutionError::ChunkHash { .. }))
 }
 
-fn assert_witness_is_exact(fixture: &TestLedger, built: &BuiltChunk, mask: u8) {
+pub fn assert_witness_is_exact(fixture: &TestLedger, built: &BuiltChunk, mask: u8) {
     let witness = &built.witness;
     let demands = DEMANDS_OFFSET..DEMANDS_OFFSET + fixture.states.len();
     let chunk_hash_offset = witness.len() - 32;
@@ -211,6 +211,9 @@ fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     assert_eq!(limits.min_applied_credits, 7168);
     genesis.parameters.min_applied_credits = limits.min_applied_credits;
     genesis.parameters.max_batch_credits = limits.max_batch_credits;
+    // Indivisible batches make the most credits mandatory.
+    genesis.version = basalt_types::ProtocolVersion::V2;
+    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
     let mut fixture = TestLedger::from_genesis(genesis.clone(), states);
     fixture.advance(&[]);
 

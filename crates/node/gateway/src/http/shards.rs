@@ -99,6 +99,7 @@ fn describe_chunk(
             debit_height,
             execution_height: batch.id.height,
             credits: credits.collect(),
+            is_partial: header.find_partial_batch(batch.id).is_some(),
         }
     });
     let transactions = body.transactions.iter().zip(&body.outcomes).map(|(signed, &outcome)| {

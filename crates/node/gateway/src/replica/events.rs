@@ -8,7 +8,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, ErrorCode, Problem};
 use basalt_types::{
-    AccountId, ChainSpec, CreditDetails, Effect, Height, Outcome, Posting, Transaction,
+    AccountId, ChainSpec, CreditDetails, Effect, Height, Outcome, Posting, ReceiptBatch,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -188,10 +189,11 @@ impl CachedChunk {
                 });
             }
         };
-        let (inbox_batches, same_block_batches) = match self.credit_details.get() {
-            Some(details) => details.batches.split_at(self.chunk.split_incoming().0.len()),
-            None => Default::default(),
-        };
+        let details = self.credit_details.get().map_or(&[][..], |details| &details.batches);
+        let batches = body.incoming.iter().zip(details);
+        let inbox_count = self.chunk.split_incoming().0.len();
+        let (inbox_batches, same_block_batches) =
+            (batches.clone().take(inbox_count), batches.skip(inbox_count));
         for (index, (account, transfer)) in (1..).zip(iter_recipients(inbox_batches)) {
             emit_event(index, account, true, transfer, Outcome::Applied);
         }
@@ -215,10 +217,15 @@ impl CachedChunk {
     }
 }
 
-/// Iterates over the transfers of `batches`, each with its recipient.
-fn iter_recipients(
-    batches: &[Vec<Transaction>],
-) -> impl Iterator<Item = (AccountId, &Transaction)> {
-    let transfers = batches.iter().flatten();
-    transfers.filter_map(|transfer| Some((transfer.operation.get_credit()?.account, transfer)))
+/// Iterates over the transfers that `batches` apply, each with its recipient. Each batch comes with
+/// all its transfers, including those that other chunks apply.
+fn iter_recipients<'a>(
+    batches: impl Iterator<Item = (&'a ReceiptBatch, &'a Vec<Transaction>)>,
+) -> impl Iterator<Item = (AccountId, &'a Transaction)> {
+    batches.flat_map(|(batch, transfers)| {
+        transfers.iter().filter_map(|transfer| {
+            let credit = transfer.operation.get_credit()?;
+            batch.contains_key(credit.get_key()).then_some((credit.account, transfer))
+        })
+    })
 }

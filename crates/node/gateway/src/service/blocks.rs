@@ -4,7 +4,9 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem};
 use basalt_runtime::LedgerState;
-use basalt_types::{BatchId, Block, Chunk, ChunkHeader, FinalizedBlock, Height, ShardId};
+use basalt_types::{
+    BatchId, Block, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height, MAX_CREDIT_KEY, ShardId,
+};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -14,9 +16,6 @@ use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
-
-/// A debit's height, its shard and the recipient's shard.
-pub(super) type CreditKey = (Height, ShardId, ShardId);
 
 /// Recently requested blocks that are older than those of the chain view.
 pub(crate) struct BlockCache {
@@ -188,28 +187,29 @@ impl Gateway {
         Ok(last_height)
     }
 
-    /// Returns the height at which `destination` credited the transfers of the chunk of `source` at
-    /// `debit_height`, if that is not above `view`.
-    pub(super) async fn find_credit_height(
+    /// Returns the heights through `view` at which `destination` applied credits from the chunk of
+    /// `source` at `debit_height`, each with the highest key that it had applied by then.
+    pub(super) async fn list_credit_steps(
         self: &Arc<Self>,
-        (debit_height, source, destination): CreditKey,
+        (source, debit_height): (ShardId, Height),
+        destination: ShardId,
         view: &BlockView,
-    ) -> Result<Option<Height>, Problem> {
+    ) -> Result<Vec<(Height, CreditKey)>, Problem> {
         if source == destination {
-            return Ok(Some(debit_height));
+            return Ok(vec![(debit_height, MAX_CREDIT_KEY)]);
         }
         let debit_block = self.load_block(debit_height).await?.block;
         let batch = find_chunk_header(&debit_block, source)?.get_batch_id(destination);
+        let mut steps = Vec::new();
         for height in (debit_height.0..=view.get_chunk_height(destination).0).map(Height) {
             let block = self.load_block(height).await?.block;
-            if block
-                .body
-                .find_chunk(batch.destination)
-                .is_some_and(|chunk| chunk.header.covers_batch(batch))
-            {
-                return Ok(Some(height));
+            let chunk = block.body.find_chunk(destination);
+            let last_key = chunk.and_then(|chunk| chunk.header.find_last_covered_key(batch));
+            steps.extend(last_key.map(|key| (height, key)));
+            if last_key == Some(MAX_CREDIT_KEY) {
+                break;
             }
         }
-        Ok(None)
+        Ok(steps)
     }
 }

@@ -10,11 +10,11 @@ use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
     TransactionStatus, WaitStage,
 };
-use basalt_types::{Height, ShardId, TransactionId};
+use basalt_types::{Chunk, CreditKey, Height, MAX_CREDIT_KEY, ShardId, TransactionId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::{Confirmation, blocks::CreditKey};
+use super::Confirmation;
 use crate::{
     Gateway, chain_view::BlockView, index::Execution, replica::ProvedChunk, routing::Route,
 };
@@ -22,34 +22,67 @@ use crate::{
 /// The stage that a request waits for, and the end of that wait.
 pub(crate) type Wait = Option<(WaitStage, Instant)>;
 
+type ChunkKey = (ShardId, Height);
+type CreditSteps = Arc<[(Height, CreditKey)]>;
+
 /// Converts executions into statuses as of one block, with one search for each receipt batch.
 pub(super) struct StatusBuilder<'a> {
     gateway: &'a Arc<Gateway>,
     view: &'a BlockView,
-    credit_heights: HashMap<CreditKey, Result<Option<Height>, Problem>>,
+    /// By the debits' chunk and the destination.
+    credit_steps: HashMap<(ChunkKey, ShardId), Result<CreditSteps, Problem>>,
+    /// The chunks with a batch that applies in parts. The index lacks their recipients.
+    debit_chunks: HashMap<ChunkKey, Result<Arc<Chunk>, Problem>>,
     timestamps: HashMap<Height, Option<u64>>,
 }
 
 impl<'a> StatusBuilder<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, view: &'a BlockView) -> Self {
-        Self { gateway, view, credit_heights: HashMap::new(), timestamps: HashMap::new() }
+        let (credit_steps, debit_chunks, timestamps) = Default::default();
+        Self { gateway, view, credit_steps, debit_chunks, timestamps }
+    }
+
+    /// Returns the height that credited transaction `index` of the chunk `debit`, unless it is above
+    /// the view.
+    async fn find_credit_height(
+        &mut self,
+        debit: ChunkKey,
+        index: u32,
+        destination: ShardId,
+    ) -> Result<Option<Height>, Problem> {
+        let steps = match self.credit_steps.entry((debit, destination)) {
+            Entry::Occupied(entry) => entry.get().clone()?,
+            Entry::Vacant(entry) => {
+                let steps = self.gateway.list_credit_steps(debit, destination, self.view).await;
+                entry.insert(steps.map(Arc::from)).clone()?
+            }
+        };
+        if let [] | [(_, MAX_CREDIT_KEY)] = steps[..] {
+            return Ok(steps.first().map(|&(height, _)| height));
+        }
+        let chunk = match self.debit_chunks.entry(debit) {
+            Entry::Occupied(entry) => entry.get().clone()?,
+            Entry::Vacant(entry) => {
+                entry.insert(self.gateway.load_chunk(debit.0, debit.1).await).clone()?
+            }
+        };
+        let signed = chunk.body.transactions.get(index as usize);
+        let credit = signed.and_then(|signed| signed.transaction.operation.get_credit());
+        let step = credit.and_then(|credit| steps.iter().find(|step| credit.get_key() <= step.1));
+        Ok(step.map(|&(height, _)| height))
     }
 
     pub async fn build_status(
         &mut self,
         source: ShardId,
-        Execution { height, outcome, destination, .. }: Execution,
+        Execution { height, index, outcome, destination }: Execution,
     ) -> Result<TransactionStatus, Problem> {
-        let mut credit_height = None;
-        if let Some(destination) = destination {
-            let key = (height, source, destination);
-            credit_height = match self.credit_heights.entry(key) {
-                Entry::Occupied(entry) => entry.get().clone()?,
-                Entry::Vacant(entry) => {
-                    entry.insert(self.gateway.find_credit_height(key, self.view).await).clone()?
-                }
-            };
-        }
+        let credit_height = match destination {
+            Some(destination) => {
+                self.find_credit_height((source, height), index, destination).await?
+            }
+            None => None,
+        };
         let timestamp_ms = match self.timestamps.entry(height) {
             Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => *entry.insert(self.gateway.find_timestamp_ms(height).await?),

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod coalitions;
+mod divided_batches;
 mod history;
 mod late_chunks;
 mod limits;

@@ -5,16 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use basalt_runtime::{LedgerState, VerifiedBatch};
+use basalt_runtime::{InboxEntry, LedgerState, VerifiedBatch};
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, Hash, Height, ReceiptBatch, ReceiptDelivery, ShardId,
+    BatchId, ChainSpec, Chunk, Credit, Hash, Height, ReceiptBatch, ReceiptDelivery, ShardId,
 };
 
 /// A chunk or delivery that arrives this long after its height is not compared with the inbox.
 const RETENTION_BLOCKS: u64 = 32;
-
-/// Batches, each with the `receipts_root` of its source chunk.
-type Inbox = BTreeMap<BatchId, Hash>;
 
 /// Evidence against the chunk at `height`.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,26 +20,23 @@ pub(super) struct FalseCredit {
     pub reason: String,
 }
 
-#[derive(Default)]
-pub(super) struct CreditChecker {
-    inbox: Inbox,
-    inbox_height: Height,
-    /// The batches that each recent block removed from the inbox or kept out of it.
-    removed_batches: BTreeMap<Height, Inbox>,
-    /// Applied batches without a verified delivery, with the height that applied each.
-    unconfirmed_batches: BTreeMap<BatchId, (Height, ReceiptBatch)>,
+/// What the headers say about a batch that a block applied.
+#[derive(Clone, Copy)]
+struct AppliedCredits {
+    receipts_root: Hash,
+    /// The batch's unapplied credits before the block, or `None` if it bypassed the inbox.
+    previous_count: Option<u16>,
+    remaining_count: u16,
 }
 
-fn compare_batch(
-    height: Height,
-    applied: &ReceiptBatch,
-    sent: &VerifiedBatch,
-) -> Result<(), FalseCredit> {
-    if applied == sent.batch() {
-        return Ok(());
-    }
-    let reason = format!("incoming batch {:?} differs from what its source sent", applied.id);
-    Err(FalseCredit { height, reason })
+#[derive(Default)]
+pub(super) struct CreditChecker {
+    inbox: BTreeMap<BatchId, InboxEntry>,
+    inbox_height: Height,
+    /// The batches that each recent block applied in whole or in part.
+    applied_batches: BTreeMap<Height, BTreeMap<BatchId, AppliedCredits>>,
+    /// Applied batches without a verified delivery, by the id and the height that applied each.
+    unconfirmed_batches: BTreeMap<(BatchId, Height), ReceiptBatch>,
 }
 
 impl CreditChecker {
@@ -51,20 +45,62 @@ impl CreditChecker {
         &mut self,
         ledger: &LedgerState,
         shard: ShardId,
-        same_block_roots: &Inbox,
+        same_block_roots: &BTreeMap<BatchId, Hash>,
     ) {
         let (height, entries) = (ledger.height(), ledger.get_inbox(shard));
-        let inbox = entries.iter().map(|entry| (entry.id, entry.receipts_root)).collect();
-        let mut removed = std::mem::replace(&mut self.inbox, inbox);
+        let inbox = entries.into_iter().map(|entry| (entry.id, entry)).collect();
+        let previous_inbox = std::mem::replace(&mut self.inbox, inbox);
         // After a jump to a checkpoint, the difference belongs to several chunks.
         if std::mem::replace(&mut self.inbox_height, height).next() == height {
-            removed.retain(|id, _| !self.inbox.contains_key(id));
-            removed.extend(same_block_roots);
-            self.removed_batches.insert(height, removed);
+            let inbox_batches = previous_inbox.into_iter().filter_map(|(id, entry)| {
+                let remaining_count = self.inbox.get(&id).map_or(0, |entry| entry.credit_count);
+                let (receipts_root, previous_count) =
+                    (entry.receipts_root, Some(entry.credit_count));
+                (remaining_count < entry.credit_count).then_some((
+                    id,
+                    AppliedCredits { receipts_root, previous_count, remaining_count },
+                ))
+            });
+            let same_block_batches = same_block_roots.iter().map(|(&id, &receipts_root)| {
+                (id, AppliedCredits { receipts_root, previous_count: None, remaining_count: 0 })
+            });
+            self.applied_batches.insert(height, inbox_batches.chain(same_block_batches).collect());
         }
         let min_height = height.saturating_sub(RETENTION_BLOCKS);
-        self.removed_batches.retain(|&height, _| height > min_height);
-        self.unconfirmed_batches.retain(|_, (height, _)| *height > min_height);
+        self.applied_batches.retain(|&height, _| height > min_height);
+        self.unconfirmed_batches.retain(|&(_, height), _| height > min_height);
+    }
+
+    fn find_applied_credits(&self, height: Height, id: BatchId) -> Option<AppliedCredits> {
+        self.applied_batches.get(&height)?.get(&id).copied()
+    }
+
+    fn compare_batch(
+        &self,
+        height: Height,
+        applied: &ReceiptBatch,
+        sent: &ReceiptBatch,
+    ) -> Result<(), FalseCredit> {
+        let count_before =
+            |unapplied_count: u16| sent.credits.len().saturating_sub(unapplied_count.into());
+        let range = match self.find_applied_credits(height, applied.id) {
+            Some(AppliedCredits { previous_count, remaining_count, .. }) => {
+                previous_count.map_or(0, count_before)..count_before(remaining_count)
+            }
+            // Without the inbox of that height, any consecutive credits pass.
+            None => {
+                let first = applied.credits.first().map(Credit::get_key);
+                let start = sent.credits.partition_point(|credit| Some(credit.get_key()) < first);
+                start..start + applied.credits.len()
+            }
+        };
+        if applied.details_hash == sent.details_hash
+            && sent.credits.get(range) == Some(&applied.credits)
+        {
+            return Ok(());
+        }
+        let reason = format!("incoming batch {:?} differs from what its source sent", applied.id);
+        Err(FalseCredit { height, reason })
     }
 
     pub fn check_chunk<'a>(
@@ -75,7 +111,7 @@ impl CreditChecker {
         let (height, incoming) = (chunk.header.height, &chunk.body.incoming);
         let mut ids = Vec::from_iter(incoming.iter().map(|batch| &batch.id));
         ids.sort_unstable();
-        if let Some(expected) = self.removed_batches.get(&height)
+        if let Some(expected) = self.applied_batches.get(&height)
             && !expected.keys().eq(ids)
         {
             let reason = "the incoming batches differ from those that left the inbox".to_owned();
@@ -83,28 +119,30 @@ impl CreditChecker {
         }
         for batch in incoming {
             match find_verified(batch.id) {
-                Some(sent) => compare_batch(height, batch, sent)?,
-                None => _ = self.unconfirmed_batches.insert(batch.id, (height, batch.clone())),
+                Some(sent) => self.compare_batch(height, batch, sent.batch())?,
+                None => _ = self.unconfirmed_batches.insert((batch.id, height), batch.clone()),
             }
         }
         Ok(())
     }
 
-    /// Checks an applied batch against its late `delivery`, unless that has no valid proof.
+    /// Checks the applied parts of a batch against its late `delivery`, unless that has no valid proof.
     pub fn check_delivery(
         &mut self,
         spec: &ChainSpec,
         delivery: &ReceiptDelivery,
     ) -> Result<(), FalseCredit> {
-        let id = delivery.id;
-        if let Some((height, _)) = self.unconfirmed_batches.get(&id)
-            && let Some(root) = self.removed_batches.get(height).and_then(|roots| roots.get(&id))
-            && let Ok(sent) = VerifiedBatch::new(spec, delivery.clone(), root)
-            && let Some((height, applied)) = self.unconfirmed_batches.remove(&id)
-        {
-            return compare_batch(height, &applied, &sent);
-        }
-        Ok(())
+        let keys = (delivery.id, Height(0))..=(delivery.id, Height(u64::MAX));
+        let mut unconfirmed = self.unconfirmed_batches.range(keys.clone());
+        let applied =
+            unconfirmed.find_map(|(&(id, height), _)| self.find_applied_credits(height, id));
+        let sent = applied
+            .map(|applied| VerifiedBatch::new(spec, delivery.clone(), &applied.receipts_root));
+        let Some(Ok(sent)) = sent else { return Ok(()) };
+        let parts = Vec::from_iter(self.unconfirmed_batches.extract_if(keys, |_, _| true));
+        parts
+            .iter()
+            .try_for_each(|((_, height), part)| self.compare_batch(*height, part, sent.batch()))
     }
 }
 
@@ -121,10 +159,10 @@ mod tests {
     fn finalize_credit(ledger: &mut TestLedger) -> (CreditChecker, Chunk, Arc<VerifiedBatch>) {
         let mut checker = CreditChecker::default();
         ledger.advance(&[ledger.sign_transfer(AccountId(4), AccountId(5), 6, 0)]);
-        checker.observe_ledger(ledger.ledger(), ShardId(1), &Inbox::new());
+        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
         let sent = ledger.batches.values().next().unwrap().clone();
         let chunk = ledger.advance(&[]).remove(1).chunk;
-        checker.observe_ledger(ledger.ledger(), ShardId(1), &Inbox::new());
+        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
         (checker, chunk, sent)
     }
 

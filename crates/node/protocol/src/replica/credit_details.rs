@@ -2,7 +2,7 @@
 //!
 //! Balances do not depend on them, so a replica never waits for them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use basalt_runtime::compute_details_hash;
 use basalt_store::Store;
@@ -30,15 +30,19 @@ struct IncompleteChunk {
 }
 
 struct MissingBatch {
-    applied_height: Height,
     batch_index: usize,
     details_hash: Hash,
+}
+
+fn get_key_range(id: BatchId) -> RangeInclusive<(BatchId, Height)> {
+    (id, Height(0))..=(id, Height(u64::MAX))
 }
 
 pub(crate) struct DetailsCollector {
     shard: ShardId,
     incomplete: BTreeMap<Height, IncompleteChunk>,
-    missing: BTreeMap<BatchId, MissingBatch>,
+    /// By the batch and a height that applied it, of which a divided batch has several.
+    missing: BTreeMap<(BatchId, Height), MissingBatch>,
     retry: Retry,
 }
 
@@ -61,7 +65,7 @@ impl DetailsCollector {
     }
 
     pub(super) fn is_missing(&self, id: BatchId) -> bool {
-        self.missing.contains_key(&id)
+        self.missing.range(get_key_range(id)).next().is_some()
     }
 
     pub(super) fn add_chunk(
@@ -79,8 +83,8 @@ impl DetailsCollector {
             entry.details.batches.push(take_transfers(batch.id).unwrap_or_else(|| {
                 entry.missing_count += 1;
                 self.missing.insert(
-                    batch.id,
-                    MissingBatch { applied_height, batch_index, details_hash: batch.details_hash },
+                    (batch.id, applied_height),
+                    MissingBatch { batch_index, details_hash: batch.details_hash },
                 );
                 Vec::new()
             }));
@@ -91,16 +95,16 @@ impl DetailsCollector {
         }
     }
 
-    pub(super) fn handle_delivery(&mut self, context: &mut Context, delivery: ReceiptDelivery) {
+    pub(super) fn handle_delivery(&mut self, context: &mut Context, delivery: &ReceiptDelivery) {
         let details_hash = compute_details_hash(&context.chain.spec, &delivery.transfers);
-        if self.missing.get(&delivery.id).is_some_and(|batch| batch.details_hash == details_hash)
-            && let Some(batch) = self.missing.remove(&delivery.id)
-            && let Some(mut entry) = self.incomplete.remove(&batch.applied_height)
-        {
-            entry.details.batches[batch.batch_index] = delivery.transfers;
+        let is_match = |_: &_, batch: &mut MissingBatch| batch.details_hash == details_hash;
+        let batches = Vec::from_iter(self.missing.extract_if(get_key_range(delivery.id), is_match));
+        for ((_, applied_height), batch) in batches {
+            let Some(mut entry) = self.incomplete.remove(&applied_height) else { continue };
+            entry.details.batches[batch.batch_index].clone_from(&delivery.transfers);
             entry.missing_count -= 1;
             self.retry = Retry::default();
-            self.store_if_complete(&mut context.outbox, batch.applied_height, entry);
+            self.store_if_complete(&mut context.outbox, applied_height, entry);
         }
     }
 
@@ -125,12 +129,10 @@ impl DetailsCollector {
             self.retry = Retry::default();
             self.abandon_oldest();
         } else if attempt_index % 3 == 2 {
-            let ids = self
-                .missing
-                .iter()
-                .rev()
-                .filter(|(_, batch)| heights.contains(&batch.applied_height));
-            request_batches(context, ids.map(|(&id, _)| id), attempt_index / 3);
+            let keys = self.missing.keys().rev().filter(|(_, height)| heights.contains(height));
+            let mut ids = Vec::from_iter(keys.map(|&(id, _)| id));
+            ids.dedup();
+            request_batches(context, ids.into_iter(), attempt_index / 3);
         } else {
             let peer = context.choose_shard_source(self.shard, attempt_index);
             context.send(
@@ -142,7 +144,7 @@ impl DetailsCollector {
 
     fn abandon_oldest(&mut self) {
         (0..MAX_REQUEST_ITEMS).for_each(|_| drop(self.incomplete.pop_first()));
-        self.missing.retain(|_, batch| self.incomplete.contains_key(&batch.applied_height));
+        self.missing.retain(|(_, height), _| self.incomplete.contains_key(height));
     }
 
     fn store_if_complete(&mut self, outbox: &mut Outbox, height: Height, entry: IncompleteChunk) {

@@ -134,16 +134,18 @@ impl Replica {
         if self.details.is_missing(delivery.id) {
             let result = self.credit_checker.check_delivery(&context.chain.spec, &delivery);
             self.report_false_credit(&mut context.outbox, result);
-            self.details.handle_delivery(context, delivery);
-        } else {
-            self.receipts.handle_delivery(&context.chain, from, delivery);
+            self.details.handle_delivery(context, &delivery);
+            if !self.receipts.is_in_inbox(delivery.id) {
+                return;
+            }
         }
+        self.receipts.handle_delivery(&context.chain, from, delivery);
     }
 
     fn collect_credits(&mut self, outbox: &mut Outbox, chunk: &Chunk) {
         let result = self.credit_checker.check_chunk(chunk, |id| self.receipts.find_verified(id));
         self.report_false_credit(outbox, result);
-        self.details.add_chunk(outbox, chunk, |id| self.receipts.take_transfers(id));
+        self.details.add_chunk(outbox, chunk, |id| self.receipts.take_transfers(&chunk.header, id));
     }
 
     fn report_false_credit(&self, outbox: &mut Outbox, result: Result<(), FalseCredit>) {

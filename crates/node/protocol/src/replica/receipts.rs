@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{BatchId, Hash, PeerId, ReceiptDelivery, ShardId, Transaction};
+use basalt_types::{BatchId, ChunkHeader, Hash, PeerId, ReceiptDelivery, ShardId, Transaction};
 
 use crate::context::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
@@ -88,13 +88,26 @@ impl ReceiptPool {
         &self.same_block_roots
     }
 
+    pub(super) fn is_in_inbox(&self, id: BatchId) -> bool {
+        self.inbox.contains_key(&id)
+    }
+
     pub fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
         self.verified.get(&id).map(Arc::as_ref)
     }
 
-    /// Removes an applied batch and returns its transfers.
-    pub(super) fn take_transfers(&mut self, id: BatchId) -> Option<Vec<Transaction>> {
-        self.verified.remove(&id).map(|batch| batch.delivery().transfers.clone())
+    /// Returns the transfers of a batch that the chunk with `header` applied, and removes the batch
+    /// unless later chunks apply the rest.
+    pub(super) fn take_transfers(
+        &mut self,
+        header: &ChunkHeader,
+        id: BatchId,
+    ) -> Option<Vec<Transaction>> {
+        let batch = match header.find_partial_batch(id) {
+            Some(_) => self.verified.get(&id).cloned(),
+            None => self.verified.remove(&id),
+        };
+        batch.map(|batch| batch.delivery().transfers.clone())
     }
 
     pub(super) fn handle_delivery(
@@ -117,8 +130,9 @@ impl ReceiptPool {
 
     pub(super) fn observe_head(&mut self, chain: &HeightContext) {
         let head_height = chain.head.height();
+        let previous_inbox = std::mem::take(&mut self.inbox);
         self.same_block_roots =
-            list_same_block_roots(chain, self.shard, &self.inbox).unwrap_or_default();
+            list_same_block_roots(chain, self.shard, &previous_inbox).unwrap_or_default();
         self.inbox = chain
             .head
             .ledger()
@@ -128,6 +142,7 @@ impl ReceiptPool {
             .collect();
         self.verified.retain(|id, _| {
             self.inbox.contains_key(id)
+                || previous_inbox.contains_key(id)
                 || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
         });
         let finalized: Vec<_> =

@@ -124,7 +124,8 @@ fn build_chunks(ledger: &TestLedger, step: Step) -> [BuiltChunk; 3] {
     };
     let mut inbox = ledger.ledger().get_inbox(DESTINATION);
     if !step.applies_inbox {
-        inbox.truncate(ledger.ledger().count_mandatory_batches(ledger.spec(), DESTINATION));
+        // Each batch has one credit.
+        inbox.truncate(ledger.ledger().count_mandatory_credits(ledger.spec(), DESTINATION));
     }
     let batches = Vec::from_iter(inbox.iter().map(|entry| Arc::clone(&ledger.batches[&entry.id])));
     let transfers = sign_transfer(0, AccountId(2), 1);

@@ -53,17 +53,18 @@ impl FinalizedHeight {
 impl MockChain {
     /// Creates a chain of 2 shards and 22 accounts at height 1.
     pub fn new() -> Self {
+        Self::with_accounts(11)
+    }
+
+    /// Creates a chain of 2 shards at height 1.
+    pub fn with_accounts(accounts_per_shard: u32) -> Self {
         let parameters = Parameters {
             max_expiry_blocks: 16,
             payment_id_window_ms: Some(1000 * PAYMENT_WINDOW_BLOCKS),
             ..Parameters::default()
         };
-        let config = TestConfig {
-            shard_count: 2,
-            accounts_per_shard: 11,
-            parameters,
-            ..TestConfig::default()
-        };
+        let config =
+            TestConfig { shard_count: 2, accounts_per_shard, parameters, ..TestConfig::default() };
         let ledger = TestLedger::new(&config);
         let mut chain = Self { ledger, heights: Vec::new(), mempool: Vec::new(), signer_count: 3 };
         chain.finalize_blocks(1);
@@ -103,6 +104,11 @@ impl MockChain {
         let late_chunk = self.ledger.build_chunk(ShardId(0), &self.mempool, usize::MAX);
         self.include_chunks(&[self.ledger.build_chunk(ShardId(1), &[], usize::MAX)]);
         self.include_chunks(&[late_chunk, self.ledger.build_chunk(ShardId(1), &[], usize::MAX)]);
+    }
+
+    /// Finalizes a block whose chunks apply as few credits as a producer can.
+    pub fn finalize_smallest_chunks(&mut self) {
+        self.include_chunks(&[0, 1].map(|shard| self.ledger.build_chunk(ShardId(shard), &[], 0)));
     }
 
     fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) {
@@ -256,9 +262,10 @@ impl MockChain {
             (body.transactions[index].transaction.clone(), body.outcomes[index]);
         let destination = self.find_destination(&transaction.operation);
         let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
-            let batch = header.get_batch_id(destination);
+            let (batch, key) =
+                (header.get_batch_id(destination), transaction.operation.get_credit()?.get_key());
             let mut proofs = self.heights.iter().map(|at| at.prove_chunk(destination));
-            proofs.find(|proof| proof.chunk_header.0.covers_batch(batch))
+            proofs.find(|proof| proof.chunk_header.0.covers_credit(batch, key))
         });
         Some(TransactionProof {
             debit: at.prove_chunk(source),

@@ -1,8 +1,8 @@
-//! Proofs of credits in their debit's block, of credits that fell back, and of late chunks.
+//! Proofs of credits in their debit's block, of credits that fell back, of late chunks and of divided batches.
 
 use basalt_api::{
-    Encoded, PaymentKey, PaymentStatusResponse, ProofError, ProofVerifier, TransactionResponse,
-    TransactionState,
+    ChunkProof, Encoded, PaymentKey, PaymentStatusResponse, ProofError, ProofVerifier,
+    TransactionResponse, TransactionState,
 };
 use basalt_runtime::testing::build_transfer;
 use basalt_types::{AccountId, Height, PaymentId, ShardId};
@@ -42,6 +42,18 @@ fn get_answers(chain: &MockChain, payment: PaymentKey) -> Answers {
     Answers { transaction, payment, lookup: chain.get_payments(&[payment]) }
 }
 
+/// Returns `debited` with the claim that the chunk `credit` has applied its credit.
+fn claim_credit(debited: &Answers, credit: ChunkProof) -> Answers {
+    let Answers { mut transaction, payment, mut lookup } = debited.clone();
+    for status in [&mut transaction.status, &mut lookup.payments[0].status] {
+        (status.state, status.credit_height) =
+            (TransactionState::Credited, Some(credit.chunk_header.0.height));
+    }
+    lookup.proof.as_mut().unwrap().credits.push(credit.clone());
+    transaction.proof.as_mut().unwrap().credit = Some(credit);
+    Answers { transaction, payment, lookup }
+}
+
 pub fn build_credit_vectors() -> CreditVectors {
     let mut chain = MockChain::new();
     chain.ledger.has_same_block_credits = true;
@@ -57,25 +69,21 @@ pub fn build_credit_vectors() -> CreditVectors {
     credits[2].shard.summary = Encoded(endorsed_header.compute_summary());
     credits[2].chunk_header = Encoded(endorsed_header.clone());
     credits[1].chunk_header = Encoded(endorsed_header);
-    let forged = credits.map(|credit| {
-        let Answers { mut transaction, payment, mut lookup } = debited.clone();
-        for status in [&mut transaction.status, &mut lookup.payments[0].status] {
-            (status.state, status.credit_height) =
-                (TransactionState::Credited, status.debit_height);
-        }
-        lookup.proof.as_mut().unwrap().credits.push(credit.clone());
-        transaction.proof.as_mut().unwrap().credit = Some(credit);
-        Answers { transaction, payment, lookup }
-    });
+    let forged = credits.map(|credit| claim_credit(&debited, credit));
     chain.finalize_blocks(1);
     CreditVectors { valid: [kept, debited, get_answers(&chain, key)], forged }
 }
 
 /// Returns the proved heights of the debit and the credit.
-fn verify_answers(
+fn verify_answers(answers: Answers) -> Result<(Option<Height>, Option<Height>), ProofError> {
+    verify_answers_of_chain(&MockChain::new(), answers)
+}
+
+fn verify_answers_of_chain(
+    chain: &MockChain,
     Answers { transaction, payment, lookup }: Answers,
 ) -> Result<(Option<Height>, Option<Height>), ProofError> {
-    let verifier = ProofVerifier::new(MockChain::new().ledger.spec().clone());
+    let verifier = ProofVerifier::new(chain.ledger.spec().clone());
     let result = verifier.verify_transaction(&transaction.id, &transaction);
     assert_eq!(verifier.verify_payments(&[payment], &lookup), result);
     result.map(|()| (transaction.status.debit_height, transaction.status.credit_height))
@@ -96,6 +104,35 @@ pub fn build_late_vectors() -> [Answers; 2] {
 fn reports_the_block_of_a_late_chunk_and_its_credit() {
     let expected = [None, Some(Height(4))].map(|credit| Ok((Some(Height(3)), credit)));
     assert_eq!(build_late_vectors().map(verify_answers), expected);
+}
+
+/// A chain that has applied 64 of a batch's 65 credits at height 3, with the answers about the 64th
+/// and the 65th, and a claim that the proof of the former credits the latter.
+pub fn build_divided_vectors() -> (MockChain, [Answers; 3]) {
+    let (mut chain, from) = (MockChain::with_accounts(65), AccountId(2));
+    let keys = Vec::from_iter((0..65).map(|index| {
+        let payment_id = PaymentId::new(1000, [index; 10]);
+        let transfer = build_transfer(AccountId(2 * u64::from(index) + 1), 9);
+        chain.mempool.push(chain.ledger.sign_payment(from, payment_id, transfer));
+        PaymentKey { from, payment_id }
+    }));
+    chain.finalize_blocks(1);
+    chain.finalize_smallest_chunks();
+    let [credited, debited] = [63, 64].map(|index| get_answers(&chain, keys[index]));
+    let forged = claim_credit(&debited, chain.heights.last().unwrap().prove_chunk(ShardId(1)));
+    (chain, [credited, debited, forged])
+}
+
+#[test]
+fn accepts_only_the_applied_credits_of_a_divided_batch() {
+    let (chain, answers) = build_divided_vectors();
+    let [credited, debited, forged] =
+        answers.map(|answers| verify_answers_of_chain(&chain, answers));
+    assert_eq!(
+        [credited, debited],
+        [Some(Height(3)), None].map(|credit| Ok((Some(Height(2)), credit)))
+    );
+    assert!(forged.is_err());
 }
 
 #[test]

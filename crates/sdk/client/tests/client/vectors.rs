@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::{
     mock_chain::MockChain,
-    same_block::{build_credit_vectors, build_late_vectors},
+    same_block::{build_credit_vectors, build_divided_vectors, build_late_vectors},
 };
 
 const VECTORS_FILE: &str =
@@ -26,6 +26,7 @@ fn describe_transaction(chain: &MockChain, signed: &SignedTransaction) -> Value 
 }
 
 fn build_vectors() -> Value {
+    let (divided_chain, divided_answers) = build_divided_vectors();
     let mut chain = MockChain::new();
     let (spec, registrar, key_seed) = (chain.ledger.spec().clone(), AccountId(0), [7; 32]);
     let secret_key = SecretKey::from_seed(&key_seed);
@@ -94,6 +95,7 @@ fn build_vectors() -> Value {
             "successor": derive_successor_id(&spec, keys[0].payment_id),
             "registrar": select_registrar(&spec, keys[0].payment_id),
         },
+        "divided_batch": { "genesis": divided_chain.ledger.spec().genesis(), "answers": divided_answers },
         "late_chunk": build_late_vectors(),
         "same_block_credits": build_credit_vectors(),
     })

@@ -57,6 +57,8 @@ pub(crate) struct Model {
     outcomes: BTreeMap<Hash, (Height, Outcome)>,
     /// Transfers that are debited and not yet credited, with the height of the debits' block.
     pending_batches: BTreeMap<BatchId, (Height, Vec<Transaction>)>,
+    /// All transfers of the pending batches that are credited in part.
+    divided_batches: BTreeMap<BatchId, Vec<Transaction>>,
     credit_details: BTreeMap<(ShardId, Height), CreditDetails>,
     last_chunk_heights: Vec<Height>,
     last_stall_heights: Vec<Height>,
@@ -75,6 +77,7 @@ impl Model {
             rotation_heights: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
+            divided_batches: BTreeMap::new(),
             credit_details: BTreeMap::new(),
             last_chunk_heights: vec![Height(0); chain.opening_states.len()],
             last_stall_heights: vec![Height(0); chain.opening_states.len()],
@@ -238,9 +241,23 @@ impl Model {
                 balances[credit.currency.as_index()] += credit.amount.0;
                 *sums.entry((credit.account, credit.currency)).or_default() += credit.amount.0;
             }
-            let (_, transfers) = self.pending_batches.remove(&batch.id).unwrap_or_default();
-            if batch.id.destination != shard || sum_transfers(&transfers) != sums {
+            let (debit_height, pending) =
+                self.pending_batches.remove(&batch.id).unwrap_or_default();
+            let transfers =
+                self.divided_batches.remove(&batch.id).unwrap_or_else(|| pending.clone());
+            // Clients conclude from the header which transfers are credited.
+            let (credited, remaining): (Vec<_>, Vec<_>) =
+                pending.into_iter().partition(|transfer| {
+                    let credit =
+                        transfer.operation.get_credit().expect("a batch has only transfers");
+                    chunk.header.covers_credit(batch.id, credit.get_key())
+                });
+            if batch.id.destination != shard || sum_transfers(&credited) != sums {
                 result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
+            }
+            if !remaining.is_empty() {
+                self.pending_batches.insert(batch.id, (debit_height, remaining));
+                self.divided_batches.insert(batch.id, transfers.clone());
             }
             self.credit_details.entry((shard, height)).or_default().batches.push(transfers);
         }

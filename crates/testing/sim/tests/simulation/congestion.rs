@@ -68,6 +68,33 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
     simulation.run_until_recovered()
 }
 
+/// The links carry the source's chunk, but not one witness of the whole batch that it emits.
+#[test]
+fn payout_drains_into_a_throttled_shard() -> TestResult {
+    const LEAF_COUNT: u64 = 50_000;
+    const SENDER_COUNT: u64 = 64;
+    let mut scenario =
+        Scenario { account_count: 2 * LEAF_COUNT, region_count: 1, ..Scenario::new(1, 4, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    throttle_shard(&mut simulation);
+    finalize_blocks(&mut simulation, 5)?;
+    let replica = list_replicas(&simulation, ShardId(1))[0];
+    for index in 0..4000 {
+        let accounts = [1 + 2 * (index % SENDER_COUNT), 2 * (index * 104_729 % LEAF_COUNT)];
+        let transfer =
+            build_transfer(&simulation, accounts.map(AccountId), index / SENDER_COUNT, 1);
+        simulation.submit_transaction(replica, transfer);
+    }
+    let blocks = finalize_blocks(&mut simulation, 60)?;
+    let inbox_counts = Vec::from_iter(blocks.iter().map(count_inbox_credits));
+    println!("{inbox_counts:?}");
+    let chunks = list_chunks(blocks, SHARD);
+    assert!(chunks.iter().any(|chunk| chunk.header.partial_batch.is_some()));
+    assert_eq!(inbox_counts.last(), Some(&0), "{inbox_counts:?}");
+    simulation.run_until_recovered()
+}
+
 #[test]
 fn stalled_merchant_shard_refuses_senders_before_the_debit() -> TestResult {
     let workload = Workload {

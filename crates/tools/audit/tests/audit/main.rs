@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod divided_batches;
 mod fixture;
 mod support;
 mod trial_balance;

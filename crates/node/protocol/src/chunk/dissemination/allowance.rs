@@ -71,7 +71,7 @@ impl RelayAllowance {
         let inbox = if has_transfers { ledger.get_inbox(shard) } else { Vec::new() };
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
         let mandatory_count =
-            credit_counts().take(ledger.count_mandatory_batches(&chain.spec, shard)).sum();
+            if has_transfers { ledger.count_due_credits(&chain.spec, shard) } else { 0 };
         let shortest_size = chain.head.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
             base_bytes: BASE_BYTES_PER_VALIDATOR * validator_count
