@@ -53,6 +53,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} overdue replicas have no successor."
+      - alert: BasaltShardUnprotected
+        expr: max by (job) (basalt_unprotected_shards and basalt_ready == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have no certified snapshot, and survive only on their replicas."
+      - alert: BasaltSnapshotOverdue
+        expr: max by (job) (basalt_overdue_snapshot_shards and basalt_ready == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have failed to renew their certified snapshot."
       - alert: BasaltNodeBehind
         expr: max by (job) (basalt_height) - on (job) group_right basalt_height > 120
         for: 2m

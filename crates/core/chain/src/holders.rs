@@ -13,6 +13,9 @@ use crate::committee::excludes_replicas;
 use crate::draw::{Purpose, generate_fractions};
 use crate::{BlockError, ChainHead, SnapshotCycle};
 
+/// Keeps a slice with few holders from needing many extensions.
+const MIN_EXTENSION_MEMBERS: usize = 3;
+
 /// The validators that may be asked to store one slice.
 #[derive(Clone, Debug)]
 pub struct Holders {
@@ -44,7 +47,7 @@ impl Holders {
     /// Each extension adds half as many members as there are.
     pub fn find_first_extension(&self, validator: ValidatorId) -> Option<u64> {
         let rank = self.members.iter().position(|&member| member == validator)?;
-        let extend = |&count: &usize| Some(count + count.div_ceil(2));
+        let extend = |&count: &usize| Some(count + MIN_EXTENSION_MEMBERS.max(count / 2));
         let counts = std::iter::successors(Some(self.initial_count), extend);
         Some(counts.take_while(|&count| count <= rank).count() as u64)
     }

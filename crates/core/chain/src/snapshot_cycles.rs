@@ -23,6 +23,8 @@ pub const MIN_CYCLE_BLOCKS: u64 = 32;
 const SNAPSHOT_WRITE_BLOCKS: u64 = 2;
 /// Time beyond a slice's download for its certificate to reach a block.
 const CERTIFICATION_BLOCKS: u64 = 6;
+/// With a third of stake silent, a slice needs about four extensions of its holders.
+const TIMEOUT_EXTENSION_COUNT: u64 = 8;
 const MAX_SLICE_COUNT: u32 = u16::BITS;
 /// Smaller slices would only add certificates.
 const MIN_SLICE_PARTS: u32 = 16;
@@ -70,17 +72,28 @@ impl SnapshotCycle {
     /// Returns how often the holders of the slice at `slice_index` have been extended by
     /// `head_height` unless it is certified, or `None` if the slice has not opened.
     pub fn count_extensions(&self, slice_index: u8, head_height: Height) -> Option<u64> {
-        let parts = self.get_slice_parts(slice_index);
-        let delay_blocks = SNAPSHOT_WRITE_BLOCKS + BLOCKS_PER_PART * u64::from(parts.start);
+        let first_part = self.get_slice_parts(slice_index).start;
+        let delay_blocks = SNAPSHOT_WRITE_BLOCKS + BLOCKS_PER_PART * u64::from(first_part);
         let open_blocks =
             head_height.0.checked_sub(self.start_height.saturating_add(delay_blocks).0)?;
-        Some(open_blocks / (BLOCKS_PER_PART * parts.len() as u64 + CERTIFICATION_BLOCKS))
+        Some(open_blocks / self.get_extension_blocks())
     }
 
     /// Returns the number of blocks from this cycle's start to that of the next. The slices open
-    /// in the first half. An unfinished cycle is replaced after twice this number.
+    /// in the first half.
     pub fn get_interval_blocks(&self) -> u64 {
         MIN_CYCLE_BLOCKS.max(2 * BLOCKS_PER_PART * u64::from(count_snapshot_parts(&self.summary)))
+    }
+
+    /// Returns the number of blocks after which another cycle replaces this one if it is unfinished.
+    pub fn get_timeout_blocks(&self) -> u64 {
+        self.get_interval_blocks() + TIMEOUT_EXTENSION_COUNT * self.get_extension_blocks()
+    }
+
+    /// Returns the time for a holder to download a slice and for a block to certify it.
+    fn get_extension_blocks(&self) -> u64 {
+        let slice_parts = count_snapshot_parts(&self.summary).div_ceil(self.count_slices().into());
+        BLOCKS_PER_PART * u64::from(slice_parts) + CERTIFICATION_BLOCKS
     }
 }
 
@@ -95,12 +108,10 @@ struct ShardCycles {
 
 impl ShardCycles {
     fn is_cycle_due(&self, shard: ShardId, shard_count: usize, height: Height) -> bool {
-        let count_intervals = |cycle: &SnapshotCycle| {
-            height.count_blocks_since(cycle.start_height) / cycle.get_interval_blocks()
-        };
+        let get_age = |cycle: &SnapshotCycle| height.count_blocks_since(cycle.start_height);
         match (&self.running, &self.certified) {
-            (Some(running), _) => count_intervals(running) >= 2,
-            (None, Some(certified)) => count_intervals(certified) >= 1,
+            (Some(running), _) => get_age(running) >= running.get_timeout_blocks(),
+            (None, Some(certified)) => get_age(certified) >= certified.get_interval_blocks(),
             (None, None) => {
                 let period = STAGGER_BLOCKS * MAX_STAGGERED_SHARDS.min(shard_count as u64);
                 height.0 % period == (1 + STAGGER_BLOCKS * u64::from(shard.0)) % period
@@ -131,14 +142,14 @@ impl SnapshotCycles {
         self.find_certified(shard).or(self.find_running(shard))
     }
 
-    /// Returns whether a cycle of `shard` should have finished by `head_height` and has not.
+    /// Returns whether `shard` has a certified snapshot whose successor has timed out by `head_height`.
     pub fn is_overdue(&self, shard: ShardId, head_height: Height) -> bool {
-        let Some(running) = self.find_running(shard) else { return false };
-        let certified = self.find_certified(shard);
-        let due_height = certified.map_or(running.start_height, |certified| {
-            certified.start_height.saturating_add(certified.get_interval_blocks())
-        });
-        head_height.count_blocks_since(due_height) >= running.get_interval_blocks()
+        self.find_certified(shard).zip(self.find_running(shard)).is_some_and(
+            |(certified, running)| {
+                head_height.count_blocks_since(certified.start_height)
+                    >= certified.get_interval_blocks() + running.get_timeout_blocks()
+            },
+        )
     }
 
     /// Returns the cycle of `slice` if the next block may certify that slice.

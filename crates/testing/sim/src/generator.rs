@@ -101,7 +101,7 @@ impl Scenario {
             // Faults then outlast the timeout, and replicas move within the run.
             scenario.parameters.repair_after_blocks = Some(choose_value(rng, &[4, 8, 16]));
         }
-        if rng.random_bool(0.3) {
+        if rng.random_bool(0.7) {
             scenario.draw_shard_loss(rng);
         }
         scenario

@@ -57,11 +57,11 @@ fn snapshot_is_certified_by_its_last_slice_and_survives_an_unfinished_cycle() {
         append_certificates(&mut chain, Vec::new());
         assert_eq!(find_certified(&chain), Some(Height(1)));
         let (cycles, height) = (chain.head.state().snapshot_cycles(), chain.head.height());
-        assert_eq!(cycles.is_overdue(SHARD, height), height.0 > 2 * 264);
+        assert_eq!(cycles.is_overdue(SHARD, height), height.0 > 2 * 264 + 8 * 74);
         let running = cycles.find_running(SHARD).filter(|cycle| cycle.start_height == height);
         start_heights.extend(running.map(|cycle| cycle.start_height.0));
     }
-    assert_eq!(start_heights, [1 + 264, 1 + 3 * 264]);
+    assert_eq!(start_heights, [1 + 264, 1 + 2 * 264 + 8 * 74]);
 }
 
 #[test]

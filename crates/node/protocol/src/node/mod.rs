@@ -294,10 +294,11 @@ impl Node {
         if std::mem::take(&mut self.recovery.has_unrecorded_rollback) {
             self.write_ahead.invalidate_log();
         }
-        self.replicas.values_mut().for_each(|replica| replica.poll(context));
+        let is_caught_up = self.recovery.is_caught_up(&context.chain);
+        self.replicas.values_mut().for_each(|replica| replica.poll(context, is_caught_up));
         if context.chain.validator_id().is_some() && !self.recovery.is_halted {
             self.poll_duties();
-            if self.recovery.is_caught_up(&self.context.chain) {
+            if is_caught_up {
                 self.slices.poll(&mut self.context);
             }
         }

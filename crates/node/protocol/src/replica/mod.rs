@@ -175,10 +175,10 @@ impl Replica {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
+    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
         self.cycle_snapshot.poll(context, self.shard, &self.follower);
         self.follower.poll(context);
-        self.snapshots.poll(context, &mut self.follower);
+        self.snapshots.poll(context, &mut self.follower, is_caught_up);
         self.poll_chunk_search(context);
         self.receipts.poll(context);
         self.details.poll(context);

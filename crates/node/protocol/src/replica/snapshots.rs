@@ -31,6 +31,8 @@ const DOWNLOAD_TIMEOUT_MS: u32 = 6000;
 const MAX_PART_TIMEOUTS: u32 = 32;
 /// An offer is dropped after this many unanswered requests for the headers that authenticate it.
 const MAX_HEADER_ATTEMPTS: u32 = 6;
+/// The second request for offers marks the end of the time allowed for answers to the first.
+const MIN_OFFER_ATTEMPTS: u32 = 2;
 /// Number of requests for offers after which the replica turns to the holders.
 const MAX_OFFER_ATTEMPTS: u32 = 4;
 /// Number of blocks without a chunk after which a replica takes a snapshot of the last one.
@@ -188,7 +190,12 @@ impl Snapshots {
         self.download.as_mut().filter(|download| download.id == download_id)
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, follower: &mut Follower) {
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        is_caught_up: bool,
+    ) {
         if let Some(download) = &mut self.download {
             let holders = self.holders.as_mut().filter(|_| download.is_from_holders);
             let is_obsolete = if download.is_backfill {
@@ -216,8 +223,11 @@ impl Snapshots {
             self.offer_retry = Retry::default();
             return self.start_repair(context);
         }
-        // The second request marks the end of the time allowed for answers to the first.
-        let has_waited = self.offer_retry.attempt_count > 1;
+        // Offers above the head do not count, so the replicas seem silent while blocks are synced.
+        if !is_caught_up {
+            self.offer_retry.attempt_count = self.offer_retry.attempt_count.min(MIN_OFFER_ATTEMPTS);
+        }
+        let has_waited = self.offer_retry.attempt_count >= MIN_OFFER_ATTEMPTS;
         let offer = has_waited.then(|| self.choose_offer(context, follower)).flatten();
         if let Some(cycle) = self.find_preferable_cycle(context, follower, offer) {
             return self.start_holder_download(context, cycle);

@@ -68,7 +68,8 @@ impl Adversary {
         proposer: ValidatorId,
         mut body: BlockBody,
     ) -> BlockBody {
-        // The search repeats the body in later blocks, where its certificates are invalid.
+        // The search repeats the body in later blocks, where these are invalid.
+        body.readiness.clear();
         body.slice_certificates.clear();
         // Every copy of a proposal must get the same absences.
         let mut rng = ChaCha8Rng::from_seed(head.hash().0);

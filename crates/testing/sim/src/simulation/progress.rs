@@ -165,10 +165,17 @@ impl Simulation {
         let history_limit = retention_blocks * 3 / 2
             + 3 * config.snapshot_interval_blocks.get()
             + PRUNING_SLACK_BLOCKS;
-        let endorsed_limit = u64::from(self.scenario.shard_count)
-            * (ENDORSED_RETENTION_BLOCKS + PRUNING_SLACK_BLOCKS);
+        // The recovery of a shard needs the blocks and endorsed chunks after its snapshot.
+        let (head, cycles) = (self.head(), self.head().state().snapshot_cycles());
+        let ages = head.spec().iter_shards().map(|shard| {
+            let cycle = cycles.find_oldest(shard);
+            cycle.map_or(0, |cycle| head.height().count_blocks_since(cycle.start_height))
+        });
+        let block_limit = history_limit.max(ages.clone().max().unwrap_or(0) + PRUNING_SLACK_BLOCKS);
+        let endorsed_limit =
+            ages.map(|age| age.max(ENDORSED_RETENTION_BLOCKS) + PRUNING_SLACK_BLOCKS).sum();
         let mut logs = vec![
-            ("blocks", store.blocks().list_keys(..).len(), history_limit),
+            ("blocks", store.blocks().list_keys(..).len(), block_limit),
             ("endorsed chunks", store.endorsed_chunks().list_keys(..).len(), endorsed_limit),
         ];
         for stored in store.iter_shards() {

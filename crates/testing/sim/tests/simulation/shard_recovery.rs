@@ -34,7 +34,7 @@ fn find_certified(simulation: &Simulation) -> Option<&SnapshotCycle> {
 /// Runs until a cycle of [`SHARD`] that starts after now is certified, and returns it.
 fn certify_new_snapshot(simulation: &mut Simulation) -> Result<SnapshotCycle, Violation> {
     let height = simulation.head().height();
-    simulation.run_until(4 * MIN_CYCLE_BLOCKS as u32 * SECOND, |state| {
+    simulation.run_until(6 * MIN_CYCLE_BLOCKS as u32 * SECOND, |state| {
         find_certified(state).is_some_and(|cycle| cycle.start_height > height)
     })?;
     Ok(find_certified(simulation).unwrap().clone())
@@ -86,6 +86,10 @@ fn shard_recovers_once_its_first_snapshot_is_certified() {
         let mut simulation =
             Simulation::new(Scenario { account_count: 40_000, ..build_scenario(seed) });
         assert_eq!(certify_new_snapshot(&mut simulation)?.start_height, Height(1));
+        let traffic = simulation.take_traffic();
+        let [local, crossing] =
+            [false, true].map(|flag| traffic.contains_key(&("snapshot_part", flag)));
+        assert!(local && !crossing, "holders must download from their own region");
         recover_shard(&mut simulation)?;
         // The recovered replicas supply the next snapshot.
         certify_new_snapshot(&mut simulation).map(drop)
@@ -103,11 +107,25 @@ fn replicas_that_withhold_snapshots_release_nothing() {
             !matches!(message, Message::SnapshotPart { .. })
         }));
         finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
-        let head = simulation.head();
         assert_eq!(find_certified(&simulation), Some(&cycle));
-        assert!(head.state().snapshot_cycles().is_overdue(SHARD, head.height()));
         simulation.set_interceptor(None);
         recover_shard(&mut simulation)
+    });
+}
+
+#[test]
+fn replicas_with_disks_from_before_or_after_the_snapshot_recover() {
+    run_seeds(|seed| {
+        let mut simulation = start_simulation(build_scenario(seed))?;
+        certify_new_snapshot(&mut simulation)?;
+        let replicas = list_replicas(&simulation, SHARD);
+        // The other two disks revert to the genesis.
+        simulation.inject_fault(FaultKind::Backup, replicas[..2].to_vec(), Duration::ZERO);
+        finalize_blocks(&mut simulation, 20)?;
+        simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), replicas, 20 * SECOND);
+        simulation.run_until_recovered()?;
+        assert_eq!(simulation.counters().get("fault.old_disk"), 4);
+        Ok(())
     });
 }
 
