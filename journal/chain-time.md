@@ -25,10 +25,12 @@ The last needs no new protocol version, because the upper bound was always a pre
 - A hold has no expiry. A hold that was wrong is undone by a restart, whereas a step cannot be undone.
 - Replacing the network time by a holdover clock was simpler on paper, but new processes start theirs at different times and
   would reject each other's timestamps. Held blocks use the lowest valid timestamp, which all accept.
+- At first a new process also refused to prevote a step. When a third of stake returned after a long halt, it then rejected the
+  proposals of the validators that had kept running, and the first block took over 10 s (random simulations 1008, 1295 and others).
 - The monotonic clock is `CLOCK_BOOTTIME`, so that a suspended machine does not see a step.
 
 ## What remains
 
-Validators with over two-thirds of stake that start with wrong clocks, and keep them for 15 s, still move the chain time. So does a
-wrong clock at the genesis. Letting timestamps advance by less than an interval would remove a lead of 2 hours in 2 hours without a
+Validators with over two-thirds of stake that start with wrong clocks, and keep them for 15 s or meet a faulty proposer, still move
+the chain time. So does a wrong clock at the genesis. Letting timestamps advance by less than an interval would remove a lead of 2 hours in 2 hours without a
 stop. It was left out: new ids would be too old for as long as with a stop, and the minimum step also limits the block rate.

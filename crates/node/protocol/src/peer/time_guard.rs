@@ -4,9 +4,9 @@
 //! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: each block has its lowest valid timestamp.
 //! A halt of any length is no step, because both clocks advance during it.
 //!
-//! A new process cannot tell downtime from a wrong clock. It assumes that no time has passed since
-//! its head, and accepts the network time after [`START_HOLD`]. Restarting the validators therefore
-//! confirms a step. See `journal/chain-time.md`.
+//! A new process cannot tell downtime from a wrong clock. It proposes no step before [`START_HOLD`]
+//! has passed, but prevotes one, because a validator that has measured the halt may propose it.
+//! Restarting the validators therefore confirms a step. See `journal/chain-time.md`.
 
 use std::time::Duration;
 
@@ -64,7 +64,8 @@ impl Context {
     /// timestamp is accepted at any time, so no clock can halt the chain.
     pub fn compute_max_timestamp_ms(&self) -> u64 {
         let time_ms = self.estimate_network_time_ms();
-        let is_trusted = self.compute_time_step_ms(time_ms) <= MAX_STEP_MS + VOTER_MARGIN_MS;
+        let is_trusted = !matches!(self.time_guard.phase, Phase::Running)
+            || self.compute_time_step_ms(time_ms) <= MAX_STEP_MS + VOTER_MARGIN_MS;
         self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { 0 })
     }
 

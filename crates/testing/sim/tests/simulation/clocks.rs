@@ -130,6 +130,18 @@ fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResul
 }
 
 #[test]
+fn restarted_validators_accept_the_step_of_those_that_measured_the_halt() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let kind = FaultKind::Outage(Outage::PowerLoss);
+    simulation.inject_fault(kind, (0..3).map(PeerId), 120 * SECOND);
+    simulation.run_for(120 * SECOND)?;
+    let records = finalize_blocks(&mut simulation, 10)?;
+    assert!(records[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
 fn chain_time_follows_a_halt_of_weeks() -> TestResult {
     // Paused processes have measured the halt, and new ones wait before they believe it.
     let halt = 21 * 86_400 * SECOND;
