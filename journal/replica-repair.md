@@ -44,3 +44,18 @@ every reference to it free of locks; closing drops the state, the mempool and th
 
 The seed generator's first runs with moves failed two checks, both of the simulator: a reopened shard reloads an older state, and a closed
 one loses its mempool. A restart does both too, and the simulator now treats them alike.
+
+## Measurement
+
+One run on a shared 32-core machine with an optimized debug build: `localnet --validators 24 --shards 4 --accounts 1000000
+--repair-after-blocks 20`, 500 transfers/s for 70 s. Three of shard 0's six replicas were killed at height 13.
+
+| Event | Height |
+|---|---|
+| First learner | 35 |
+| Promotions | 36, 37, 38 |
+| All three departed | 40 |
+
+All 34,983 transfers were credited, with a p99 of 1.58 s and 1.93 s in the worst 10 s, and 99.6% of chunks were included.
+The audit and the history check passed. A shard had 250,000 accounts and the links were loopback, so this says little about sync
+times on the reference network.
