@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_protocol::{
-    ChunkReport, HeadReply, HeightMessage, Manifest, Message, Multicast, MulticastContent,
-    PartLayout, Proposal, Request, Route, SafetyMessage, SignedVote, VotingState, WitnessPart,
-    decode_witness, encode_witness,
+    HeadReply, HeightMessage, Manifest, Message, Multicast, MulticastContent, PartLayout, Proposal,
+    Request, Route, SafetyMessage, SignedVote, VotingState, WitnessPart, decode_witness,
+    encode_witness,
 };
 use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
@@ -53,7 +53,8 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
             routes: vec![Route { region_index: 1, standby_indexes: indexes }],
         },
         HeightMessage::Endorsement { shard, chunk_hash: header.compute_hash(), share },
-        HeightMessage::ChunkAnnouncement { header, seat_count: 4, witness_bytes: 100 },
+        HeightMessage::ChunkAnnouncement { header, witness_bytes: 100 },
+        HeightMessage::ChunkProgress { shard, evidence: Some(Box::new(included.clone())) },
         HeightMessage::CertifiedChunk(Box::new(included)),
         HeightMessage::Acknowledgement { share, is_stalling: false },
         HeightMessage::Proposal { proposal, signature, should_relay: false },
@@ -97,7 +98,6 @@ pub fn build_message_seeds() -> Seeds {
             multicast: Multicast { origin: SENDER, height, shard, content },
             signature: None,
         },
-        Message::ChunkReport { height, shard, report: ChunkReport::default() },
         Message::Transactions {
             shard,
             transactions: Vec::from_iter(

@@ -57,6 +57,7 @@ pub struct Duties {
     present: StakeTable,
     present_by_region: Vec<StakeTable>,
     chunk_producers: Vec<ValidatorId>,
+    backup_producers: Vec<ValidatorId>,
     regional_aggregators: Vec<ValidatorId>,
     /// The start of the spaced fractions that select relays.
     relay_fraction: u64,
@@ -81,6 +82,7 @@ impl Duties {
             present: filter_present(&topology.all_validators),
             present_by_region: topology.regions.iter().map(filter_present).collect(),
             chunk_producers: Vec::new(),
+            backup_producers: Vec::new(),
             regional_aggregators: Vec::new(),
             relay_fraction: draw_fraction(&input.seed, Purpose::Relays),
             topology,
@@ -88,8 +90,9 @@ impl Duties {
             rules,
             input,
         };
-        duties.chunk_producers =
-            spec.iter_shards().map(|shard| duties.predict_chunk_producer(shard, height)).collect();
+        [duties.chunk_producers, duties.backup_producers] = [height, height.next()].map(|turn| {
+            spec.iter_shards().map(|shard| duties.predict_chunk_producer(shard, turn)).collect()
+        });
         let mut proposers =
             (0..DISTINCT_PROPOSER_ROUNDS).map(|round| duties.get_proposer(Round(round)));
         let region = proposers.find(|&id| duties.is_present(id)).map_or(&duties.present, |id| {
@@ -206,6 +209,30 @@ impl Duties {
     /// region of the first present proposer, and the chunk producer as a backup. They may coincide.
     pub fn get_aggregators(&self, shard: ShardId) -> [ValidatorId; 2] {
         [self.regional_aggregators[shard.as_index()], self.get_chunk_producer(shard)]
+    }
+
+    /// Returns the replica that builds the chunk of `shard` if its producer has stopped: the next
+    /// one in turn, which already gets the shard's transactions and receipts.
+    pub fn find_backup_producer(&self, shard: ShardId) -> Option<ValidatorId> {
+        Some(self.backup_producers[shard.as_index()])
+            .filter(|&id| id != self.get_chunk_producer(shard))
+    }
+
+    /// Returns the backup producer of `shard` if `is_backup`, and otherwise its producer.
+    pub fn select_producer(&self, shard: ShardId, is_backup: bool) -> ValidatorId {
+        (if is_backup { &self.backup_producers } else { &self.chunk_producers })[shard.as_index()]
+    }
+
+    /// Returns whether `validator` is the producer of `shard` or its backup.
+    pub fn may_produce(&self, validator: ValidatorId, shard: ShardId) -> bool {
+        [false, true]
+            .into_iter()
+            .any(|is_backup| self.select_producer(shard, is_backup) == validator)
+    }
+
+    /// Like [`Self::get_aggregators`], but a backup producer aggregates its chunk alone.
+    pub fn list_aggregators(&self, shard: ShardId, is_backup: bool) -> [ValidatorId; 2] {
+        if is_backup { [self.select_producer(shard, true); 2] } else { self.get_aggregators(shard) }
     }
 
     /// Returns the validator that copies one witness part of `shard` to the members in a region.

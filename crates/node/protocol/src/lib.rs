@@ -20,8 +20,8 @@ mod sync;
 mod tests;
 
 pub use chunk::{
-    BatchOffer, ChunkReport, Manifest, PartLayout, PayloadId, PayloadKind, Route,
-    SignedReceiptsRoot, WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+    BatchOffer, Manifest, PartLayout, PayloadId, PayloadKind, Route, SignedReceiptsRoot,
+    WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};

@@ -3,19 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use basalt_protocol::{Job, Lane, Node};
-use basalt_types::Height;
+use basalt_protocol::{Job, Lane};
 
 use crate::Hardware;
 use crate::cpu::SchedulingClass;
 
-/// Time from the start of a height until its validation jobs expire and return at once.
-const VALIDATION_EXPIRY: Duration = Duration::from_millis(660);
-
 #[derive(Default)]
 pub(crate) struct Lanes {
-    /// Waiting jobs, each with the head's height at its submission.
-    queues: BTreeMap<Lane, VecDeque<(Job, Height)>>,
+    /// Waiting jobs.
+    queues: BTreeMap<Lane, VecDeque<Job>>,
     busy_counts: BTreeMap<Lane, usize>,
     /// Jobs that occupy a thread and have not taken effect yet, by id.
     pub started_jobs: BTreeMap<u64, Job>,
@@ -49,7 +45,11 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
         "verify_block" => return hardware.block_verification_time,
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
-        "validate_witness" | "apply_credits" | "apply_chunks" | "verify_transactions" => 500,
+        "encode_growth"
+        | "validate_witness"
+        | "apply_credits"
+        | "apply_chunks"
+        | "verify_transactions" => 500,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         "store_slice_part" => 2000,
         _ => 50,
@@ -59,24 +59,16 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
 }
 
 impl Lanes {
-    pub fn push_job(&mut self, job: Job, node: &Node) {
-        self.queues.entry(job.lane).or_default().push_back((job, node.head().height()));
+    pub fn push_job(&mut self, job: Job) {
+        self.queues.entry(job.lane).or_default().push_back(job);
     }
 
-    /// Starts a job of `node` whose lane has a free thread.
-    pub fn start_job(
-        &mut self,
-        now: Duration,
-        node: &Node,
-        hardware: &Hardware,
-    ) -> Option<JobCost> {
-        let (job, height) = self.queues.iter_mut().find_map(|(&lane, queue)| {
+    /// Starts a job whose lane has a free thread.
+    pub fn start_job(&mut self, now: Duration, hardware: &Hardware) -> Option<JobCost> {
+        let job = self.queues.iter_mut().find_map(|(&lane, queue)| {
             queue.pop_front_if(|_| self.busy_counts.get(&lane) < Some(&get_lane_threads(lane).0))
         })?;
-        let is_expired = job.lane == Lane::Validation
-            && job.name != "verify_block"
-            && (height < node.head().height()
-                || now >= node.get_height_start() + VALIDATION_EXPIRY);
+        let is_expired = job.is_expired(now);
         *self.busy_counts.entry(job.lane).or_default() += 1;
         self.started_count += 1;
         let cost = JobCost {

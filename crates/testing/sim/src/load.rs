@@ -286,7 +286,7 @@ impl Display for LoadReport {
         let traffic = || self.traffic.values();
         write!(
             formatter,
-            "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, credit p99 {:.2?}, \
+            "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, credit p50 {:.2?} p99 {:.2?}, \
              {:.1}% in the same block, last certificate \
              p50 {} max {} ms, {:.0} crossing B/transfer, {} MB/s in {} messages",
             self.transfers_per_second,
@@ -294,6 +294,7 @@ impl Display for LoadReport {
             100.0 * self.compute_included_share(),
             self.get_debit_latency(50),
             self.get_debit_latency(99),
+            self.get_credit_latency(50),
             self.get_credit_latency(99),
             100.0 * compute_same_block_share(&self.blocks).abs(),
             self.compute_last_certificate_ms(50),

@@ -49,7 +49,8 @@ fn log_details(report: &LoadReport) {
             chunks().map(|chunk| chunk.header.transaction_count).sum::<u32>(),
             chunks().map(|chunk| chunk.witness_bytes).sum::<u32>(),
             Vec::from_iter(chunks().map(|chunk| chunk.seat_count)),
-            Vec::from_iter(chunks().map(|chunk| chunk.certified_after_ms)),
+            Vec::from_iter(chunks().map(|chunk| 1000 * u16::from(chunk.header.delay_blocks)
+                + chunk.certified_after_ms.min(999))),
         );
     }
     for ((kind, is_crossing), traffic) in &report.traffic {
@@ -85,6 +86,10 @@ impl LoadArguments {
         let steps = generator.simulation.take_step_times().into_iter();
         let steps = steps.map(|(time, name)| format!("{name} {}", time.as_millis()));
         println!("  mean ms: {}", Vec::from_iter(steps).join(", "));
+        println!(
+            "  committee growths: {}",
+            generator.simulation.counters().get("node.committee_grown")
+        );
         generator.simulation.set_interceptor(None);
         print_report("after", generator.run_for(MARGIN_SECONDS)?);
         Ok(())

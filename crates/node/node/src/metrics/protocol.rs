@@ -65,6 +65,7 @@ define_protocol_metrics! {
     missing_chunks: Counter, "Shards without a chunk in finalized blocks";
     omitted_chunks: Labeled<Counter>, "Missing chunks that this node produced or aggregated";
     produced_chunks: Counter, "Chunks that this node built";
+    committee_growths: Counter, "Times that this node sent a witness to further seats";
     resent_parts: Labeled<Counter>, "Witness parts sent on request";
     extra_rounds: Counter, "Consensus rounds entered after round 0";
     stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
@@ -114,6 +115,7 @@ impl ProtocolMetrics {
             Event::ChunkOmitted { cause, .. } => {
                 &self.omitted_chunks.get_or_create_owned(&[("cause", cause.into())])
             }
+            Event::CommitteeGrown { .. } => &self.committee_growths,
             Event::ChunkProduced { .. } => &self.produced_chunks,
             Event::RoundEntered { .. } => &self.extra_rounds,
             Event::PeerBanned { .. } => &self.peer_bans,

@@ -1,75 +1,71 @@
 //! Turning one chunk's endorsements into a certificate for the block proposers.
 //!
-//! The certificate uses whichever prefix of the announced committee reaches its quorum first.
+//! The certificate uses whichever permitted prefix reaches its quorum first, so an aggregator need
+//! not know who has been sent the witness.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use basalt_chain::{Committee, Prefix};
 use basalt_types::{
-    AggregateSignature, ChunkHeader, Hash, IncludedChunk, Round, ShardId, SignatureShare,
-    SigningPayload, ValidatorId,
+    AggregateSignature, ChunkHeader, Hash, IncludedChunk, ShardId, SignatureShare, SigningPayload,
+    ValidatorId,
 };
 
+use super::{ChunkHeight, ChunkJobResult, ProposalState, certificate_sender::CertificateSender};
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::context::height_context::HeightContext;
-use crate::context::job::HeightJobResult;
-use crate::{HeightMessage, HeightStep, OmissionCause, context::Context, peer::retry::Retry};
-
-/// Time without a proposal after which a certificate is sent again. A proposer that was over a block
-/// behind, or restarting, has dropped the first copy.
-const RESEND_DELAY_MS: u32 = 350;
+use crate::context::{Context, job::HeightJob};
+use crate::{HeightStep, OmissionCause};
 
 struct AnnouncedChunk {
     header: ChunkHeader,
     chunk_hash: Hash,
     witness_bytes: u32,
-    committee: Committee,
+    longest_committees: Vec<Committee>,
 }
 
 /// This validator's turn as an aggregator of one shard.
-pub(crate) struct Aggregator {
+pub(super) struct Aggregator {
     shard: ShardId,
+    producer: ValidatorId,
     /// Endorsements not known to be invalid. They can arrive before the announcement.
     endorsements: BTreeMap<ValidatorId, (Hash, SignatureShare)>,
     has_new_endorsements: bool,
     announced: Option<AnnouncedChunk>,
     /// The prefix whose endorsements are being aggregated.
     attempt: Option<(Committee, Tally)>,
-    certified: Option<IncludedChunk>,
-    /// The first round whose proposer has not been sent the certificate.
-    first_unsent_round: Round,
-    resend: Retry,
+    /// The latest verified endorsements that fall short of a quorum.
+    partial: Option<IncludedChunk>,
+    sender: Option<CertificateSender>,
 }
 
 impl Aggregator {
-    pub fn new(shard: ShardId) -> Self {
+    pub fn new(shard: ShardId, producer: ValidatorId) -> Self {
         Self {
             shard,
+            producer,
             endorsements: BTreeMap::new(),
             has_new_endorsements: false,
             announced: None,
             attempt: None,
-            certified: None,
-            first_unsent_round: Round(0),
-            resend: Retry::default(),
+            partial: None,
+            sender: None,
         }
     }
 
     pub fn handle_announcement(
         &mut self,
-        chain: &HeightContext,
+        height: &ChunkHeight,
         from: ValidatorId,
         header: ChunkHeader,
-        seat_count: u16,
         witness_bytes: u32,
     ) {
-        let duties = chain.head.duties();
-        if self.announced.is_none()
-            && from == duties.get_chunk_producer(self.shard)
-            && let Some(committee) = duties.find_committee(self.shard, seat_count)
-        {
-            let chunk_hash = header.compute_hash();
-            self.announced = Some(AnnouncedChunk { header, chunk_hash, witness_bytes, committee });
+        if self.announced.is_none() && from == self.producer {
+            self.announced = Some(AnnouncedChunk {
+                chunk_hash: header.compute_hash(),
+                header,
+                witness_bytes,
+                longest_committees: height.duties().iter_longest_committees(self.shard).collect(),
+            });
         }
     }
 
@@ -83,77 +79,98 @@ impl Aggregator {
         self.has_new_endorsements = true;
     }
 
-    pub fn is_certified(&self) -> bool {
-        self.certified.is_some()
+    /// Returns whether `member` has endorsed the announced chunk, as far as is known.
+    pub fn has_endorsed(&self, member: ValidatorId) -> bool {
+        self.find_share(member).is_some()
+    }
+
+    fn find_share(&self, member: ValidatorId) -> Option<SignatureShare> {
+        let (chunk_hash, share) = self.endorsements.get(&member)?;
+        (*chunk_hash == self.announced.as_ref()?.chunk_hash).then_some(*share)
+    }
+
+    pub fn is_aggregating(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    pub fn get_certificate(&self) -> Option<&IncludedChunk> {
+        self.sender.as_ref().map(|sender| &sender.chunk)
+    }
+
+    /// Returns the result of [`Self::start_partial_aggregation`], once.
+    pub fn take_partial(&mut self) -> Option<IncludedChunk> {
+        self.partial.take()
     }
 
     /// Returns the step at which the chunk stopped, given that the block lacks it.
     pub fn get_omission_cause(&self) -> OmissionCause {
-        match (&self.announced, &self.certified) {
+        match (&self.announced, &self.sender) {
             (None, _) => OmissionCause::ProducerSilent,
             (_, None) => OmissionCause::NoQuorum,
             _ => OmissionCause::CertificateLate,
         }
     }
 
-    /// Sends the certificate, once there is one, to the proposers of `rounds`.
-    pub fn poll(&mut self, context: &mut Context, rounds: RangeInclusive<u32>, has_proposal: bool) {
-        if let Some(chunk) = &self.certified {
-            let current_round = Round(*rounds.start());
-            let should_resend = !has_proposal
-                && self
-                    .resend
-                    .poll(&mut context.timers, RESEND_DELAY_MS, RESEND_DELAY_MS)
-                    .is_some();
-            if should_resend || self.first_unsent_round < current_round {
-                self.first_unsent_round = current_round;
-            }
-            while rounds.contains(&self.first_unsent_round.0) {
-                let proposer = context.chain.head.duties().get_proposer(self.first_unsent_round);
-                context.send_at_height(
-                    [proposer],
-                    HeightMessage::CertifiedChunk(Box::new(chunk.clone())),
-                );
-                self.first_unsent_round = self.first_unsent_round.next();
-            }
-        } else if let Some(announced) = &self.announced
-            && self.attempt.is_none()
-            && std::mem::take(&mut self.has_new_endorsements)
-        {
-            self.attempt = self.start_aggregation(context, announced);
+    pub fn poll(&mut self, context: &mut Context, height: &ChunkHeight, proposal: &ProposalState) {
+        if let Some(sender) = &mut self.sender {
+            return sender.poll(context, proposal);
+        }
+        let Some(announced) = self.announced.as_ref().filter(|_| self.attempt.is_none()) else {
+            return;
+        };
+        if !std::mem::take(&mut self.has_new_endorsements) {
+            return;
+        }
+        let table = height.duties().get_quorum_table();
+        let prefix = announced.longest_committees.iter().find_map(|committee| {
+            committee.iter_prefixes(table, |id| self.has_endorsed(id)).find(Prefix::has_quorum)
+        });
+        if let Some(Prefix { size, .. }) = prefix {
+            let committee = height.duties().draw_committee(self.shard, size.seat_count);
+            self.start_aggregation(context, height, committee, size.quorum);
         }
     }
 
-    /// Starts to aggregate the endorsements of the shortest prefix that has its quorum, if any has.
-    fn start_aggregation(
-        &self,
+    /// Starts to aggregate the endorsements of `committee` if they hold `min_seat_count` seats.
+    pub fn start_partial_aggregation(
+        &mut self,
         context: &mut Context,
-        announced: &AnnouncedChunk,
-    ) -> Option<(Committee, Tally)> {
-        let (shard, chunk_hash, duties) =
-            (self.shard, announced.chunk_hash, context.chain.head.duties());
-        let find_share = |member| {
-            self.endorsements
-                .get(&member)
-                .filter(|(hash, _)| *hash == chunk_hash)
-                .map(|&(_, share)| share)
-        };
-        let prefix = announced
-            .committee
-            .iter_prefixes(duties.get_quorum_table(), |member| find_share(member).is_some())
-            .find(Prefix::has_quorum)?;
-        let committee = duties.draw_committee(shard, prefix.size.seat_count);
+        height: &ChunkHeight,
+        committee: &Committee,
+        min_seat_count: u16,
+    ) {
+        if self.attempt.is_none() && self.count_endorsed_seats(committee) >= min_seat_count {
+            self.start_aggregation(context, height, committee.clone(), min_seat_count);
+        }
+    }
+
+    pub fn count_endorsed_seats(&self, committee: &Committee) -> u16 {
+        let endorsers =
+            committee.members.iter().filter(|member| self.has_endorsed(member.validator));
+        endorsers.map(|member| member.seat_count).sum()
+    }
+
+    fn start_aggregation(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        committee: Committee,
+        min_seat_count: u16,
+    ) {
+        let Some(&AnnouncedChunk { chunk_hash, .. }) = self.announced.as_ref() else { return };
         let mut tally =
-            Tally::new(SigningPayload::Endorsement { chunk_hash }, prefix.size.quorum.into());
+            Tally::new(SigningPayload::Endorsement { chunk_hash }, min_seat_count.into());
         for member in &committee.members {
-            if let Some(share) = find_share(member.validator) {
+            if let Some(share) = self.find_share(member.validator) {
                 tally.add_share(member.validator, share, member.seat_count.into());
             }
         }
-        tally.start_aggregation(context, move |output| {
-            HeightJobResult::EndorsementsAggregated(shard, output)
+        let aggregate = tally.prepare_aggregation(&context.chain).expect("the shares suffice");
+        let job = HeightJob::new_urgent("aggregate_shares");
+        height.spawn_job(context, self.shard, job, || {
+            Some(ChunkJobResult::EndorsementsAggregated(aggregate()))
         });
-        Some((committee, tally))
+        self.attempt = Some((committee, tally));
     }
 
     pub fn finish_aggregation(&mut self, context: &mut Context, output: Aggregation) {
@@ -169,17 +186,21 @@ impl Aggregator {
         for member in contributors.into_iter().filter(|&id| !tally.has_share(id)) {
             self.has_new_endorsements |= self.endorsements.remove(&member).is_some();
         }
-        if let Some(verified) = verified {
+        let Some(verified) = verified else { return };
+        let signers = committee.build_bitmap(&verified.signers);
+        let chunk = IncludedChunk {
+            header: announced.header.clone(),
+            seat_count: committee.size.seat_count,
+            endorsements: AggregateSignature { signers, signature: verified.signature },
+            witness_bytes: announced.witness_bytes,
+            certified_after_ms: 0,
+            dropped_credits: None,
+        };
+        if tally.weight() >= committee.size.quorum.into() {
             context.report_step(HeightStep::ChunkCertified);
-            let signers = committee.build_bitmap(&verified.signers);
-            self.certified = Some(IncludedChunk {
-                header: announced.header.clone(),
-                seat_count: committee.size.seat_count,
-                endorsements: AggregateSignature { signers, signature: verified.signature },
-                witness_bytes: announced.witness_bytes,
-                certified_after_ms: 0,
-                dropped_credits: None,
-            });
+            self.sender = Some(CertificateSender::new(chunk));
+        } else {
+            self.partial = Some(chunk);
         }
     }
 }

@@ -14,10 +14,9 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::recipients::Recipients;
+use super::{ChunkHeight, ChunkSource, recipients::Recipients};
 use crate::HeightMessage;
 use crate::context::Context;
-use crate::replica::SourceHistory;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.
 const CUTOFF_TIME: f64 = 0.3;
@@ -26,8 +25,6 @@ const CUTOFF_TIME: f64 = 0.3;
 const REPEAT_DELAY_MS: u32 = 5;
 /// A larger batch goes through the inbox, because a destination hashes offers on its event loop.
 const MAX_OFFERED_TRANSFERS: usize = 1 << 15;
-/// A source whose chunk this many blocks in a row lack would probably cause a fallback.
-const MAX_SOURCE_OMISSIONS: u64 = 2;
 
 /// A producer's statement that its chunk at some height has `receipts_root`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,7 +89,7 @@ pub(super) fn build_offers(
 }
 
 /// The offers that the producer of `shard` has sent and received.
-pub(crate) struct BatchExchange {
+pub(super) struct BatchExchange {
     shard: ShardId,
     /// The first offer of each source.
     offers: BTreeMap<ShardId, Option<(SignedReceiptsRoot, Arc<VerifiedBatch>)>>,
@@ -112,8 +109,13 @@ impl BatchExchange {
     }
 
     /// Sends `offers`, the most distant first.
-    pub(super) fn send_offers(&mut self, context: &mut Context, mut offers: Vec<Arc<BatchOffer>>) {
-        let head = context.chain.head.clone();
+    pub(super) fn send_offers(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        mut offers: Vec<Arc<BatchOffer>>,
+    ) {
+        let head = &height.parent;
         let get_recipient =
             |offer: &BatchOffer| head.duties().get_chunk_producer(offer.destination);
         let get_region = |id| head.topology().get_region_index(id);
@@ -126,17 +128,21 @@ impl BatchExchange {
                 self.repeats.push((recipient, offer.clone()));
                 self.sent_at = context.timers.now();
             }
-            context
-                .send_at_height([recipient], HeightMessage::BatchOffer { offer, is_repeat: false });
+            height.send(
+                context,
+                [recipient],
+                HeightMessage::BatchOffer { offer, is_repeat: false },
+            );
         }
     }
 
-    pub(super) fn poll_repeats(&mut self, context: &mut Context) {
+    pub(super) fn poll_repeats(&mut self, context: &mut Context, height: &ChunkHeight) {
         if !self.repeats.is_empty()
             && context.timers.poll_delay(self.sent_at, REPEAT_DELAY_MS).is_ready()
         {
             for (recipient, offer) in self.repeats.drain(..) {
-                context.send_at_height(
+                height.send(
+                    context,
                     [recipient],
                     HeightMessage::BatchOffer { offer, is_repeat: true },
                 );
@@ -147,19 +153,22 @@ impl BatchExchange {
     pub fn handle_offer(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         from: ValidatorId,
         offer: Arc<BatchOffer>,
     ) {
         let (chain, root @ SignedReceiptsRoot { source, .. }) = (&context.chain, offer.root);
-        if !chain.is_upcoming_producer(from, source, chain.height()) {
+        if source.0 >= chain.spec.shard_count()
+            || height.duties().get_chunk_producer(source) != from
+        {
             return;
         }
         let Entry::Vacant(entry) = self.offers.entry(source) else { return };
         let entry = entry.insert(None);
         let Some(delivery) = Arc::unwrap_or_clone(offer).delivery else { return };
-        if delivery.id == (BatchId { height: chain.height(), source, destination: self.shard })
+        if delivery.id == (BatchId { height: height.height(), source, destination: self.shard })
             && delivery.transfers.len() <= MAX_OFFERED_TRANSFERS
-            && root.verify(&chain.spec, chain.height(), from)
+            && root.verify(&chain.spec, height.height(), from)
             && let Ok(batch) = VerifiedBatch::new(&chain.spec, delivery, &root.receipts_root)
         {
             *entry = Some((root, Arc::new(batch)));
@@ -173,24 +182,33 @@ impl BatchExchange {
     pub(super) fn poll_batches(
         &self,
         context: &mut Context,
-        history: &SourceHistory,
+        height: &ChunkHeight,
+        replica: &impl ChunkSource,
         recipients: &Recipients,
     ) -> Option<Vec<Arc<VerifiedBatch>>> {
-        let chain = &context.chain;
+        let is_trusted = |context: &Context, source| {
+            let producer = height.duties().get_chunk_producer(source);
+            !replica.skips_offers(producer)
+                && !context.peers.is_banned(&context.timers, producer.into())
+        };
+        let own_delay = find_delay(height, self.shard).unwrap_or(u8::MAX);
+        let is_expected = |context: &Context, source| {
+            is_trusted(context, source)
+                && find_delay(height, source).is_some_and(|delay| delay <= own_delay)
+        };
         let is_awaited = |source| {
             !self.offers.contains_key(&source)
-                && is_expected(context, history, source)
-                && !recipients.uncounted.contains(&chain.head.duties().get_chunk_producer(source))
+                && is_expected(context, source)
+                && !recipients.unreachable.contains(&height.duties().get_chunk_producer(source))
         };
-        let cutoff = chain.height_start
-            + (chain.get_endorsement_deadline() - chain.height_start).mul_f64(CUTOFF_TIME);
-        if chain.spec.iter_shards().any(is_awaited)
+        let cutoff = height.start + (height.get_deadline() - height.start).mul_f64(CUTOFF_TIME);
+        if context.chain.spec.iter_shards().any(is_awaited)
             && context.timers.poll_deadline(cutoff).is_pending()
         {
             return None;
         }
         let offers = self.offers.values().flatten();
-        let expected = offers.filter(|(root, _)| is_expected(context, history, root.source));
+        let expected = offers.filter(|(root, _)| is_expected(context, root.source));
         Some(expected.map(|(_, batch)| batch.clone()).collect())
     }
 
@@ -199,10 +217,16 @@ impl BatchExchange {
         (batch.batch().id == id).then_some(batch)
     }
 
-    /// Shows the shard's replicas each signed root that the head's block contradicts. The head must
-    /// be the block of this exchange.
-    pub fn report_broken_offers(&self, context: &mut Context) {
-        let Some(recent) = context.chain.recent_blocks.back() else { return };
+    /// Shows the shard's replicas each signed root that the head's block contradicts. It does
+    /// nothing unless that is the block of `height` and has a chunk of the shard.
+    pub fn report_broken_offers(&self, context: &mut Context, height: &ChunkHeight) {
+        let recent = context.chain.recent_blocks.back();
+        let Some(recent) = recent.filter(|recent| {
+            recent.duties.height() == height.height()
+                && recent.finalized.block.body.find_chunk(self.shard).is_some()
+        }) else {
+            return;
+        };
         let is_broken = |root: &SignedReceiptsRoot| {
             let chunk = recent.finalized.block.body.find_chunk(root.source);
             chunk.is_none_or(|chunk| chunk.header.receipts_root != root.receipts_root)
@@ -217,11 +241,11 @@ impl BatchExchange {
     }
 }
 
-fn is_expected(context: &Context, history: &SourceHistory, source: ShardId) -> bool {
-    let head = &context.chain.head;
-    let producer = head.duties().get_chunk_producer(source);
-    let chunk_height = head.ledger().shards()[source.as_index()].last_chunk.height;
-    head.height().count_blocks_since(chunk_height) < MAX_SOURCE_OMISSIONS
-        && !history.is_skipped(producer)
-        && !context.peers.is_banned(&context.timers, producer.into())
+/// Returns how many blocks late the parent block includes a chunk of `shard`, if it includes one.
+fn find_delay(height: &ChunkHeight, shard: ShardId) -> Option<u8> {
+    // A node that has just started lacks the block.
+    let delay = height.recent_blocks.last().and_then(|block| block.body.find_chunk(shard));
+    let is_included = height.parent.ledger().shards()[shard.as_index()].last_chunk.height
+        == height.parent.height();
+    is_included.then(|| delay.map_or(0, |chunk| chunk.header.delay_blocks))
 }

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::erasure::{Interpolator, compute_recovery_parts};
+use super::growth::MAX_GROWTH_COUNT;
 
 pub(super) const MAX_DATA_PART_COUNT: usize = 128;
 
@@ -85,6 +86,8 @@ impl PayloadKind {
 #[allow(missing_docs)]
 pub struct PayloadId {
     pub shard: ShardId,
+    pub is_backup: bool,
+    /// 0 for the first payload, 1 for its credit witness, and higher ones for growth.
     pub index: u8,
 }
 
@@ -94,7 +97,13 @@ pub struct PayloadId {
 pub struct Manifest {
     pub height: Height,
     pub shard: ShardId,
+    /// Whether the signer is the backup producer.
+    pub is_backup: bool,
     pub kind: PayloadKind,
+    /// How often the committee has grown. The payload goes only to the added members.
+    pub growth_index: u8,
+    /// The index of the first part's relays. Each relay forwards one part with transfers for a chunk.
+    pub first_relay_index: u16,
     /// Size of the committee that receives the witness.
     pub seat_count: u16,
     /// The members of that committee that get no parts. It may have no bytes if there are none.
@@ -113,14 +122,35 @@ impl Manifest {
             seat_count,
             skipped_members: Bitmap::default(),
             layout,
+            is_backup: false,
             kind: PayloadKind::default(),
+            growth_index: 0,
+            first_relay_index: 0,
             repair_delay_ms: u16::MAX,
         }
     }
 
     /// Returns the shard and the payload index.
     pub fn get_payload_id(&self) -> PayloadId {
-        PayloadId { shard: self.shard, index: (self.kind == PayloadKind::Credits).into() }
+        let index = match self.growth_index {
+            0 => (self.kind == PayloadKind::Credits).into(),
+            growth_index => growth_index.saturating_add(1),
+        };
+        PayloadId { shard: self.shard, is_backup: self.is_backup, index }
+    }
+
+    /// Returns the validator that must have signed the manifest.
+    pub fn get_producer(&self, duties: &Duties) -> ValidatorId {
+        duties.select_producer(self.shard, self.is_backup)
+    }
+
+    /// Returns the validator that copies one part to the members in a region.
+    pub fn get_relay(&self, duties: &Duties, region_index: u16, part_index: u16) -> ValidatorId {
+        duties.get_relay(
+            self.shard,
+            region_index.into(),
+            self.first_relay_index.wrapping_add(part_index),
+        )
     }
 
     /// Returns the members that get the witness, or `None` if `duties` have no such committee.
@@ -166,7 +196,8 @@ impl WitnessPart {
     pub fn verify_manifest(&self, spec: &ChainSpec, producer: ValidatorId) -> bool {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
-        (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
+        self.manifest.growth_index <= MAX_GROWTH_COUNT
+            && (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
             && spec
                 .genesis_validators()

@@ -4,23 +4,30 @@ use basalt_store::Store;
 use basalt_types::{Chunk, ChunkPointer, ShardId, SignatureShare, SigningPayload};
 
 use crate::context::{Context, height_context::Identity, job::JobResult};
-use crate::{HeightMessage, HeightStep, Lane};
+use crate::{HeightMessage, HeightStep, Lane, Message};
+
+/// An endorsement that may be sent once its chunk is on disk.
+pub(crate) struct Endorsement {
+    shard: ShardId,
+    pointer: ChunkPointer,
+    share: SignatureShare,
+    is_backup: bool,
+}
 
 /// Endorsements whose chunks are on disk.
-pub(crate) type DurableEndorsements = Vec<(ShardId, ChunkPointer, SignatureShare)>;
+pub(crate) type DurableEndorsements = Vec<Endorsement>;
 
 pub(crate) struct ValidatedChunk {
     chunk: Chunk,
-    pointer: ChunkPointer,
-    share: SignatureShare,
+    endorsement: Endorsement,
 }
 
 impl ValidatedChunk {
     /// Signs the endorsement of `chunk`, which must be valid.
-    pub(super) fn endorse(identity: &Identity, chunk: Chunk) -> Self {
-        let pointer = chunk.header.compute_pointer();
+    pub(super) fn endorse(identity: &Identity, chunk: Chunk, is_backup: bool) -> Self {
+        let (shard, pointer) = (chunk.header.shard, chunk.header.compute_pointer());
         let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
-        Self { chunk, pointer, share }
+        Self { chunk, endorsement: Endorsement { shard, pointer, share, is_backup } }
     }
 }
 
@@ -37,7 +44,9 @@ impl EndorsementWriter {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        self.pending.retain(|validated| validated.pointer.height == context.chain.height());
+        self.pending.retain(|ValidatedChunk { endorsement, .. }| {
+            context.chain.is_includable(endorsement.shard, endorsement.pointer.height)
+        });
         if self.is_writing || self.pending.is_empty() {
             return;
         }
@@ -45,9 +54,9 @@ impl EndorsementWriter {
         let batch = std::mem::take(&mut self.pending);
         let work = move |store: &Store| {
             let mut endorsements = Vec::new();
-            for ValidatedChunk { chunk, pointer, share } in batch {
-                store.endorsed_chunks().put((chunk.header.shard, pointer), &chunk)?;
-                endorsements.push((chunk.header.shard, pointer, share));
+            for ValidatedChunk { chunk, endorsement } in batch {
+                store.endorsed_chunks().put((endorsement.shard, endorsement.pointer), &chunk)?;
+                endorsements.push(endorsement);
             }
             store.endorsed_chunks().sync().map(|()| JobResult::EndorsedChunksWritten(endorsements))
         };
@@ -56,12 +65,14 @@ impl EndorsementWriter {
 
     pub fn finish_write(&mut self, context: &mut Context, endorsements: DurableEndorsements) {
         self.is_writing = false;
-        for (shard, ChunkPointer { height, hash: chunk_hash }, share) in endorsements {
-            if height == context.chain.height() {
-                let aggregators = context.chain.head.duties().get_aggregators(shard);
-                context.send_at_height(
-                    aggregators,
-                    HeightMessage::Endorsement { shard, chunk_hash, share },
+        for Endorsement { shard, pointer, share, is_backup } in endorsements {
+            if let Some(duties) = context.chain.head.find_duties(pointer.height)
+                && context.chain.is_includable(shard, pointer.height)
+            {
+                let message = HeightMessage::Endorsement { shard, chunk_hash: pointer.hash, share };
+                context.send(
+                    duties.list_aggregators(shard, is_backup),
+                    Message::AtHeight(pointer.height, message),
                 );
                 context.report_step(HeightStep::EndorsementSent);
             }

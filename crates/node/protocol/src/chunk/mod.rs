@@ -1,31 +1,41 @@
-//! The path of one height's chunks: producer, relays, committee members, aggregators.
+//! The path of a chunk: producer, relays, committee members, aggregators.
+//!
+//! A chunk that misses the block of its execution height stays includable in the next two, so the
+//! chunks of up to three heights are in progress at once. Each height has a [`pipeline`], whose
+//! components take their parent block, duties and deadlines from its [`ChunkHeight`].
 
-mod acknowledgement_history;
 mod aggregator;
 mod batch_exchange;
+mod certificate_sender;
 mod coding;
 mod dissemination;
+mod endorsement_history;
 mod endorser;
 mod erasure;
+mod growth;
+mod height;
+mod pipeline;
+mod pipelines;
 mod planner;
 mod preparation;
 mod producer;
+mod progress;
 mod recipients;
-mod report;
+mod sent_chunk;
+mod source;
+mod takeover;
 mod validation;
 
-pub(crate) use acknowledgement_history::AcknowledgementHistory;
-pub(crate) use aggregator::Aggregator;
 pub use batch_exchange::{BatchOffer, SignedReceiptsRoot};
 pub use coding::{
     Manifest, PartLayout, PayloadId, PayloadKind, WitnessPart, decode_witness, encode_witness,
     initialize_coding_tables,
 };
-pub(crate) use dissemination::Dissemination;
 pub use dissemination::Route;
-pub(crate) use endorser::{DurableEndorsements, EndorsementWriter};
+pub(crate) use endorsement_history::EndorsementHistory;
+pub(crate) use endorser::DurableEndorsements;
+use height::ChunkHeight;
+pub(crate) use pipeline::ChunkJobResult;
+pub(crate) use pipelines::{ChunkPipelines, ProposalState};
 pub(crate) use planner::Planner;
-pub(crate) use preparation::PreparedChunk;
-pub(crate) use producer::Producer;
-pub use report::ChunkReport;
-pub(crate) use validation::{Validation, WitnessValidator};
+pub(crate) use source::{BuildInput, ChunkSource};

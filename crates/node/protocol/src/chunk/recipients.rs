@@ -1,16 +1,14 @@
-//! Chooses the prefix of a shard's seats that gets a witness, and the members that are left out.
+//! Chooses the prefix of a shard's seats that gets a witness first, and the members that are left out.
 //!
-//! Every permitted prefix is safe, whoever picks it, so a wrong choice costs only time. Blocks say
-//! who is missing, but a faulty proposer can falsify that. So a member is left out only if it also
-//! fails this node's own pings, and the records lengthen the prefix only if the shard's previous
-//! producer missed about as many endorsements.
+//! Every permitted prefix is safe, whoever picks it, and a committee that proves too short grows. So
+//! a wrong choice costs only time. Faulty validators can make another one appear missing, so a member
+//! is left out only if it also fails this node's own pings.
 
 use std::collections::BTreeSet;
 
 use basalt_chain::{Committee, Duties, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
-use super::planner::{Observation, Share, estimate_losses};
 use crate::context::{Context, height_context::HeightContext};
 
 /// Exceeds the longest round trip. A member that is this slow endorses too late to be useful.
@@ -25,33 +23,19 @@ pub(super) struct Recipients {
     pub members: Vec<ValidatorId>,
     /// The validators that are not expected to endorse or relay.
     pub uncounted: BTreeSet<ValidatorId>,
-    pub silent_share: Share,
-    pub unreachable_share: Share,
+    /// Those of them that get no witness.
+    pub unreachable: BTreeSet<ValidatorId>,
 }
 
 impl Recipients {
     /// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
-    pub fn choose(context: &Context, shard: ShardId, observations: &[Observation]) -> Self {
-        let chain = &context.chain;
-        let recorded = list_recorded_missing(chain);
-        let timeout = context.timers.scale_ms(PING_TIMEOUT_MS);
-        let mut unreachable = recorded.clone();
+    pub fn choose(context: &Context, shard: ShardId) -> Self {
+        let (chain, timeout) = (&context.chain, context.timers.scale_ms(PING_TIMEOUT_MS));
+        let mut unreachable = list_suspects(chain);
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
-        // Only this committee's members have been pinged, so its seats stand for all stake.
-        let longest = draw_longest_committee(chain.head.duties(), shard);
-        let compute_share = |ids: &BTreeSet<ValidatorId>| {
-            let members = longest.members.iter().filter(|member| ids.contains(&member.validator));
-            let seat_count: u16 = members.map(|member| member.seat_count).sum();
-            Share(f64::from(seat_count) / f64::from(longest.size.seat_count))
-        };
-        let unreachable_share = compute_share(&unreachable);
-        let losses = estimate_losses(observations, compute_share(&recorded), unreachable_share);
-        let uncounted = if losses.confirms_records { recorded } else { unreachable.clone() };
-        let explained_share = compute_share(&uncounted).saturating_sub(unreachable_share);
-        let unexplained_share = losses.silent_share.saturating_sub(explained_share);
-
-        let committee = choose_committee(chain, shard, &uncounted, unexplained_share);
+        let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
+        let committee = choose_committee(chain, shard, &uncounted);
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
         let has_quorum = committee
@@ -59,7 +43,7 @@ impl Recipients {
             .any(|prefix| prefix.has_quorum());
         let members =
             committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
-        Self { committee, members, uncounted, silent_share: losses.silent_share, unreachable_share }
+        Self { committee, members, uncounted, unreachable }
     }
 
     /// Returns the bitmap of the committee's members that get no witness.
@@ -69,48 +53,52 @@ impl Recipients {
             (0..drawn.len()).filter(|&index| !self.members.contains(&drawn[index].validator));
         Bitmap::from_indexes(drawn.len(), indexes)
     }
-
-    /// Returns about how many members the certificate will list.
-    pub fn estimate_endorser_count(&self) -> usize {
-        let (size, member_count) = (self.committee.size, self.committee.members.len());
-        (member_count * usize::from(size.quorum)).div_ceil(size.seat_count.into())
-    }
 }
 
-fn list_recorded_missing(chain: &HeightContext) -> BTreeSet<ValidatorId> {
-    let missing = chain.acknowledgement_history.iter_missing();
-    missing.filter(|&id| Some(id) != chain.validator_id()).collect()
+/// Returns the other validators that are silent, absent, or missing from the head's acknowledgements.
+fn list_suspects(chain: &HeightContext) -> BTreeSet<ValidatorId> {
+    let (validators, mut suspects) =
+        (chain.head.validators(), chain.endorsement_history.list_silent());
+    let body = chain.recent_blocks.back().map(|recent| &recent.finalized.block.body);
+    // A record without a timely quorum shows only that its proposer missed messages.
+    let record = body
+        .and_then(|body| body.acknowledgements.as_ref())
+        .filter(|record| record.sum_timely_stake(validators) >= validators.quorum_stake());
+    suspects.extend(validators.iter_validators().filter(|&id| {
+        !chain.head.following_duties().is_present(id)
+            || record.is_some_and(|record| !record.is_timely(id.as_index()))
+    }));
+    suspects.retain(|&id| Some(id) != chain.validator_id());
+    suspects
 }
 
-/// Pings the possible members under `duties` that recent blocks record as missing.
-pub(super) fn ping_missing_members(context: &mut Context, duties: &Duties, shard: ShardId) {
-    let mut missing = list_recorded_missing(&context.chain);
-    for member in duties.iter_longest_committees(shard).flat_map(|committee| committee.members) {
-        if missing.remove(&member.validator) {
-            context.send_ping(member.validator);
+/// Pings the suspects among the possible members and the producers under `duties`.
+pub(super) fn ping_suspects(context: &mut Context, duties: &Duties, shard: ShardId) {
+    let mut suspects = list_suspects(&context.chain);
+    let members = duties.iter_longest_committees(shard).flat_map(|committee| committee.members);
+    let producers = context.chain.spec.iter_shards().map(|shard| duties.get_chunk_producer(shard));
+    for id in Vec::from_iter(members.map(|member| member.validator).chain(producers)) {
+        if suspects.remove(&id) {
+            context.send_ping(id);
         }
     }
 }
 
-fn draw_longest_committee(duties: &Duties, shard: ShardId) -> Committee {
+pub(super) fn draw_longest_committee(duties: &Duties, shard: ShardId) -> Committee {
     duties.iter_longest_committees(shard).next().expect("a table has a size")
 }
 
-/// Returns the selected seats beyond the quorum, without `silent_share` of them.
-fn count_spare_seats(prefix: &Prefix, silent_share: Share) -> f64 {
-    let size = prefix.size;
-    let has_lowest_quorum =
-        size.get_draw() == SeatDraw::WithReplacement && size == CommitteeSize::new(size.seat_count);
-    let timely_share = if has_lowest_quorum { 1.0 } else { 1.0 - silent_share.0 };
-    timely_share * f64::from(prefix.selected_seats) - f64::from(size.quorum)
+/// Returns the selected seats beyond the quorum.
+fn count_spare_seats(prefix: &Prefix) -> f64 {
+    f64::from(prefix.selected_seats) - f64::from(prefix.size.quorum)
 }
 
 /// Returns the spare seats as a fraction of those that suffice, and at most 1.
-fn compute_spare_fraction(prefix: &Prefix, silent_share: Share) -> f64 {
+fn compute_spare_fraction(prefix: &Prefix) -> f64 {
     // A validator's seats fail together. This gives 9 spares for 68 seats of 61 validators, and
     // always covers the loss of any one validator.
     let sufficient_seats = f64::from(prefix.squared_seats).sqrt();
-    1.0_f64.min(count_spare_seats(prefix, silent_share) / sufficient_seats)
+    1.0_f64.min(count_spare_seats(prefix) / sufficient_seats)
 }
 
 /// Returns the prefix of independent seats whose spares, at least `min_spare_seats`, best justify
@@ -120,18 +108,17 @@ fn compute_spare_fraction(prefix: &Prefix, silent_share: Share) -> f64 {
 /// delays the endorsements of all shards. See `journal/outages.md`.
 fn find_economical_size(
     prefixes: impl Iterator<Item = Prefix>,
-    silent_share: Share,
     min_spare_seats: u16,
 ) -> Option<CommitteeSize> {
     let compute_score = |prefix: &Prefix| {
         // The number of equal members that would be as reliable.
         let member_count =
             f64::from(prefix.selected_seats).powi(2) / f64::from(prefix.squared_seats);
-        compute_spare_fraction(prefix, silent_share) / member_count.powf(COPY_COST_EXPONENT)
+        compute_spare_fraction(prefix) / member_count.powf(COPY_COST_EXPONENT)
     };
     prefixes
         .filter(|prefix| prefix.size.get_draw() == SeatDraw::WithReplacement)
-        .filter(|prefix| count_spare_seats(prefix, silent_share) >= min_spare_seats.into())
+        .filter(|prefix| count_spare_seats(prefix) >= min_spare_seats.into())
         .max_by(|left, right| compute_score(left).total_cmp(&compute_score(right)))
         .map(|prefix| prefix.size)
 }
@@ -140,7 +127,6 @@ fn choose_committee(
     chain: &HeightContext,
     shard: ShardId,
     uncounted: &BTreeSet<ValidatorId>,
-    silent_share: Share,
 ) -> Committee {
     let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
     if let Some(seat_count) = chain.config.fixed_seat_count {
@@ -149,7 +135,7 @@ fn choose_committee(
     let shorten_committee = |longest: Committee| {
         let prefix = longest
             .iter_prefixes(duties.get_quorum_table(), is_counted)
-            .find(|prefix| compute_spare_fraction(prefix, silent_share) >= 1.0)?;
+            .find(|prefix| compute_spare_fraction(prefix) >= 1.0)?;
         Some(duties.draw_committee(shard, prefix.size.seat_count))
     };
     let count_copies =
@@ -162,7 +148,7 @@ fn choose_committee(
     let counted = committee.members.iter().filter(|member| is_counted(member.validator));
     let max_member_seats = counted.map(|member| member.seat_count).max().unwrap_or(0);
     let prefixes = committee.iter_prefixes(duties.get_quorum_table(), is_counted);
-    find_economical_size(prefixes, silent_share, max_member_seats)
+    find_economical_size(prefixes, max_member_seats)
         .map(|size| duties.draw_committee(shard, size.seat_count))
         .filter(|shorter| count_copies(shorter) < count_copies(&committee))
         .unwrap_or(committee)
@@ -188,7 +174,7 @@ mod tests {
                 selected_seats,
                 squared_seats: selected_seats.into(),
             });
-            let size = find_economical_size(prefixes.into_iter(), Share(0.0), min_spare_seats);
+            let size = find_economical_size(prefixes.into_iter(), min_spare_seats);
             assert_eq!(size.map(|size| size.seat_count), expected);
         }
     }

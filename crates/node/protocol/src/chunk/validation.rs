@@ -1,16 +1,19 @@
 //! Validating the witnesses of this node's committees, whose payloads may arrive in either order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basalt_runtime::{ChunkContext, TransferState, validate_transfer_witness};
 use basalt_types::{Chunk, ShardId};
 use bytes::Bytes;
 
-use super::endorser::ValidatedChunk;
+use super::{ChunkHeight, ChunkJobResult, endorser::ValidatedChunk};
 use crate::context::Context;
 use crate::context::height_context::Identity;
-use crate::context::job::{HeightJob, HeightJobResult};
+use crate::context::job::HeightJob;
 use crate::{HeightStep, Lane, Manifest, PayloadKind, decode_witness};
+
+/// A shard, and whether the chunk is its backup producer's.
+type ChunkKey = (ShardId, bool);
 
 /// A chunk after its transfer witness.
 type TransferResult = (Chunk, TransferState);
@@ -30,33 +33,39 @@ struct Payload {
 
 /// The witnesses of one height of which one payload is still missing or being validated.
 #[derive(Default)]
-pub(crate) struct WitnessValidator {
-    transfer_results: BTreeMap<ShardId, TransferResult>,
-    credit_payloads: BTreeMap<ShardId, Payload>,
+pub(super) struct WitnessValidator {
+    /// A member validates one transfer witness of each producer.
+    started: BTreeSet<ChunkKey>,
+    transfer_results: BTreeMap<ChunkKey, TransferResult>,
+    credit_payloads: BTreeMap<ChunkKey, Payload>,
 }
 
 impl WitnessValidator {
     pub fn handle_payload(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         manifest: Manifest,
         parts: BTreeMap<u16, Bytes>,
     ) {
-        let (shard, payload) = (manifest.shard, Payload { manifest, parts });
+        let (key, payload) = ((manifest.shard, manifest.is_backup), Payload { manifest, parts });
         if payload.manifest.kind != PayloadKind::Credits {
-            payload.start_validation(context, None);
-        } else if let Some(result) = self.transfer_results.remove(&shard) {
-            payload.start_validation(context, Some(result));
+            if self.started.insert(key) {
+                payload.start_validation(context, height, None);
+            }
+        } else if let Some(result) = self.transfer_results.remove(&key) {
+            payload.start_validation(context, height, Some(result));
         } else {
-            self.credit_payloads.insert(shard, payload);
+            self.credit_payloads.insert(key, payload);
         }
     }
 
-    /// Returns the chunk of `shard` if its witness is complete. Bans the producer of an invalid one.
+    /// Returns the chunk if its witness is complete. Bans the producer of an invalid one.
     pub fn finish_validation(
         &mut self,
         context: &mut Context,
-        shard: ShardId,
+        height: &ChunkHeight,
+        key @ (shard, is_backup): ChunkKey,
         result: Result<Validation, String>,
     ) -> Option<ValidatedChunk> {
         match result {
@@ -64,35 +73,44 @@ impl WitnessValidator {
                 context.report_step(HeightStep::WitnessValidated);
                 return Some(validated);
             }
-            Ok(Validation::Partial(result)) => match self.credit_payloads.remove(&shard) {
-                Some(payload) => payload.start_validation(context, Some(result)),
-                None => _ = self.transfer_results.insert(shard, result),
+            Ok(Validation::Partial(result)) => match self.credit_payloads.remove(&key) {
+                Some(payload) => payload.start_validation(context, height, Some(result)),
+                None => _ = self.transfer_results.insert(key, result),
             },
             Err(reason) => {
-                let producer = context.chain.head.duties().get_chunk_producer(shard);
+                let producer = height.duties().select_producer(shard, is_backup);
                 context.ban_peer(producer, format!("invalid witness: {reason}"));
             }
         }
         None
     }
+
+    pub fn remove_closed_shards(&mut self, height: &ChunkHeight) {
+        self.transfer_results.retain(|&(shard, _), _| height.is_open(shard));
+        self.credit_payloads.retain(|&(shard, _), _| height.is_open(shard));
+    }
 }
 
 impl Payload {
-    fn start_validation(self, context: &mut Context, transfer_result: Option<TransferResult>) {
+    fn start_validation(
+        self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        transfer_result: Option<TransferResult>,
+    ) {
         let job = HeightJob {
             lane: Lane::Validation,
             name: if transfer_result.is_some() { "validate_credits" } else { "validate_witness" },
             input_bytes: self.manifest.layout.witness_bytes as usize,
-            deadline: context.get_witness_expiry(),
+            deadline: height.get_expiry(),
         };
         let (chunk_context, identity) =
-            (context.chain.head.get_chunk_context(), context.chain.identity().clone());
-        context.outbox.spawn_height_job(job, move || {
+            (height.parent.get_chunk_context(), context.chain.identity().clone());
+        height.spawn_job(context, self.manifest.shard, job, move || {
             let result = self.validate(&chunk_context, &identity, transfer_result);
-            HeightJobResult::WitnessValidated(
-                self.manifest.shard,
-                result.map_err(|error| error.to_string()),
-            )
+            let (is_backup, result) =
+                (self.manifest.is_backup, result.map_err(|error| error.to_string()));
+            Some(ChunkJobResult::WitnessValidated { is_backup, result })
         });
     }
 
@@ -102,7 +120,7 @@ impl Payload {
         identity: &Identity,
         transfer_result: Option<TransferResult>,
     ) -> Result<Validation, Box<dyn std::error::Error>> {
-        let Manifest { shard, kind, layout, .. } = self.manifest;
+        let Manifest { shard, is_backup, kind, layout, .. } = self.manifest;
         let bytes = decode_witness(layout, &self.parts).ok_or("the parts do not decode")?;
         let (transfer_witness, credit_witness) = kind.split_payload(&bytes);
         let (mut chunk, state) = match transfer_result {
@@ -118,6 +136,6 @@ impl Payload {
         if !credit_witness.is_empty() {
             chunk = state.validate_credit_witness(context, chunk, credit_witness)?;
         }
-        Ok(Validation::Complete(ValidatedChunk::endorse(identity, chunk)))
+        Ok(Validation::Complete(ValidatedChunk::endorse(identity, chunk, is_backup)))
     }
 }

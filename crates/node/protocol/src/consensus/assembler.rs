@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basalt_types::ed25519::find_invalid_indexes;
-use basalt_types::{IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
+use basalt_types::{Height, IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
 
+use super::AcknowledgementPool;
 use crate::context::Context;
 use crate::context::height_context::HeightContext;
 use crate::context::job::{HeightJob, HeightJobResult};
@@ -19,13 +20,13 @@ pub(crate) struct Offer {
     claim: AggregateClaim,
 }
 
-/// Holds one certificate from each aggregator of each shard.
+/// Holds the newest certified chunk of each shard.
 #[derive(Default)]
 pub(crate) struct Assembler {
-    received: BTreeSet<(ShardId, ValidatorId)>,
+    received: BTreeSet<(ShardId, Height, ValidatorId)>,
     unverified: Vec<Offer>,
-    /// Shards with a certificate that is verified or being verified.
-    covered: BTreeSet<ShardId>,
+    /// The chunks with a certificate that is verified or being verified.
+    covered: BTreeSet<(ShardId, Height)>,
     verified: BTreeMap<ShardId, IncludedChunk>,
     job_count: usize,
     /// Set once the endorsement deadline has passed, so that late certificates cannot delay the block.
@@ -36,15 +37,15 @@ impl Assembler {
     pub fn handle_chunk(
         &mut self,
         context: &mut Context,
+        acknowledgements: &AcknowledgementPool,
         from: ValidatorId,
         mut chunk: IncludedChunk,
     ) {
-        let shard = chunk.header.shard;
+        let (shard, height) = (chunk.header.shard, chunk.header.height);
         if self.is_closed
-            || shard.0 >= context.chain.spec.shard_count()
-            || self.verified.contains_key(&shard)
-            || !context.chain.head.duties().get_aggregators(shard).contains(&from)
-            || !self.received.insert((shard, from))
+            || !is_expected_sender(&context.chain, acknowledgements, from, &chunk)
+            || self.is_superseded(&chunk)
+            || !self.received.insert((shard, height, from))
         {
             return;
         }
@@ -56,8 +57,17 @@ impl Assembler {
         }
     }
 
+    fn is_superseded(&self, chunk: &IncludedChunk) -> bool {
+        self.verified
+            .get(&chunk.header.shard)
+            .is_some_and(|known| known.header.height >= chunk.header.height)
+    }
+
+    /// Returns whether every shard has a chunk for which the block need not wait any longer. It waits
+    /// for the successor of one that is two blocks late, whose certificate may have been withheld.
     pub fn is_complete(&self, chain: &HeightContext) -> bool {
         self.verified.len() == usize::from(chain.spec.shard_count())
+            && self.verified.values().all(|chunk| chunk.header.height >= chain.head.height())
     }
 
     pub fn is_verifying(&self) -> bool {
@@ -71,9 +81,9 @@ impl Assembler {
     /// Verifies the certificates that have arrived, so that no aggregator can spoil the block.
     pub fn start_verification(&mut self, context: &mut Context) {
         while self.job_count < MAX_CONCURRENT_JOBS {
-            let uncovered = self
-                .unverified
-                .extract_if(.., |offer| self.covered.insert(offer.chunk.header.shard));
+            let uncovered = self.unverified.extract_if(.., |offer| {
+                self.covered.insert((offer.chunk.header.shard, offer.chunk.header.height))
+            });
             let offers: Vec<_> = uncovered.take(MAX_BATCH_CERTIFICATES).collect();
             if offers.is_empty() {
                 return;
@@ -100,12 +110,37 @@ impl Assembler {
         self.job_count -= 1;
         for (index, Offer { aggregator, chunk, .. }) in offers.into_iter().enumerate() {
             if invalid_indexes.contains(&index) {
-                self.covered.remove(&chunk.header.shard);
+                self.covered.remove(&(chunk.header.shard, chunk.header.height));
                 context.ban_peer(aggregator, "invalid chunk certificate");
-            } else {
+            } else if !self.is_superseded(&chunk) {
                 self.verified.insert(chunk.header.shard, chunk);
             }
         }
-        self.unverified.retain(|offer| !self.verified.contains_key(&offer.chunk.header.shard));
+        let mut unverified = std::mem::take(&mut self.unverified);
+        unverified.retain(|offer| !self.is_superseded(&offer.chunk));
+        self.unverified = unverified;
     }
+}
+
+/// Returns whether `from` may offer `chunk`: as an aggregator, as the backup of a producer that has
+/// not acknowledged the parent block, or as the producer that waits for it.
+fn is_expected_sender(
+    chain: &HeightContext,
+    acknowledgements: &AcknowledgementPool,
+    from: ValidatorId,
+    chunk: &IncludedChunk,
+) -> bool {
+    let (shard, height) = (chunk.header.shard, chunk.header.height);
+    let duties = chain.head.find_duties(height).filter(|_| shard.0 < chain.spec.shard_count());
+    duties.is_some_and(|duties| {
+        if height < chain.height() {
+            duties.get_aggregators(shard).contains(&from)
+                || duties.may_produce(from, shard)
+                || chain.head.duties().may_produce(from, shard)
+        } else if duties.find_backup_producer(shard) == Some(from) {
+            !acknowledgements.has_share(duties.get_chunk_producer(shard))
+        } else {
+            duties.get_aggregators(shard).contains(&from)
+        }
+    })
 }

@@ -62,7 +62,9 @@ impl Candidates {
         self.blocks.insert(block_hash, Some(candidate));
         // At the urgent priority, verification delays the prevotes and the machine's relays and
         // collectors. It must only overtake the witnesses of chunks that have missed the block.
-        let is_complete = block.body.chunks.len() == usize::from(context.chain.spec.shard_count());
+        let timely_count =
+            block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0).count();
+        let is_complete = timely_count == usize::from(context.chain.spec.shard_count());
         let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
         let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
         let parent = context.chain.head.clone();

@@ -18,6 +18,8 @@ const READ_GRACE_MS: u32 = 10;
 const MAX_SCHEDULE_LAG_MS: u32 = 2000;
 /// A block whose median certificate arrived after this share of the endorsement timeout shows load.
 const LOADED_CERTIFICATE_TIME: f64 = 2.0 / 3.0;
+/// A loaded height closes early by at most the endorsement timeout divided by this.
+const LOADED_LAG_DIVISOR: u32 = 3;
 /// Keeps changes of the estimated network time from moving the schedule of a loaded network.
 const CLOCK_ERROR_MS: u32 = 20;
 
@@ -143,12 +145,26 @@ impl Consensus {
         }
     }
 
+    /// Returns when this proposer stops waiting for certificates. Late witnesses slow the votes down,
+    /// so a height that has started behind its schedule closes earlier, which restores the interval.
+    fn get_closing_time(&self, context: &Context) -> Duration {
+        let start_ms = context
+            .estimate_network_time_ms()
+            .saturating_sub(context.get_time_since_height_start().as_millis() as u64);
+        let lag = Duration::from_millis(
+            start_ms.saturating_sub(context.chain.head.get_next_timestamp_ms()),
+        );
+        let lag = lag.min(get_loaded_lag(context));
+        let deadline = context.chain.get_endorsement_deadline().saturating_sub(lag);
+        deadline.max(self.get_lock_deadline(&context.timers))
+    }
+
     /// Returns whether certificates that met the deadline may still be unverified or, if the
     /// process was stalled at the deadline, unread.
     fn is_draining(&mut self, context: &mut Context, assembler: &mut Assembler) -> bool {
         let noticed_at = *self.round_state.overdue_since.get_or_insert(context.timers.now());
-        let was_stalled = noticed_at
-            > self.get_proposal_deadline(context) + context.timers.scale_ms(READ_GRACE_MS);
+        let was_stalled =
+            noticed_at > self.get_closing_time(context) + context.timers.scale_ms(READ_GRACE_MS);
         if was_stalled && context.timers.poll_delay(noticed_at, READ_GRACE_MS).is_pending() {
             return true;
         }
@@ -170,7 +186,7 @@ impl Consensus {
         for certificate in self.prevote_certificates.values() {
             self.candidates.fetch_block(context, certificate);
         }
-        let deadline = self.get_proposal_deadline(context);
+        let deadline = self.get_closing_time(context);
         let earliest = self.get_lock_deadline(&context.timers).max(context.chain.height_start);
         // Only acknowledgements end false absences and confirm chunks, so a block waits for them too.
         let is_complete = assembler.is_complete(&context.chain)
@@ -221,6 +237,18 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * (chunk_bytes + readiness_bytes)
 }
 
+/// Returns the lag that the height makes up for by closing early. Only a height whose parent lacks
+/// the timely chunks of many shards does, because it would otherwise make timely chunks late.
+fn get_loaded_lag(context: &Context) -> Duration {
+    let chain = &context.chain;
+    let is_loaded = chain.recent_blocks.back().is_some_and(|recent| {
+        let chunks = recent.finalized.block.body.chunks.iter();
+        2 * chunks.filter(|chunk| chunk.header.delay_blocks == 0).count()
+            < chain.spec.shard_count().into()
+    });
+    (chain.get_endorsement_deadline() - chain.height_start) / LOADED_LAG_DIVISOR * is_loaded.into()
+}
+
 /// Returns how far the timestamp of a block with `chunks` may precede the current time.
 ///
 /// Heights behind the schedule start as soon as their parents are final, so no chunk is sent early
@@ -229,10 +257,12 @@ fn compute_max_lag(context: &Context, chunks: &[IncludedChunk]) -> Duration {
     let max_lag = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS);
     let timeout_ms = f64::from(context.chain.spec.parameters().endorsement_timeout_ms);
     let is_slow = |chunk: &&IncludedChunk| {
-        f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIME * timeout_ms
+        chunk.header.delay_blocks > 0
+            || f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIME * timeout_ms
     };
     let is_loaded = 2 * chunks.iter().filter(is_slow).count() > chunks.len();
-    let own_lag = context.get_time_since_height_start() + context.timers.scale_ms(CLOCK_ERROR_MS);
+    let own_lag = context.get_time_since_height_start()
+        + context.timers.scale_ms(CLOCK_ERROR_MS).max(get_loaded_lag(context));
     if is_loaded { max_lag.min(own_lag) } else { max_lag }
 }
 

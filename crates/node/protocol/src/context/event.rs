@@ -27,6 +27,8 @@ pub enum Event {
     StepReached { step: HeightStep, elapsed: Duration },
     /// This node built a chunk.
     ChunkProduced { shard: ShardId, witness_bytes: usize, transaction_count: usize },
+    /// This node sent its witness to `member_count` further members, for lack of a timely quorum.
+    CommitteeGrown { shard: ShardId, member_count: usize },
     /// This node sent a requested witness part, as a standby or as the chunk producer.
     PartResent { is_producer: bool },
     /// The block at `height` lacks a chunk. Both aggregators of the chunk report it.
@@ -102,6 +104,8 @@ pub enum OmissionCause {
     MissingReceipts,
     /// The producer's state or a certified batch did not permit a valid chunk.
     BuildFailed,
+    /// The producer built no chunk, because it expected an earlier one to be included late.
+    EarlierChunkPending,
     /// Too few replicas have confirmed the shard's recent chunks.
     UnderReplicated,
     /// Too few seats endorsed the chunk.

@@ -9,7 +9,7 @@ use basalt_types::{
     SigningPayload, ValidatorId,
 };
 
-use crate::chunk::AcknowledgementHistory;
+use crate::chunk::EndorsementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
 
 /// Number of finalized blocks kept in memory.
@@ -44,7 +44,7 @@ pub(crate) struct HeightContext {
     pub height_start: Duration,
     /// Consecutive blocks that end with the head.
     pub recent_blocks: VecDeque<RecentBlock>,
-    pub acknowledgement_history: AcknowledgementHistory,
+    pub endorsement_history: EndorsementHistory,
     identity: Option<Arc<Identity>>,
 }
 
@@ -58,7 +58,7 @@ impl HeightContext {
             Role::Observer { .. } => None,
         };
         Self {
-            acknowledgement_history: AcknowledgementHistory::new(&setup.spec),
+            endorsement_history: EndorsementHistory::default(),
             spec: setup.spec,
             config: setup.config,
             head,
@@ -69,10 +69,8 @@ impl HeightContext {
     }
 
     pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
-        if let Some(acknowledgements) = &finalized.block.body.acknowledgements {
-            self.acknowledgement_history.record_acknowledgements(&self.spec, acknowledgements);
-        }
         if head.height() == self.height() {
+            self.endorsement_history.record_block(&self.head, &finalized.block);
             if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
                 self.recent_blocks.pop_front();
             }
@@ -104,17 +102,26 @@ impl HeightContext {
             + Duration::from_millis(self.spec.parameters().endorsement_timeout_ms.into())
     }
 
-    /// Returns whether `peer` produces the chunk of `shard` at one of the next two heights,
-    /// or at an earlier one whose chunks are still includable.
+    /// Returns whether the next block may include a chunk of `shard` with `execution_height`.
+    pub fn is_includable(&self, shard: ShardId, execution_height: Height) -> bool {
+        self.head.find_duties(execution_height).is_some()
+            && self.head.ledger().shards()[shard.as_index()].last_chunk.height < execution_height
+    }
+
+    /// Returns whether `peer` may produce the chunk of `shard` with `execution_height`, and one of
+    /// the next two blocks may include that.
     pub fn is_upcoming_producer(
         &self,
         peer: impl Into<PeerId>,
         shard: ShardId,
-        height: Height,
+        execution_height: Height,
     ) -> bool {
+        let following =
+            Some(self.head.following_duties()).filter(|duties| duties.height() == execution_height);
         shard.0 < self.spec.shard_count()
-            && height <= self.height().next()
-            && self.head.is_includable_later(height)
-            && PeerId::from(self.head.predict_chunk_producer(shard, height)) == peer.into()
+            && (following.is_some() || self.is_includable(shard, execution_height))
+            && following
+                .or(self.head.find_duties(execution_height))
+                .is_some_and(|duties| duties.may_produce(ValidatorId(peer.into().0), shard))
     }
 }

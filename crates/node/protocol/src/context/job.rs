@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use basalt_chain::BlockError;
-use basalt_runtime::BuildError;
+
 use basalt_store::{Store, StoreError};
 use basalt_types::{Hash, Height, PeerId, ShardId, SliceId, ValidatorId, Vote};
 
 use crate::Message;
-use crate::chunk::{DurableEndorsements, PreparedChunk, Validation};
+use crate::chunk::{ChunkJobResult, DurableEndorsements};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
 use crate::recovery::HeadComparison;
 use crate::replica::job::ReplicaJobResult;
@@ -51,7 +51,7 @@ pub enum Lane {
     Maintenance,
 }
 
-pub(crate) type Work = Box<dyn FnOnce(&Store, Duration) -> Result<Completion, StoreError> + Send>;
+pub(crate) type Work = Box<dyn FnOnce(&Store) -> Result<JobResult, StoreError> + Send>;
 
 /// A blocking computation or disk access.
 pub struct Job {
@@ -61,6 +61,7 @@ pub struct Job {
     pub name: &'static str,
     /// Size of the witness that the job validates, or 0.
     pub input_bytes: usize,
+    pub(crate) is_expired: Box<dyn Fn(Duration) -> bool + Send>,
     pub(crate) work: Work,
 }
 
@@ -68,11 +69,17 @@ impl Job {
     /// Runs the job at monotonic time `now`. An expired job returns at once. After an error the
     /// driver must stop the node.
     pub fn run(self, store: &Store, now: Duration) -> Result<Completion, StoreError> {
-        (self.work)(store, now)
+        let result = if self.is_expired(now) { JobResult::Expired } else { (self.work)(store)? };
+        Ok(Completion(Box::new(result)))
+    }
+
+    /// Returns whether the job is useless at monotonic time `now`.
+    pub fn is_expired(&self, now: Duration) -> bool {
+        (self.is_expired)(now)
     }
 }
 
-/// Describes a computation that is useless after `deadline` or once the current height is final.
+/// Describes a computation that is useless after `deadline` or once its height is closed.
 pub(crate) struct HeightJob {
     pub lane: Lane,
     pub name: &'static str,
@@ -94,6 +101,10 @@ pub struct Completion(pub(crate) Box<JobResult>);
 pub(crate) enum JobResult {
     /// It is dropped unless the height is still being decided.
     AtHeight(Height, HeightJobResult),
+    /// It is dropped unless a block may still include the chunk.
+    Chunk(Height, ShardId, ChunkJobResult),
+    /// The job was useless by the time that it ran.
+    Expired,
     Replica(ShardId, ReplicaJobResult),
     Slice(SliceId, SliceJobResult),
     VotesWritten(DeferredMessages),
@@ -118,19 +129,8 @@ pub(crate) enum JobResult {
 /// The result of a [`HeightJob`].
 #[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
 pub(crate) enum HeightJobResult {
-    /// The job was useless by the time that it ran.
-    Expired,
-    ChunkBuilt(ShardId, Result<Box<PreparedChunk>, BuildError>),
-    WitnessValidated(ShardId, Result<Validation, String>),
-    EndorsementsAggregated(ShardId, Aggregation),
     AcknowledgementsAggregated(Aggregation),
-    CertificatesVerified {
-        offers: Vec<Offer>,
-        invalid_indexes: Vec<usize>,
-    },
-    BlockVerified {
-        block_hash: Hash,
-        is_valid: bool,
-    },
+    CertificatesVerified { offers: Vec<Offer>, invalid_indexes: Vec<usize> },
+    BlockVerified { block_hash: Hash, is_valid: bool },
     VotesAggregated(Vote, Aggregation),
 }

@@ -19,8 +19,8 @@ use self::{height_context::HeightContext, outbox::Outbox, timers::Timers};
 use crate::peer::{peers::PeerTable, time_guard::TimeGuard};
 use crate::{Event, HeightMessage, HeightStep, Message, NodeSetup, Now, Priority};
 
-/// Allows for the proposer's height starting later than this node's.
-const WINDOW_SLACK_MS: u32 = 60;
+/// A witness part that has not left after this time is dropped, and a member that needs it pulls.
+const PART_LIFETIME_MS: u32 = 1500;
 const MESSAGE_LIFETIME_MS: u32 = 3000;
 
 pub(crate) struct Context {
@@ -63,15 +63,10 @@ impl Context {
         self.timers.now().saturating_sub(self.chain.height_start)
     }
 
-    /// Returns when witness parts and validation jobs of the current height expire.
-    pub fn get_witness_expiry(&self) -> Duration {
-        self.chain.get_endorsement_deadline() + self.timers.scale_ms(WINDOW_SLACK_MS)
-    }
-
     /// Sends `message` with the lifetime of its kind.
     pub fn send(&mut self, recipients: impl IntoIterator<Item: Into<PeerId>>, message: Message) {
         let expires_at = match message.get_priority() {
-            Priority::Witness => self.get_witness_expiry(),
+            Priority::Witness => self.timers.compute_deadline(PART_LIFETIME_MS),
             _ => self.timers.compute_deadline(MESSAGE_LIFETIME_MS),
         };
         self.outbox.send(recipients.into_iter().map(Into::into).collect(), message, expires_at);

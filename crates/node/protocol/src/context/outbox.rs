@@ -9,7 +9,7 @@ use basalt_store::{Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId};
 
 use super::job::{HeightJob, HeightJobResult, JobResult};
-use crate::{Action, Completion, Event, Job, Lane, Message};
+use crate::{Action, Event, Job, Lane, Message};
 
 pub(crate) struct Outbox {
     /// `None` for an observer.
@@ -86,23 +86,34 @@ impl Outbox {
         name: &'static str,
         work: impl FnOnce(&Store) -> Result<JobResult, StoreError> + Send + 'static,
     ) {
-        let work = Box::new(move |store: &Store, _| Ok(Completion(Box::new(work(store)?))));
-        self.actions.push(Action::Run(Job { lane, name, input_bytes: 0, work }));
+        let (is_expired, work) = (Box::new(|_| false), Box::new(work));
+        self.actions.push(Action::Run(Job { lane, name, input_bytes: 0, is_expired, work }));
     }
 
-    /// Like [`Self::spawn_job`], but skips `work` once it is useless.
+    /// Like [`Self::spawn_job`], but skips `work` once the current height is final.
     pub fn spawn_height_job(
         &mut self,
-        HeightJob { lane, name, input_bytes, deadline }: HeightJob,
+        job: HeightJob,
         work: impl FnOnce() -> HeightJobResult + Send + 'static,
     ) {
         let shared_height = self.shared_height.clone();
         let height = shared_height.load(Ordering::Relaxed);
-        let work = Box::new(move |_: &Store, now: Duration| {
-            let is_useful = now < deadline && shared_height.load(Ordering::Relaxed) == height;
-            let result = if is_useful { work() } else { HeightJobResult::Expired };
-            Ok(Completion(Box::new(JobResult::AtHeight(Height(height), result))))
-        });
-        self.actions.push(Action::Run(Job { lane, name, input_bytes, work }));
+        self.spawn_expiring_job(
+            job,
+            move || shared_height.load(Ordering::Relaxed) != height,
+            move || JobResult::AtHeight(Height(height), work()),
+        );
+    }
+
+    /// Like [`Self::spawn_job`], but skips `work` after the deadline or once `is_useless` holds.
+    pub fn spawn_expiring_job(
+        &mut self,
+        HeightJob { lane, name, input_bytes, deadline }: HeightJob,
+        is_useless: impl Fn() -> bool + Send + 'static,
+        work: impl FnOnce() -> JobResult + Send + 'static,
+    ) {
+        let is_expired = Box::new(move |now| now >= deadline || is_useless());
+        let work = Box::new(move |_: &Store| Ok(work()));
+        self.actions.push(Action::Run(Job { lane, name, input_bytes, is_expired, work }));
     }
 }

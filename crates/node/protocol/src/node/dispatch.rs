@@ -146,10 +146,6 @@ impl Node {
                         .for_each(|message| self.dispatch_message(origin, message));
                 }
             }
-            (Message::ChunkReport { height, shard, report }, Some(from)) => self
-                .visit_replica(shard, |context, replica| {
-                    replica.planner.handle_report(context, from, height, report)
-                }),
             (Message::SliceShare { slice, share }, Some(from)) => {
                 self.slices.handle_share(from, slice, share)
             }
@@ -180,7 +176,9 @@ impl Node {
             self.recovery.record_vote(from, signed);
         }
         self.block_sync.record_claim(&context.chain, from, height.saturating_sub(1));
-        if height == context.chain.height() {
+        if height <= context.chain.height() && message.is_about_chunk() {
+            self.chunks.handle_message(context, from, height, message);
+        } else if height == context.chain.height() {
             self.dispatch_current(from, message);
         } else if height == context.chain.height().next() {
             self.early_messages.push(from.into(), height, message);
@@ -192,51 +190,13 @@ impl Node {
     fn dispatch_current(&mut self, from: ValidatorId, message: HeightMessage) {
         let (context, current) = (&mut self.context, &mut self.current);
         match message {
-            HeightMessage::WitnessPart { part, standby_indexes } => {
-                if let Some(parts) =
-                    current.dissemination.handle_part(context, from, &part, &standby_indexes)
-                {
-                    current.witnesses.handle_payload(context, part.manifest.clone(), parts);
-                }
-            }
-            HeightMessage::RelayPart { part, routes } => {
-                current.dissemination.relay_part(context, from, part, routes)
-            }
-            HeightMessage::PartRequest { payload_id, indexes } => {
-                current.dissemination.handle_request(context, from, payload_id, &indexes)
-            }
-            HeightMessage::BatchOffer { offer, .. } => {
-                if let Some(producer) = current.producers.get_mut(&offer.destination) {
-                    producer.exchange.handle_offer(context, from, offer);
-                }
-            }
             HeightMessage::BrokenOffers { shard, roots } => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_broken_offers(&context.chain, from, &roots);
                 }
             }
-            HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes } => {
-                if let Some(aggregator) = current.aggregators.get_mut(&header.shard) {
-                    aggregator.handle_announcement(
-                        &context.chain,
-                        from,
-                        *header,
-                        seat_count,
-                        witness_bytes,
-                    );
-                }
-            }
-            HeightMessage::Endorsement { shard, chunk_hash, share } => {
-                if let Some(aggregator) = current.aggregators.get_mut(&shard) {
-                    aggregator.handle_endorsement(from, chunk_hash, share);
-                }
-                if let Some(producer) = current.producers.get_mut(&shard) {
-                    producer.record_endorsement(&context.timers, from);
-                }
-            }
-
             HeightMessage::CertifiedChunk(chunk) => {
-                current.assembler.handle_chunk(context, from, *chunk)
+                current.assembler.handle_chunk(context, &current.acknowledgements, from, *chunk)
             }
             HeightMessage::Acknowledgement { share, is_stalling } => {
                 current.acknowledgements.handle_share(context, from, share, is_stalling)
@@ -269,6 +229,7 @@ impl Node {
                 }
             }
             HeightMessage::Candidate(block) => current.consensus.handle_candidate(context, block),
+            _ => unreachable!("the pipelines handle the messages about chunks"),
         }
     }
 }

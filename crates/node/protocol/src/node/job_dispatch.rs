@@ -12,6 +12,9 @@ impl Node {
                     self.dispatch_height_result(result);
                 }
             }
+            JobResult::Chunk(height, shard, result) => {
+                self.chunks.finish_job(context, (height, shard), result)
+            }
             JobResult::Replica(shard, result) => {
                 let replica = self.replicas.get_mut(&shard).expect("the job's shard is stored");
                 replica.handle_job_result(context, result);
@@ -21,7 +24,7 @@ impl Node {
             }
             JobResult::VotesWritten(messages) => self.write_ahead.finish_write(context, messages),
             JobResult::EndorsedChunksWritten(endorsements) => {
-                self.endorsement_writer.finish_write(context, endorsements)
+                self.chunks.finish_write(context, endorsements)
             }
             JobResult::BlocksVerified { from, result } => {
                 for (finalized, head) in self.block_sync.finish_verification(context, from, result)
@@ -38,30 +41,14 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::ConflictWritten => {}
+            JobResult::ConflictWritten | JobResult::Expired => {}
             JobResult::StorePruned => self.retention.finish_pruning(),
         }
     }
 
     fn dispatch_height_result(&mut self, result: HeightJobResult) {
-        const HAS_DUTY: &str = "the duties are those of the height that started the job";
         let (context, current) = (&mut self.context, &mut self.current);
         match result {
-            HeightJobResult::Expired => {}
-            HeightJobResult::ChunkBuilt(shard, result) => {
-                let producer = current.producers.get_mut(&shard).expect(HAS_DUTY);
-                producer.finish_build(&context.timers, result);
-            }
-            HeightJobResult::WitnessValidated(shard, result) => {
-                if let Some(validated) = current.witnesses.finish_validation(context, shard, result)
-                {
-                    self.endorsement_writer.queue_chunk(validated);
-                }
-            }
-            HeightJobResult::EndorsementsAggregated(shard, output) => {
-                let aggregator = current.aggregators.get_mut(&shard).expect(HAS_DUTY);
-                aggregator.finish_aggregation(context, output);
-            }
             HeightJobResult::AcknowledgementsAggregated(output) => {
                 current.acknowledgements.finish_aggregation(context, output)
             }

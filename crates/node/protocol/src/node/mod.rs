@@ -11,15 +11,15 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
 use basalt_types::{
-    Block, FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload, VoteKind,
+    FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload, VoteKind,
 };
 
-use crate::chunk::{Aggregator, Dissemination, EndorsementWriter, Producer, WitnessValidator};
+use crate::chunk::{ChunkPipelines, ProposalState};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
 use crate::consensus::{
     AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
 };
-use crate::context::outbox::Outbox;
+
 use crate::node::height_schedule::HeightSchedule;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::slices::Slices;
@@ -37,10 +37,6 @@ const MAX_PROPOSER_WRITE_MS: u32 = 300;
 
 /// The components that exist for one height.
 pub(crate) struct CurrentHeight {
-    pub producers: BTreeMap<ShardId, Producer>,
-    pub dissemination: Dissemination,
-    pub witnesses: WitnessValidator,
-    pub aggregators: BTreeMap<ShardId, Aggregator>,
     pub assembler: Assembler,
     pub acknowledgements: AcknowledgementPool,
     pub consensus: Consensus,
@@ -53,52 +49,13 @@ pub(crate) struct CurrentHeight {
 
 impl CurrentHeight {
     fn new(context: &mut Context, record: &VoteRecord) -> Self {
-        let (mut producers, mut aggregators) = (BTreeMap::new(), BTreeMap::new());
-        let own_id =
-            context.chain.validator_id().filter(|_| context.chain.head.rules().is_latest());
-        for (shard, own_id) in
-            context.chain.spec.iter_shards().filter_map(|shard| Some((shard, own_id?)))
-        {
-            if context.chain.head.duties().get_chunk_producer(shard) == own_id {
-                producers.insert(shard, Producer::new(&context.timers, shard));
-            }
-            if context.chain.head.duties().get_aggregators(shard).contains(&own_id) {
-                aggregators.insert(shard, Aggregator::new(shard));
-            }
-        }
-
         Self {
-            producers,
-            dissemination: Dissemination::default(),
-            witnesses: WitnessValidator::default(),
-            aggregators,
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementPool::new(context),
             consensus: Consensus::new(context, record),
             own_acknowledgement: None,
             acknowledged_at: None,
             announced_rounds: Default::default(),
-        }
-    }
-
-    fn report_omissions(&self, outbox: &mut Outbox, block: &Block) {
-        for (&shard, aggregator) in
-            self.aggregators.iter().filter(|(shard, _)| block.body.find_chunk(**shard).is_none())
-        {
-            let producer = self.producers.get(&shard);
-            let cause = producer
-                .and_then(|producer| producer.omission_cause)
-                .unwrap_or(aggregator.get_omission_cause());
-            let height = block.header.height;
-            if let Some(error) = producer.and_then(|producer| producer.build_error.clone()) {
-                outbox.report_event(Event::ChunkBuildFailed { shard, height, error });
-            }
-            outbox.report_event(Event::ChunkOmitted {
-                shard,
-                height,
-                cause,
-                is_producer: producer.is_some(),
-            });
         }
     }
 }
@@ -112,7 +69,7 @@ pub struct Node {
     schedule: HeightSchedule,
     proposer_monitor: ProposerMonitor,
     pub(crate) write_ahead: WriteAhead,
-    pub(crate) endorsement_writer: EndorsementWriter,
+    pub(crate) chunks: ChunkPipelines,
     pub(crate) recovery: Recovery,
     pub(crate) read_barrier: ReadBarrier,
     pub(crate) block_sync: BlockSync,
@@ -165,7 +122,7 @@ impl Node {
             stall_detector: StallDetector::default(),
             schedule: HeightSchedule::default(),
             proposer_monitor: ProposerMonitor::default(),
-            endorsement_writer: EndorsementWriter::default(),
+            chunks: ChunkPipelines::new(&context),
             read_barrier: ReadBarrier::new(),
             block_sync: BlockSync::default(),
             server: Server::default(),
@@ -200,7 +157,7 @@ impl Node {
                 self.current.consensus.get_decision().filter(|_| !self.write_ahead.is_full())
             {
                 self.context.report_step(HeightStep::Finalized);
-                self.current.report_omissions(&mut self.context.outbox, &finalized.block);
+                self.chunks.report_omissions(&mut self.context.outbox, &finalized.block);
                 self.advance_head(finalized, head);
             }
             if !self.context.outbox.has_local_messages() {
@@ -262,7 +219,7 @@ impl Node {
             || head.height().0 % context.chain.config.snapshot_interval_blocks == 0;
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
         self.server.publish_block(context, &finalized);
-        self.current.producers.values_mut().for_each(|producer| producer.finish_height(context));
+
         context.advance_head(finalized.clone(), head.clone());
         context.observe_chain_time(self.current.consensus.proposal_received_at.is_some());
         context.chain.height_start = self.schedule.schedule_height(
@@ -270,15 +227,19 @@ impl Node {
             &finalized.block,
             self.current.consensus.proposal_received_at,
         );
+        let proposal_received_at = self.current.consensus.proposal_received_at;
+        self.chunks.observe_block(
+            context,
+            &mut self.replicas,
+            &finalized.block,
+            proposal_received_at,
+        );
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));
         self.recovery.observe_block(context, &finalized);
         self.block_sync.observe_head(&context.chain);
-        self.current
-            .producers
-            .values()
-            .for_each(|producer| producer.exchange.report_broken_offers(context));
+
         self.current = CurrentHeight::new(context, self.write_ahead.record());
         context.outbox.push_local_messages(self.early_messages.drain());
         context.outbox.report_event(Event::BlockFinalized { block: finalized, head });
@@ -335,27 +296,18 @@ impl Node {
         };
         // Other voters may still wait for the current proposer, and the expected one may fail.
         let likely_rounds = round.0..=expected_round.next().0;
-        current.dissemination.poll(context);
-        self.endorsement_writer.poll(context);
-        for aggregator in current.aggregators.values_mut() {
-            aggregator.poll(context, likely_rounds.clone(), current.consensus.has_proposal());
-        }
+        let proposal = ProposalState {
+            likely_rounds: likely_rounds.clone(),
+            is_received: current.consensus.has_proposal(),
+        };
+        self.chunks.poll(context, &proposal);
         current.acknowledgements.poll(context);
         current.consensus.poll_fetches(context);
         if !is_voting {
             return;
         }
         if context.chain.height() >= self.recovery.first_chunk_height {
-            for (shard, producer) in &mut current.producers {
-                if current.aggregators[shard].is_certified() {
-                    producer.send_results(context);
-                }
-                producer.poll(
-                    context,
-                    self.replicas.get_mut(shard).expect("a producer stores its shard"),
-                    &mut current.dissemination,
-                );
-            }
+            self.chunks.poll_producers(context, &mut self.replicas, &proposal);
         }
         current.consensus.poll_proposal(
             context,

@@ -10,8 +10,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, ChunkReport, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route,
-    SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
+    BatchOffer, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route, SafetyMessage,
+    SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -55,7 +55,7 @@ impl Proposal {
     }
 }
 
-/// A message that matters only while its height is being decided.
+/// A message that matters only while its height is being decided, or its chunks are includable.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
@@ -71,7 +71,10 @@ pub enum HeightMessage {
     /// The parent block's producer of `shard` to its replicas: offers that this block contradicts.
     BrokenOffers { shard: ShardId, roots: Vec<SignedReceiptsRoot> },
     /// Chunk producer to aggregators.
-    ChunkAnnouncement { header: Box<ChunkHeader>, seat_count: u16, witness_bytes: u32 },
+    ChunkAnnouncement { header: Box<ChunkHeader>, witness_bytes: u32 },
+    /// Chunk producer to replicas: its certificate. Before that, a producer whose chunk is late sends
+    /// no evidence, and then endorsements that fall short of a quorum.
+    ChunkProgress { shard: ShardId, evidence: Option<Box<IncludedChunk>> },
     /// Committee member to aggregators.
     Endorsement { shard: ShardId, chunk_hash: Hash, share: SignatureShare },
     /// Aggregator to block proposers.
@@ -93,6 +96,22 @@ pub enum HeightMessage {
     Candidate(Arc<Block>),
     /// Voter to block proposer, if no relay has delivered its proposal.
     ProposalRequest { round: Round },
+}
+
+impl HeightMessage {
+    /// Returns whether the message's height is the execution height of a chunk, and not that of a block.
+    pub fn is_about_chunk(&self) -> bool {
+        matches!(
+            self,
+            Self::WitnessPart { .. }
+                | Self::RelayPart { .. }
+                | Self::PartRequest { .. }
+                | Self::BatchOffer { .. }
+                | Self::ChunkAnnouncement { .. }
+                | Self::ChunkProgress { .. }
+                | Self::Endorsement { .. }
+        )
+    }
 }
 
 /// A request for stored data. A node that lacks the data does not answer.
@@ -154,12 +173,6 @@ pub enum Message {
     Multicast {
         multicast: Multicast,
         signature: Option<Signature>,
-    },
-    /// Chunk producer to replicas.
-    ChunkReport {
-        height: Height,
-        shard: ShardId,
-        report: ChunkReport,
     },
     /// Asks a validator for its head.
     HeadQuery {
@@ -250,7 +263,6 @@ impl Message {
                 | HeightMessage::BatchOffer { is_repeat: true, .. },
             ) => Priority::Witness,
             Self::AtHeight(..)
-            | Self::ChunkReport { .. }
             | Self::HeadQuery { .. }
             | Self::HeadReply(_)
             | Self::Head(_)

@@ -88,6 +88,11 @@ impl Pings {
         self.peers[peer.as_index()].pending_ping.is_some()
     }
 
+    /// Returns when the first ping after the latest reply of `peer` was sent.
+    pub fn get_unanswered_since(&self, peer: ValidatorId) -> Option<Duration> {
+        self.peers[peer.as_index()].unanswered_since
+    }
+
     /// Returns the latest round trip to `peer`, or the age of an unanswered ping if that is longer.
     pub fn get_latency(&self, peer: ValidatorId, now: Duration) -> Duration {
         let timing = &self.peers[peer.as_index()];

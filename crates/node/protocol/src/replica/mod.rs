@@ -1,6 +1,7 @@
 //! Everything that a node does for one shard that it stores.
 
 mod chunk_search;
+mod chunk_source;
 mod credit_check;
 mod credit_details;
 mod cycle_snapshot;
@@ -18,7 +19,7 @@ use basalt_runtime::ShardState;
 use basalt_store::Store;
 use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId, ValidatorId};
 
-pub(crate) use self::source_history::SourceHistory;
+use self::source_history::SourceHistory;
 use self::{
     chunk_search::{ChunkSearch, is_search_needed},
     credit_check::{CreditChecker, FalseCredit},
@@ -43,8 +44,8 @@ pub(crate) struct Replica {
     pub receipts: ReceiptPool,
     pub details: DetailsCollector,
     pub ingress: Ingress,
-    pub planner: Planner,
-    pub source_history: SourceHistory,
+    planner: Planner,
+    source_history: SourceHistory,
     credit_checker: CreditChecker,
     cycle_snapshot: CycleSnapshotWriter,
 }
@@ -59,7 +60,7 @@ impl Replica {
             receipts: ReceiptPool::new(shard),
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
-            planner: Planner::new(context, shard),
+            planner: Planner::new(&context.chain.config),
             source_history: SourceHistory::default(),
             credit_checker: CreditChecker::default(),
             cycle_snapshot: CycleSnapshotWriter::default(),
@@ -94,7 +95,7 @@ impl Replica {
             &context.chain,
             block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
         );
-        self.planner.observe_block(context, block);
+
         if let Some(recent) = context.chain.recent_blocks.back() {
             self.source_history.observe_block(recent);
         }

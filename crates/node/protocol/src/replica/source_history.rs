@@ -4,8 +4,8 @@
 //! their destinations by one block. The evidence is its own signature of a `receipts_root`, which
 //! the replica compares with its own finalized block. Skipping delays only that producer's batches.
 //!
-//! A block with another root proves a fault. An omission does not, because the proposer may have
-//! caused it. So the omissions of one block share one unit of blame, each proposer counts once, and
+//! That proves no fault, because the proposer may have omitted the chunk, or included an earlier one
+//! or the backup producer's instead. So the omissions of one block share one unit of blame, each proposer counts once, and
 //! a skip ends after a number of the producer's chunks have been included. One faulty proposer then
 //! gets nobody skipped, and each block of a coalition at most [`MAX_SKIPPED_CHUNKS`] chunks in all.
 
@@ -27,7 +27,7 @@ const BLAME_UNIT: u32 = 1 << 16;
 #[derive(Default)]
 struct ProducerRecord {
     latest_fallback_height: Height,
-    has_equivocated: bool,
+
     blame_by_proposer: BTreeMap<ValidatorId, u32>,
     /// Number of the producer's chunks that blocks must include before its skip ends.
     skipped_chunk_count: u32,
@@ -43,7 +43,7 @@ pub(crate) struct SourceHistory {
 impl SourceHistory {
     pub fn is_skipped(&self, producer: ValidatorId) -> bool {
         let record = self.records.get(&producer);
-        record.is_some_and(|record| record.has_equivocated || record.skipped_chunk_count > 0)
+        record.is_some_and(|record| record.skipped_chunk_count > 0)
     }
 
     pub(super) fn observe_block(&mut self, RecentBlock { finalized, duties }: &RecentBlock) {
@@ -64,7 +64,7 @@ impl SourceHistory {
         }
         let running =
             Vec::from_iter(spec.iter_shards().filter(|&shard| !head.ledger().is_stalled(shard)));
-        let omitted_count = (running.len() - block.body.chunks.len()) as u32;
+        let omitted_count = (running.len() - block.body.chunks.len()).max(1) as u32;
         for root in roots
             .iter()
             .take(spec.shard_count().into())
@@ -74,18 +74,9 @@ impl SourceHistory {
             match block.body.find_chunk(root.source) {
                 _ if !root.verify(spec, height, producer) => {}
                 Some(chunk) if chunk.header.receipts_root == root.receipts_root => {}
-                Some(_) => self.record_equivocation(producer, height),
-                None => {
-                    self.record_omission(producer, height, block.header.proposer, omitted_count)
-                }
+                _ => self.record_omission(producer, height, block.header.proposer, omitted_count),
             }
         }
-    }
-
-    /// Records that `producer` signed another root than that of its chunk at `height`.
-    fn record_equivocation(&mut self, producer: ValidatorId, height: Height) {
-        let record = self.records.entry(producer).or_default();
-        (record.latest_fallback_height, record.has_equivocated) = (height, true);
     }
 
     /// Records that `producer` signed a root for `height`, and that its chunk is one of the
@@ -191,11 +182,13 @@ mod tests {
     }
 
     #[test]
-    fn skips_an_equivocating_producer_until_its_record_expires() {
+    fn forgets_a_producer_after_its_record_expires() {
         let mut history = SourceHistory::default();
-        history.record_equivocation(PRODUCER, Height(1));
-        for (height, expected) in [(RETENTION_BLOCKS, true), (RETENTION_BLOCKS + 1, false)] {
-            history.record_block(Height(height), [PRODUCER].into_iter());
+        for number in 1..=2 {
+            history.record_omission(PRODUCER, Height(number), ValidatorId(number as u16), 1);
+        }
+        for (height, expected) in [(RETENTION_BLOCKS + 1, true), (RETENTION_BLOCKS + 2, false)] {
+            history.record_block(Height(height), [].into_iter());
             assert_eq!(history.is_skipped(PRODUCER), expected);
         }
     }

@@ -97,7 +97,7 @@ fn pulls_missing_parts_once() {
 
 #[test]
 fn ignores_parts_after_their_expiry() {
-    for (delay_ms, expected) in [(659, vec![Endorsed]), (660, vec![])] {
+    for (delay_ms, expected) in [(2599, vec![Endorsed]), (2600, vec![])] {
         let (mut node, parts) = start_member(build_witness(SHARD));
         node.check_steps(
             describe_action,

@@ -66,7 +66,7 @@ fn serves_a_part_once_to_each_member() {
         Receive(
             member,
             HeightMessage::PartRequest {
-                payload_id: PayloadId { shard: SHARD, index: 0 },
+                payload_id: PayloadId { shard: SHARD, is_backup: false, index: 0 },
                 indexes: Bitmap::from_indexes(5, [4]),
             },
         )

@@ -153,7 +153,7 @@ impl Adversary {
 
         let aggregators = head.duties().get_aggregators(shard);
         let (header, witness_bytes) = (Box::new(header), layout.witness_bytes);
-        let announcement = HeightMessage::ChunkAnnouncement { header, seat_count, witness_bytes };
+        let announcement = HeightMessage::ChunkAnnouncement { header, witness_bytes };
         self.send(producer, aggregators, Message::AtHeight(height, announcement));
         for member in self.plan.validators.clone() {
             let share = self.sign_payload(member, SigningPayload::Endorsement { chunk_hash });

@@ -205,8 +205,8 @@ impl Simulation {
     fn schedule_jobs_and_timer(&mut self, node: PeerId) {
         let (now, conditions) = (self.now, self.machines[node.as_index()].conditions);
         let hardware = self.scenario.hardware;
-        while let Process { lanes, node: state, .. } = self.get_process(node)
-            && let Some(cost) = lanes.start_job(now, state, &hardware)
+        while let Process { lanes, .. } = self.get_process(node)
+            && let Some(cost) = lanes.start_job(now, &hardware)
         {
             let factor = self.rng.random_range(0.5..1.5);
             let disk_time = (conditions.disk_latency * cost.uses_disk.into()).mul_f64(factor);
@@ -251,7 +251,7 @@ impl Simulation {
             }
             Action::Run(job) => {
                 let process = self.get_process(node);
-                process.lanes.push_job(job, &process.node);
+                process.lanes.push_job(job);
             }
             Action::Submitted { request, results } => {
                 self.finish_submission(node, request, results)
@@ -266,8 +266,10 @@ impl Simulation {
     fn record_endorsed_chunks(&mut self, node: PeerId) {
         let process = self.machines[node.as_index()].process.as_ref();
         let endorsed = process.expect("the node ran a job").store.endorsed_chunks();
-        for key @ (_, pointer) in endorsed.list_keys(..) {
-            if pointer.height > self.checker.head().height()
+        let head = self.checker.head().clone();
+        for key @ (shard, pointer) in endorsed.list_keys(..) {
+            if head.is_includable_later(pointer.height)
+                && pointer.height > head.ledger().shards()[shard.as_index()].last_chunk.height
                 && !self.checker.has_chunk(&pointer.hash)
                 && let Ok(Some(chunk)) = endorsed.get(&key)
             {
@@ -348,6 +350,7 @@ impl Simulation {
                 self.restart_halted_original(identity);
             }
             Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
+            Event::CommitteeGrown { .. } => self.counters.add("node.committee_grown", 1),
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
             Event::SnapshotInstalled { .. } => self.counters.add("node.snapshot_installed", 1),

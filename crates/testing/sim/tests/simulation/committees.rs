@@ -135,10 +135,16 @@ fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..4).map(PeerId), 3600 * SECOND);
     drop_messages(&mut simulation, has_reveal);
     finalize_blocks(&mut simulation, 56)?;
-    for record in finalize_blocks(&mut simulation, 20)? {
+    let manifests = collect_manifests(
+        &mut simulation,
+        20,
+        |message| matches!(message, Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) if proposal.block.body.seed_reveal.is_some()),
+    )?;
+    assert!(manifests.iter().all(|manifest| (88..700).contains(&manifest.seat_count)));
+    for record in get_latest_blocks(&simulation, 20) {
         let body = &record.finalized.block.body;
         assert_eq!((body.seed.unwrap().bias_level, body.chunks.len()), (MAX_SEED_BIAS_LEVEL, 2));
-        assert!(body.chunks.iter().all(|chunk| (88..700).contains(&chunk.seat_count)));
+        assert!(body.chunks.iter().all(|chunk| chunk.seat_count >= 88));
     }
     Ok(())
 }

@@ -33,6 +33,22 @@ fn throttle_shard(simulation: &mut Simulation) {
     }));
 }
 
+/// Requires that the shard never stalls, and carries `min_percent` of the bytes that its link permits.
+fn check_throttled_rate(blocks: &[BlockRecord], min_percent: u32) {
+    let chunks = list_chunks(blocks, SHARD);
+    let sizes = Vec::from_iter(
+        chunks
+            .iter()
+            .map(|chunk| (chunk.header.height.0, chunk.header.delay_blocks, chunk.witness_bytes)),
+    );
+    let witness_bytes: u32 = chunks.iter().map(|chunk| chunk.witness_bytes).sum();
+    assert!(
+        witness_bytes >= blocks.len() as u32 * BYTES_PER_SECOND / 100 * min_percent,
+        "{sizes:?}"
+    );
+    assert!(blocks.iter().all(|record| !record.head.ledger().is_stalled(SHARD)), "{sizes:?}");
+}
+
 #[test]
 fn throttled_shard_that_is_offered_more_credits_than_it_can_carry_keeps_its_chunks() -> TestResult {
     let mut scenario = Scenario { region_count: 1, ..build_loaded_scenario(4) };
@@ -44,9 +60,8 @@ fn throttled_shard_that_is_offered_more_credits_than_it_can_carry_keeps_its_chun
     let mut simulation = start_simulation(scenario)?;
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 30)?;
-    let chunk_count = list_chunks(finalize_blocks(&mut simulation, 30)?, SHARD).len();
-    println!("{chunk_count} of 30 chunks");
-    assert!(chunk_count >= 24);
+    let blocks = finalize_blocks(&mut simulation, 30)?;
+    check_throttled_rate(blocks, 33);
     Ok(())
 }
 
@@ -59,8 +74,9 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
 
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 8)?;
-    let chunks = list_chunks(finalize_blocks(&mut simulation, 12)?, SHARD);
-    assert!(chunks.len() >= 8, "{} of 12 throttled chunks were included", chunks.len());
+    let blocks = finalize_blocks(&mut simulation, 12)?;
+    check_throttled_rate(blocks, 40);
+    let chunks = list_chunks(blocks, SHARD);
     assert!(chunks.iter().all(|chunk| chunk.header.transaction_count > 0));
 
     simulation.set_interceptor(None);

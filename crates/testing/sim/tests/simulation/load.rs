@@ -24,14 +24,14 @@ fn measure_case(
 }
 
 #[test]
-fn power_loss_keeps_the_rate_that_long_committees_lose() -> TestResult {
+fn power_loss_keeps_the_chunks_timely_that_long_committees_delay() -> TestResult {
     let [adaptive, fixed] =
         [None, Some(153)].map(|seat_count| measure_case(LoadCase::PowerLoss, 22_000.0, seat_count));
     let adaptive = adaptive?;
     assert!(
         adaptive.transfers_per_second > 21_000.0 && adaptive.get_debit_latency(100) < 5 * SECOND
     );
-    assert!(fixed?.transfers_per_second < 20_000.0);
+    assert!(adaptive.compute_included_share() > 0.9 && fixed?.compute_included_share() < 0.75);
     Ok(())
 }
 
@@ -46,12 +46,14 @@ fn peak_fits_links_of_500_megabits_between_regions() -> TestResult {
 #[test]
 fn overload_gives_steady_blocks() -> TestResult {
     for (case, offered_rate, min_rate) in
-        [(LoadCase::Healthy, 90_000.0, 36_000.0), (LoadCase::SlowHostLinks, 50_000.0, 16_000.0)]
+        [(LoadCase::Healthy, 90_000.0, 50_000.0), (LoadCase::SlowHostLinks, 50_000.0, 16_000.0)]
     {
         let report = measure_case(case, offered_rate, None)?;
-        assert!(report.transfers_per_second > min_rate && report.compute_included_share() > 0.97);
-        let sizes = Vec::from_iter(report.blocks.iter().map(|record| {
-            record.finalized.block.body.chunks.iter().map(|chunk| chunk.witness_bytes).sum::<u32>()
+        assert!(report.transfers_per_second > min_rate && find_longest_gap(&report.blocks) <= 2);
+        // Late chunks alternate between full and empty blocks.
+        let sizes = Vec::from_iter(report.blocks.chunks_exact(4).map(|records| {
+            let chunks = records.iter().flat_map(|record| &record.finalized.block.body.chunks);
+            chunks.map(|chunk| chunk.witness_bytes).sum::<u32>()
         }));
         assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
     }

@@ -25,10 +25,9 @@ fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(delay_endorsements(12, 350));
-    let blocks = finalize_blocks(&mut simulation, 20)?;
-    let chunk_count: usize = blocks.iter().map(|record| record.chunks.len()).sum();
-    println!("{chunk_count} of 80 chunks");
-    assert!(chunk_count >= 72);
+    // Until certificates have shown who is silent, committees grow and their chunks are late.
+    assert!(find_longest_gap(finalize_blocks(&mut simulation, 20)?) <= 1);
+    assert_eq!(count_chunks(finalize_blocks(&mut simulation, 20)?), 4 * 20);
     Ok(())
 }
 

@@ -2,36 +2,38 @@
 
 use std::time::Duration;
 
-use basalt_sim::{BlockRecord, FaultKind, Outage, Recipients, Scenario, Simulation, Workload};
+use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Workload};
 use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId};
 
 use crate::support::*;
 
-fn count_without_replacement(blocks: &[BlockRecord]) -> usize {
-    let chunks = blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
-    chunks.filter(|chunk| chunk.seat_count > MAX_INDEPENDENT_SEATS).count()
+/// Requires every chunk of 5 blocks, and that all their witnesses go to draws without replacement.
+fn check_draws_without_replacement(simulation: &mut Simulation) -> TestResult {
+    let manifests = collect_manifests(simulation, 5, |_| false)?;
+    assert_eq!(count_chunks(get_latest_blocks(simulation, 5)), 4 * 5);
+    assert!(manifests.iter().all(|manifest| manifest.seat_count > MAX_INDEPENDENT_SEATS));
+    Ok(())
 }
 
 #[test]
 fn small_network_draws_without_replacement_only_while_participation_is_high() -> TestResult {
     let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
-    assert_eq!(count_without_replacement(finalize_blocks(&mut simulation, 5)?), 4 * 5);
+    check_draws_without_replacement(&mut simulation)?;
 
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..9).map(PeerId), 25 * SECOND);
     finalize_blocks(&mut simulation, 6)?;
-    let blocks = finalize_blocks(&mut simulation, 10)?;
-    assert_eq!(count_chunks(blocks), 4 * 10);
+    let manifests = collect_manifests(&mut simulation, 10, |_| false)?;
+    assert_eq!(count_chunks(get_latest_blocks(&simulation, 10)), 4 * 10);
     // A draw without replacement has 24 full members, of which a quorum needs 17 and its spares 4 more.
-    for pair in blocks.windows(2) {
-        for chunk in &pair[1].finalized.block.body.chunks {
-            let longest = pair[0].head.duties().draw_committee(chunk.header.shard, u16::MAX);
-            let running_count = longest.iter_validators().take(24).filter(|id| id.0 >= 9).count();
-            assert_eq!(chunk.seat_count > MAX_INDEPENDENT_SEATS, running_count >= 21);
-        }
+    for manifest in manifests {
+        let parent = &simulation.blocks()[manifest.height.0 as usize - 2].head;
+        let longest = parent.duties().draw_committee(manifest.shard, u16::MAX);
+        let running_count = longest.iter_validators().take(24).filter(|id| id.0 >= 9).count();
+        assert_eq!(manifest.seat_count > MAX_INDEPENDENT_SEATS, running_count >= 21);
     }
 
     finalize_blocks(&mut simulation, 60)?;
-    assert_eq!(count_without_replacement(finalize_blocks(&mut simulation, 5)?), 4 * 5);
+    check_draws_without_replacement(&mut simulation)?;
     simulation.run_until_recovered()
 }
 
@@ -39,7 +41,8 @@ fn small_network_draws_without_replacement_only_while_participation_is_high() ->
 fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResult {
     let get_lead_time =
         |simulation: &Simulation| simulation.get_status(PeerId(0)).unwrap().shards[0].lead_time;
-    for (max_lead_ms, expected_count) in [(400, 2 * 20), (0, 0)] {
+    // Without a lead, each chunk is a block late.
+    for (max_lead_ms, expected_count) in [(400, 2 * 20), (0, 20)] {
         let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 8, 2) };
         scenario.config.max_lead_ms = max_lead_ms;
         let mut simulation = start_simulation(scenario)?;
@@ -49,8 +52,8 @@ fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResul
         finalize_blocks(&mut simulation, 5)?;
         let blocks = finalize_blocks(&mut simulation, 20)?;
         assert_eq!(count_chunks(blocks), expected_count);
-        let elapsed = blocks[19].finalized_at - blocks[0].finalized_at;
-        assert!(elapsed.abs_diff(19 * SECOND) < SECOND / 5, "elapsed {elapsed:?}");
+        let elapsed = blocks[18].finalized_at - blocks[0].finalized_at;
+        assert!(elapsed.abs_diff(18 * SECOND) < SECOND / 5, "elapsed {elapsed:?}");
 
         simulation.set_interceptor(None);
         finalize_blocks(&mut simulation, 6)?;

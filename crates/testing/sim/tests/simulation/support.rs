@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use basalt_protocol::{Manifest, Message, VotingState};
 use basalt_sim::{BlockRecord, FaultKind, Interceptor, Scenario, Simulation, Violation};
@@ -78,6 +78,37 @@ pub fn build_filter(
     Some(Box::new(move |from, to, message| {
         Vec::from_iter(find_delay(from, to, message).map(|delay| (delay, message.clone())))
     }))
+}
+
+/// Returns the manifests that are sent while `block_count` further blocks are finalized. Meanwhile,
+/// it drops the messages that `is_dropped` selects.
+pub fn collect_manifests(
+    simulation: &mut Simulation,
+    block_count: u32,
+    is_dropped: fn(&Message) -> bool,
+) -> Result<Vec<Manifest>, Violation> {
+    let manifests = Rc::new(RefCell::new(Vec::new()));
+    let shared_manifests = manifests.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        shared_manifests.borrow_mut().extend(find_manifest(message));
+        (!is_dropped(message)).then_some(Duration::ZERO)
+    }));
+    finalize_blocks(simulation, block_count)?;
+    Ok(manifests.take())
+}
+
+/// Returns the latest `block_count` blocks.
+pub fn get_latest_blocks(simulation: &Simulation, block_count: usize) -> &[BlockRecord] {
+    &simulation.blocks()[simulation.blocks().len() - block_count..]
+}
+
+/// Returns the most consecutive `blocks` that lack a chunk of any one shard.
+pub fn find_longest_gap(blocks: &[BlockRecord]) -> usize {
+    let shards = blocks[0].head.spec().iter_shards();
+    let gaps = shards.flat_map(|shard| {
+        blocks.split(move |record| record.finalized.block.body.find_chunk(shard).is_some())
+    });
+    gaps.map(<[_]>::len).max().unwrap_or(0)
 }
 
 /// Drops the witnesses that `is_dropped` selects, so that their chunks are omitted.

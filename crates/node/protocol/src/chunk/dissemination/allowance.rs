@@ -1,8 +1,9 @@
-//! How many bytes the relays of one height forward for one payload of a shard.
+//! How many bytes the relays of one height forward for the chunk of a shard.
 //!
 //! A relay cannot validate a witness, and sees only its own parts. So the allowance limits the
 //! number of parts and the size of each: whatever manifests a producer shows to whichever relays,
-//! they forward at most twice the allowance, the second half being recovery parts.
+//! they forward at most twice the allowance, the second half being recovery parts. The payloads of a
+//! committee that grows share it, because each relay forwards one part for all of them together.
 //!
 //! The allowance is a small base plus an amount for each transaction and credit that finalized
 //! chunk headers prove the shard to have. It counts all copies, so a longer committee gets smaller
@@ -12,12 +13,14 @@
 use basalt_types::{BlockBody, ShardId};
 
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
-use crate::{PartLayout, PayloadKind, context::height_context::HeightContext};
+use crate::{Manifest, PartLayout, PayloadKind, chunk::ChunkHeight};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
 /// A credit witness gets a smaller base, because the inbox takes what does not fit.
 const CREDIT_BASE_DIVISOR: usize = 4;
+/// A backup producer has relays of its own, so that it cannot use up the producer's, but fewer.
+const BACKUP_DIVISOR: usize = 2;
 /// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
 const BYTES_PER_OPERATION: usize = 1024;
 const MIN_DATA_PART_COUNT: usize = 16;
@@ -49,13 +52,14 @@ pub(in crate::chunk) struct RelayAllowance {
 impl RelayAllowance {
     /// Returns the allowance of the next payload of `shard`, if it goes to `recipient_count` members.
     pub fn new(
-        chain: &HeightContext,
+        height: &ChunkHeight,
         shard: ShardId,
         kind: PayloadKind,
+        is_backup: bool,
         recipient_count: usize,
     ) -> Self {
         let (ledger, validator_count) =
-            (chain.head.ledger(), chain.head.validators().validator_count());
+            (height.parent.ledger(), height.parent.validators().validator_count());
         let has_transfers = kind != PayloadKind::Credits;
         let count_operations = |body: &BlockBody| {
             let headers = body.chunks.iter().map(|chunk| &chunk.header);
@@ -66,22 +70,42 @@ impl RelayAllowance {
             });
             counts.sum::<usize>()
         };
-        let bodies = chain.recent_blocks.iter().map(|recent| &recent.finalized.block.body);
+        let bodies = height.recent_blocks.iter().map(|block| &block.body);
         let recent_count = bodies.map(count_operations).max().unwrap_or(0);
         let inbox = if has_transfers { ledger.get_inbox(shard) } else { Vec::new() };
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
         let mandatory_count =
-            if has_transfers { ledger.count_due_credits(&chain.spec, shard) } else { 0 };
-        let shortest_size = chain.head.duties().get_quorum_table().round_up_size(0);
+            if has_transfers { ledger.count_due_credits(height.parent.spec(), shard) } else { 0 };
+        let shortest_size = height.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
             base_bytes: BASE_BYTES_PER_VALIDATOR * validator_count
-                / usize::from(chain.spec.shard_count())
+                / usize::from(height.parent.spec().shard_count())
                 / if has_transfers { 1 } else { CREDIT_BASE_DIVISOR },
             usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
             operation_count: recent_count + credit_counts().sum::<usize>(),
             forced_credit_count: credit_counts().fold(mandatory_count, usize::max),
         };
-        Self::from_demand(&demand, recipient_count)
+        let allowance = Self::from_demand(&demand, recipient_count);
+        let divisor = if is_backup { BACKUP_DIVISOR } else { 1 };
+        Self { max_data_part_count: allowance.max_data_part_count / divisor, ..allowance }
+    }
+
+    /// Returns whether relays forward the payload of `manifest` to `recipient_count` members.
+    pub fn permits_manifest(
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        recipient_count: usize,
+    ) -> bool {
+        Self::new(height, manifest.shard, manifest.kind, manifest.is_backup, recipient_count)
+            .skip_relays(manifest.first_relay_index)
+            .permits_layout(manifest.layout)
+    }
+
+    /// Returns what remains without the first `relay_count` relays.
+    pub fn skip_relays(self, relay_count: u16) -> Self {
+        let max_data_part_count =
+            self.max_data_part_count.saturating_sub(relay_count.div_ceil(2).into());
+        Self { max_data_part_count, ..self }
     }
 
     fn from_demand(demand: &Demand, recipient_count: usize) -> Self {
@@ -108,8 +132,8 @@ impl RelayAllowance {
         self.max_data_part_count * self.max_part_bytes
     }
 
-    pub fn permits_layout(self, layout: PartLayout) -> bool {
-        usize::from(layout.data_part_count) <= self.max_data_part_count
+    fn permits_layout(self, layout: PartLayout) -> bool {
+        layout.count_parts() <= 2 * self.max_data_part_count
             && layout.count_part_bytes() <= self.max_part_bytes
     }
 
@@ -117,7 +141,7 @@ impl RelayAllowance {
     pub fn fit_layout(self, preferred: PartLayout) -> PartLayout {
         let min_count = (preferred.witness_bytes as usize).div_ceil(self.max_part_bytes);
         let data_part_count =
-            min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count);
+            min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count.max(1));
         PartLayout { data_part_count: data_part_count as u16, ..preferred }
     }
 }

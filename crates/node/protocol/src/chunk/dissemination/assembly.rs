@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 
 use super::routes::group_by_region;
+use crate::chunk::ChunkHeight;
 use crate::context::{Context, timers::Timers};
 use crate::{HeightMessage, Manifest, WitnessPart};
 
@@ -57,6 +58,7 @@ impl Assembly {
     pub fn pull_missing_parts(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         manifest: &Manifest,
         recipients: &[ValidatorId],
     ) {
@@ -64,10 +66,10 @@ impl Assembly {
         while self.repair_step != RepairStep::Finished
             && !self.parts.is_empty()
             && context.timers.poll_deadline(self.idle_since + delay).is_ready()
-            && !context.timers.has_passed(context.chain.get_endorsement_deadline())
+            && !context.timers.has_passed(height.get_expiry())
         {
             self.idle_since = context.timers.now();
-            self.repair_step = self.send_requests(context, manifest, recipients);
+            self.repair_step = self.send_requests(context, height, manifest, recipients);
         }
     }
 
@@ -75,18 +77,19 @@ impl Assembly {
     fn send_requests(
         &self,
         context: &mut Context,
+        height: &ChunkHeight,
         manifest: &Manifest,
         recipients: &[ValidatorId],
     ) -> RepairStep {
-        let (duties, own_id) = (context.chain.head.duties().clone(), context.chain.identity().id);
+        let (duties, own_id) = (height.duties(), context.chain.identity().id);
         let missing_count = usize::from(manifest.layout.data_part_count) - self.parts.len();
         let is_missing = |index: &u16| self.lacks_part(*index);
         let mut indexes = Vec::from_iter(self.standby_indexes.iter().copied().filter(is_missing));
         if indexes.is_empty() || self.repair_step == RepairStep::Producer {
             // The last parts are the least likely to be in transit through a relay.
             let indexes = (0..manifest.layout.count_parts() as u16).rev().filter(is_missing);
-            let producer = duties.get_chunk_producer(manifest.shard);
-            send_request(context, manifest, producer, indexes.take(missing_count));
+            let producer = manifest.get_producer(duties);
+            send_request(context, height, manifest, producer, indexes.take(missing_count));
             return RepairStep::Finished;
         }
         let is_first_step = self.repair_step == RepairStep::NeededStandbys;
@@ -94,13 +97,13 @@ impl Assembly {
             indexes.shuffle(&mut context.rng);
             indexes.truncate(missing_count);
         }
-        let (region_index, _) = group_by_region(&context.chain, manifest.shard, recipients)
+        let (region_index, _) = group_by_region(height, manifest.get_producer(duties), recipients)
             .into_iter()
             .find(|(_, members)| members.contains(&own_id))
             .expect("only recipients collect parts");
         for index in indexes {
-            let standby = duties.get_relay(manifest.shard, region_index.into(), index);
-            send_request(context, manifest, standby, [index]);
+            let standby = manifest.get_relay(duties, region_index, index);
+            send_request(context, height, manifest, standby, [index]);
         }
         if is_first_step { RepairStep::AllStandbys } else { RepairStep::Producer }
     }
@@ -108,6 +111,7 @@ impl Assembly {
 
 fn send_request(
     context: &mut Context,
+    height: &ChunkHeight,
     manifest: &Manifest,
     holder: ValidatorId,
     indexes: impl IntoIterator<Item = u16>,
@@ -115,5 +119,5 @@ fn send_request(
     let indexes = indexes.into_iter().map(usize::from);
     let indexes = Bitmap::from_indexes(manifest.layout.count_parts(), indexes);
     let payload_id = manifest.get_payload_id();
-    context.send_at_height([holder], HeightMessage::PartRequest { payload_id, indexes });
+    height.send(context, [holder], HeightMessage::PartRequest { payload_id, indexes });
 }

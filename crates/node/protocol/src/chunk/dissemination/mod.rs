@@ -14,7 +14,7 @@ mod relay;
 mod reserve;
 mod routes;
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
 use basalt_types::{Bitmap, Hash, ValidatorId};
@@ -23,8 +23,13 @@ use bytes::Bytes;
 pub(super) use self::allowance::RelayAllowance;
 pub use self::routes::Route;
 pub(super) use self::routes::{choose_layout, ping_relays};
-use self::{assembly::Assembly, queue::RelayQueue, relay::RelayState, reserve::Reserve};
-use super::recipients::Recipients;
+use self::{
+    assembly::Assembly,
+    queue::RelayQueue,
+    relay::{RelayDuty, RelayState},
+    reserve::Reserve,
+};
+use super::{ChunkHeight, recipients::Recipients};
 use crate::context::Context;
 use crate::{HeightMessage, HeightStep, Manifest, PayloadId, PayloadKind, WitnessPart};
 
@@ -41,12 +46,12 @@ struct Slot {
 }
 
 impl Slot {
-    fn new(context: &Context, part: &WitnessPart) -> Option<Self> {
+    fn new(context: &Context, height: &ChunkHeight, part: &WitnessPart) -> Option<Self> {
         let (manifest, chain) = (part.manifest.clone(), &context.chain);
-        let recipients = manifest.find_recipients(chain.head.duties())?;
-        let producer = chain.head.duties().get_chunk_producer(manifest.shard);
-        let is_valid = manifest.height == chain.height()
-            && chain.head.state().check_replication(&chain.spec, manifest.shard).is_ok()
+        let recipients = manifest.find_recipients(height.duties())?;
+        let producer = manifest.get_producer(height.duties());
+        let is_valid = manifest.height == height.height()
+            && height.parent.state().check_replication(&chain.spec, manifest.shard).is_ok()
             && part.verify_manifest(&chain.spec, producer);
         let assembly = recipients.contains(&chain.identity().id).then(Assembly::default);
         let parts_root = part.parts_root;
@@ -58,16 +63,17 @@ impl Slot {
 fn find_slot<'a>(
     slots: &'a mut BTreeMap<PayloadId, Slot>,
     context: &mut Context,
+    height: &ChunkHeight,
     from: ValidatorId,
     part: &WitnessPart,
 ) -> Option<&'a mut Slot> {
-    if context.timers.has_passed(context.get_witness_expiry()) {
+    if context.timers.has_passed(height.get_expiry()) || !height.is_open(part.manifest.shard) {
         return None;
     }
     let slot = match slots.entry(part.manifest.get_payload_id()) {
         Entry::Occupied(entry) => entry.into_mut(),
         Entry::Vacant(entry) => {
-            let Some(slot) = Slot::new(context, part) else {
+            let Some(slot) = Slot::new(context, height, part) else {
                 context.ban_peer(from, "invalid witness manifest");
                 return None;
             };
@@ -82,9 +88,11 @@ fn find_slot<'a>(
 
 /// This node's share in the dissemination of one height, as producer, relay and member.
 #[derive(Default)]
-pub(crate) struct Dissemination {
+pub(super) struct Dissemination {
     slots: BTreeMap<PayloadId, Slot>,
     reserves: BTreeMap<PayloadId, Reserve>,
+    /// The duties that this node has performed, each for one part.
+    performed_duties: BTreeSet<RelayDuty>,
     relay_queue: RelayQueue<(Vec<ValidatorId>, HeightMessage)>,
 }
 
@@ -93,10 +101,11 @@ impl Dissemination {
     pub(super) fn send_payload(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         parts: Vec<Arc<WitnessPart>>,
         recipients: &Recipients,
     ) {
-        routes::send_parts(context, &parts, recipients);
+        routes::send_parts(context, height, &parts, recipients);
         let payload_id = parts[0].manifest.get_payload_id();
         self.reserves.insert(payload_id, Reserve::from_payload(parts, recipients.members.clone()));
     }
@@ -105,11 +114,12 @@ impl Dissemination {
     pub fn handle_part(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         from: ValidatorId,
         part: &WitnessPart,
         standby_indexes: &Bitmap,
     ) -> Option<BTreeMap<u16, Bytes>> {
-        let slot = find_slot(&mut self.slots, context, from, part)?;
+        let slot = find_slot(&mut self.slots, context, height, from, part)?;
         let assembly = slot.assembly.as_mut().filter(|assembly| assembly.lacks_part(part.index))?;
         if !part.verify_bytes() {
             context.ban_peer(from, "invalid witness part");
@@ -126,23 +136,30 @@ impl Dissemination {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         from: ValidatorId,
         payload_id: PayloadId,
         indexes: &Bitmap,
     ) {
         if let Some(reserve) = self.reserves.get_mut(&payload_id) {
-            reserve.serve_request(context, from, indexes);
+            reserve.serve_request(context, height, from, indexes);
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
+    pub fn remove_closed_shards(&mut self, height: &ChunkHeight) {
+        self.slots.retain(|id, _| height.is_open(id.shard));
+        self.reserves.retain(|id, _| height.is_open(id.shard));
+        self.relay_queue.retain_shards(|shard| height.is_open(shard));
+    }
+
+    pub fn poll(&mut self, context: &mut Context, height: &ChunkHeight) {
         while let Some((recipients, message)) = self.relay_queue.poll_part(&mut context.timers) {
-            context.send_at_height(recipients, message);
+            height.send(context, recipients, message);
             context.report_step(HeightStep::PartRelayed);
         }
         for slot in self.slots.values_mut() {
             if let Some(assembly) = &mut slot.assembly {
-                assembly.pull_missing_parts(context, &slot.manifest, &slot.recipients);
+                assembly.pull_missing_parts(context, height, &slot.manifest, &slot.recipients);
             }
         }
     }

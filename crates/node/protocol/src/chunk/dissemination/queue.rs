@@ -34,6 +34,10 @@ impl<T> RelayQueue<T> {
         self.queues.entry(shard).or_default().push_back((part, byte_count));
     }
 
+    pub fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
+        self.queues.retain(|&shard, _| is_kept(shard));
+    }
+
     /// Returns the next part if it is due, and otherwise arms the timer for it.
     pub fn poll_part(&mut self, timers: &mut Timers) -> Option<T> {
         let (&shard, queue) =

@@ -1,20 +1,41 @@
 //! What a relay does with a part: copy it to its region, hold it, or pass it to other regions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_types::ValidatorId;
+use basalt_types::{ShardId, ValidatorId};
 
-use super::routes::{Route, get_home_region, group_by_region};
+use super::routes::{Route, get_region, group_by_region};
 use super::{Dissemination, RelayAllowance, Reserve, find_slot};
-use crate::{HeightMessage, WitnessPart, context::Context};
+use crate::chunk::ChunkHeight;
+use crate::{HeightMessage, PayloadKind, WitnessPart, context::Context};
 
 pub(super) struct RelayState {
     /// The recipients by region index. It is empty if the payload exceeds the allowance, which
     /// proves no fault, because this node may lack recent blocks.
     regions: BTreeMap<u16, Vec<ValidatorId>>,
-    /// The region index and part index of each route that has been followed.
-    followed_routes: BTreeSet<(u16, u16)>,
+}
+
+/// One share of a relay allowance. The payloads of a committee that grows compete for the same ones.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RelayDuty {
+    shard: ShardId,
+    is_backup: bool,
+    is_credit_witness: bool,
+    region_index: u16,
+    relay_index: u16,
+}
+
+impl RelayDuty {
+    fn new(WitnessPart { manifest, index, .. }: &WitnessPart, region_index: u16) -> Self {
+        Self {
+            shard: manifest.shard,
+            is_backup: manifest.is_backup,
+            is_credit_witness: manifest.kind == PayloadKind::Credits,
+            region_index,
+            relay_index: manifest.first_relay_index.wrapping_add(*index),
+        }
+    }
 }
 
 impl Dissemination {
@@ -22,30 +43,26 @@ impl Dissemination {
     pub fn relay_part(
         &mut self,
         context: &mut Context,
+        height: &ChunkHeight,
         from: ValidatorId,
         part: Arc<WitnessPart>,
         routes: Vec<Route>,
     ) {
-        let Some(slot) = find_slot(&mut self.slots, context, from, &part) else { return };
-        let (shard, layout, chain) = (part.manifest.shard, part.manifest.layout, &context.chain);
+        let Some(slot) = find_slot(&mut self.slots, context, height, from, &part) else { return };
+        let (manifest, chain, duties) = (&part.manifest, &context.chain, height.duties());
+        let (shard, layout, producer) =
+            (manifest.shard, manifest.layout, manifest.get_producer(duties));
         let state = slot.relay_state.get_or_insert_with(|| {
-            let allowance =
-                RelayAllowance::new(chain, shard, part.manifest.kind, slot.recipients.len());
-            let recipients =
-                if allowance.permits_layout(layout) { &slot.recipients[..] } else { &[] };
-            RelayState {
-                regions: group_by_region(chain, shard, recipients),
-                followed_routes: BTreeSet::new(),
-            }
+            let is_permitted =
+                RelayAllowance::permits_manifest(height, manifest, slot.recipients.len());
+            let recipients = if is_permitted { &slot.recipients[..] } else { &[] };
+            RelayState { regions: group_by_region(height, producer, recipients) }
         });
-        let (duties, own_id) = (chain.head.duties().clone(), chain.identity().id);
-        let get_relay =
-            |region_index: u16| duties.get_relay(shard, region_index.into(), part.index);
-        let (producer, home_relay) =
-            (duties.get_chunk_producer(shard), get_relay(get_home_region(chain, shard)));
+        let get_relay = |region_index| manifest.get_relay(duties, region_index, part.index);
+        let (own_id, home_relay) = (chain.identity().id, get_relay(get_region(height, producer)));
         let is_due = |route: &Route| {
             state.regions.contains_key(&route.region_index)
-                && !state.followed_routes.contains(&(route.region_index, part.index))
+                && !self.performed_duties.contains(&RelayDuty::new(&part, route.region_index))
                 // Every copy would repeat a padded bitmap.
                 && route.standby_indexes.check_bit_count(layout.count_parts()).is_ok()
                 && ((from, own_id) == (producer, home_relay)
@@ -59,7 +76,7 @@ impl Dissemination {
             return context.ban_peer(from, "invalid witness part");
         }
         for route in routes {
-            if !state.followed_routes.insert((route.region_index, part.index)) {
+            if !self.performed_duties.insert(RelayDuty::new(&part, route.region_index)) {
                 continue;
             }
             let (relay, members) =

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use basalt_types::{Bitmap, ValidatorId};
 
+use crate::chunk::ChunkHeight;
 use crate::{Event, HeightMessage, WitnessPart, context::Context};
 
 pub(super) struct Reserve {
@@ -32,7 +33,13 @@ impl Reserve {
         self.parts.push(part);
     }
 
-    pub fn serve_request(&mut self, context: &mut Context, from: ValidatorId, indexes: &Bitmap) {
+    pub fn serve_request(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        from: ValidatorId,
+        indexes: &Bitmap,
+    ) {
         if !self.members.contains(&from) {
             return;
         }
@@ -42,8 +49,7 @@ impl Reserve {
                 && self.served.insert((from, part.index))
             {
                 let (part, standby_indexes) = (part.clone(), Bitmap::default());
-                context
-                    .send_at_height([from], HeightMessage::WitnessPart { part, standby_indexes });
+                height.send(context, [from], HeightMessage::WitnessPart { part, standby_indexes });
                 let is_producer = self.max_served_count.is_some();
                 context.outbox.report_event(Event::PartResent { is_producer });
             }

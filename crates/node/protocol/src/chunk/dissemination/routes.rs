@@ -9,9 +9,10 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use basalt_types::{Bitmap, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::chunk::recipients::Recipients;
-use crate::context::{Context, height_context::HeightContext};
-use crate::{HeightMessage, PartLayout, ProtocolConfig, WitnessPart};
+use super::RelayAllowance;
+use crate::chunk::{ChunkHeight, recipients::Recipients};
+use crate::context::Context;
+use crate::{HeightMessage, Manifest, PartLayout, ProtocolConfig, WitnessPart};
 
 /// Fewer members are served by the relays of the producer's region, which costs few more copies.
 const MIN_REGION_MEMBERS: usize = 4;
@@ -33,26 +34,23 @@ pub struct Route {
     pub standby_indexes: Bitmap,
 }
 
-pub(super) fn get_home_region(chain: &HeightContext, shard: ShardId) -> u16 {
-    chain.head.topology().get_region_index(chain.head.duties().get_chunk_producer(shard)) as u16
+pub(super) fn get_region(height: &ChunkHeight, validator: ValidatorId) -> u16 {
+    height.parent.topology().get_region_index(validator) as u16
 }
 
 /// Returns `members`, in their order, by the index of the region whose relays serve them.
 pub(super) fn group_by_region(
-    chain: &HeightContext,
-    shard: ShardId,
+    height: &ChunkHeight,
+    producer: ValidatorId,
     members: &[ValidatorId],
 ) -> BTreeMap<u16, Vec<ValidatorId>> {
     let mut regions: BTreeMap<u16, Vec<ValidatorId>> = BTreeMap::new();
     for &member in members {
-        regions
-            .entry(chain.head.topology().get_region_index(member) as u16)
-            .or_default()
-            .push(member);
+        regions.entry(get_region(height, member)).or_default().push(member);
     }
     let small_regions = regions.extract_if(.., |_, members| members.len() < MIN_REGION_MEMBERS);
     for (_, members) in Vec::from_iter(small_regions) {
-        regions.entry(get_home_region(chain, shard)).or_default().extend(members);
+        regions.entry(get_region(height, producer)).or_default().extend(members);
     }
     regions
 }
@@ -79,39 +77,28 @@ pub(in crate::chunk) fn choose_layout(
 /// Measures the relays that a payload of about `payload_bytes` may use, before they are needed.
 pub(in crate::chunk) fn ping_relays(
     context: &mut Context,
+    height: &ChunkHeight,
     shard: ShardId,
     payload_bytes: usize,
     members: &[ValidatorId],
 ) {
     let chain = &context.chain;
     if !chain.config.route_by_round_trip
-        || context.timers.has_passed(chain.height_start)
+        || context.timers.has_passed(height.start)
         || is_direct(&chain.config, payload_bytes, members.len())
     {
         return;
     }
     let part_count = choose_layout(&chain.config, payload_bytes, members.len()).count_parts();
     let mut relays = BTreeSet::new();
-    for region_index in group_by_region(chain, shard, members).into_keys() {
-        relays.extend(list_relays(
-            chain,
-            shard,
-            region_index,
-            part_count.min(MAX_PINGED_RELAYS_PER_REGION),
-        ));
+    for region_index in group_by_region(height, chain.identity().id, members).into_keys() {
+        let indexes = 0..part_count.min(MAX_PINGED_RELAYS_PER_REGION) as u16;
+        relays.extend(
+            indexes.map(|index| height.duties().get_relay(shard, region_index.into(), index)),
+        );
     }
     relays.remove(&chain.identity().id);
     relays.into_iter().for_each(|relay| context.send_ping(relay));
-}
-
-fn list_relays(
-    chain: &HeightContext,
-    shard: ShardId,
-    region_index: u16,
-    part_count: usize,
-) -> Vec<ValidatorId> {
-    let get_relay = |index| chain.head.duties().get_relay(shard, region_index.into(), index);
-    (0..part_count as u16).map(get_relay).collect()
 }
 
 /// The relays of one region, indexed by part.
@@ -122,8 +109,16 @@ struct RegionRelays {
 }
 
 impl RegionRelays {
-    fn new(context: &Context, shard: ShardId, region_index: u16, part_count: usize) -> Self {
-        let relays = list_relays(&context.chain, shard, region_index, part_count);
+    fn new(
+        context: &Context,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        region_index: u16,
+    ) -> Self {
+        let indexes = 0..manifest.layout.count_parts() as u16;
+        let relays = Vec::from_iter(
+            indexes.map(|index| manifest.get_relay(height.duties(), region_index, index)),
+        );
         let round_trip = relays.iter().filter_map(|&relay| context.get_round_trip(relay)).min();
         Self { relays, round_trip: round_trip.unwrap_or_default() }
     }
@@ -150,19 +145,26 @@ fn count_routed_parts(config: &ProtocolConfig, layout: PartLayout) -> (usize, us
 /// Sends the initial copies of `parts`.
 pub(super) fn send_parts(
     context: &mut Context,
+    height: &ChunkHeight,
     parts: &[Arc<WitnessPart>],
     recipients: &Recipients,
 ) {
-    let layout = parts[0].manifest.layout;
-    if is_direct(&context.chain.config, layout.witness_bytes as usize, recipients.members.len()) {
+    let (manifest, member_count) = (&parts[0].manifest, recipients.members.len());
+    let layout = manifest.layout;
+    // The producer's own link carries the growth that the allowance does not cover.
+    if is_direct(&context.chain.config, layout.witness_bytes as usize, member_count)
+        || (manifest.growth_index > 0
+            && !RelayAllowance::permits_manifest(height, manifest, member_count))
+    {
         for part in parts[..layout.data_part_count.into()].iter().cloned() {
             let message = HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
-            context.send_at_height(recipients.members.clone(), message);
+            height.send(context, recipients.members.clone(), message);
         }
         return;
     }
-    for (relay, index, routes) in plan_uploads(context, &parts[0], recipients) {
-        context.send_at_height(
+    for (relay, index, routes) in plan_uploads(context, height, manifest, recipients) {
+        height.send(
+            context,
             [relay],
             HeightMessage::RelayPart { part: parts[index].clone(), routes },
         );
@@ -172,21 +174,23 @@ pub(super) fn send_parts(
 /// Returns the relay, part index and routes of each message that the producer sends, in order.
 fn plan_uploads(
     context: &Context,
-    first_part: &WitnessPart,
+    height: &ChunkHeight,
+    manifest: &Manifest,
     recipients: &Recipients,
 ) -> Vec<(ValidatorId, usize, Vec<Route>)> {
-    let (chain, shard, layout) =
-        (&context.chain, first_part.manifest.shard, first_part.manifest.layout);
+    let (chain, layout) = (&context.chain, manifest.layout);
     let part_count = layout.count_parts();
     let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
-    let regions = group_by_region(chain, shard, &recipients.members);
+    let regions = group_by_region(height, chain.identity().id, &recipients.members);
     // A large payload is uploaded once, and the home region's relays send it to the other regions.
     let first_layer = (layout.witness_bytes as usize * regions.len()
         > chain.config.max_upload_bytes)
-        .then(|| RegionRelays::new(context, shard, get_home_region(chain, shard), part_count));
+        .then(|| {
+            RegionRelays::new(context, height, manifest, get_region(height, chain.identity().id))
+        });
     let mut hops = Vec::new();
     for region_index in regions.into_keys() {
-        let region = RegionRelays::new(context, shard, region_index, part_count);
+        let region = RegionRelays::new(context, height, manifest, region_index);
         let first_hop = first_layer.as_ref().unwrap_or(&region);
         let mut indexes = Vec::from_iter(0..part_count);
         indexes.sort_by_cached_key(|&index| {

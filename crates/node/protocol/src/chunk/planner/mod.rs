@@ -1,211 +1,282 @@
-//! Chooses the size, recipients and send time of a shard's next chunk from how recent ones fared.
+//! Chooses the size and the send time of a shard's next chunk.
 //!
-//! This module only collects observations, for the pure functions [`compute_plan`] and
-//! [`estimate_losses`]. They come from finalized blocks and from the reports of the shard's
-//! producers, so all replicas reach nearly the same plan.
-//! Either source can lie, and no validity rule depends on them.
+//! Each replica plans for itself, from what it has verified or timed: the counts in finalized
+//! headers, and when it received the proposal and the certificate of the finalized chunk. A faulty
+//! producer can delay or hasten only its own chunk, and one chunk has a bounded effect.
+//!
+//! Sizes are in *operations*, which are transactions and applied credits. A late chunk is still
+//! included, so the budget does not aim at a chunk's own block but at the start of the next one.
 
-mod losses;
-mod observation;
-mod plan;
 #[cfg(test)]
 mod tests;
-mod throughput;
-mod units;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
+use basalt_chain::ChainHead;
+use basalt_types::{Block, BlockBody, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
-pub(super) use self::losses::estimate_losses;
-pub(super) use self::observation::Observation;
-use self::observation::{Certified, Limits};
-pub(super) use self::plan::Plan;
-use self::plan::compute_plan;
-pub(super) use self::units::Share;
-use self::units::Work;
-use super::dissemination::ping_relays;
-use super::recipients::{Recipients, ping_missing_members};
-use crate::{ChunkReport, context::Context};
+use crate::ProtocolConfig;
+use crate::context::{Context, timers::Timers};
 
-const OBSERVATION_COUNT: usize = 16;
-const BACKLOG_MEMORY_BLOCKS: usize = 4;
-const MIN_BYTES_PER_TRANSACTION: usize = 100;
+/// A full chunk should be certified this long after the start of its height.
+const CERTIFICATE_TARGET_MS: u32 = 1100;
+/// The bounds on the change of a budget after one chunk. It rises slowly because a certificate's time
+/// also depends on what the other shards sent meanwhile.
+const MIN_BUDGET_FACTOR: f64 = 0.7;
+const MAX_BUDGET_FACTOR: f64 = 1.25;
+/// The bound on the recovery from a backoff after one chunk.
+const MAX_RECOVERY_FACTOR: f64 = 4.0;
+/// A decrease starts from the largest of this many chunks.
+const SIZE_MEMORY_CHUNKS: usize = 4;
+/// The lowest budget is `max_chunk_bytes` divided by this.
+const MIN_BUDGET_DIVISOR: usize = 128;
+/// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
+const INITIAL_OPERATION_BYTES: f64 = 300.0;
+const MIN_SAMPLE_OPERATIONS: usize = 16;
+const EMPTY_WITNESS_BYTES: usize = 512;
 
-/// A chunk that uses this share of its budget has probably left transactions behind.
-const FULL_SHARE: f64 = 0.9;
+/// The lead grows if a proposal arrives later than this after the start of its height.
+const PROPOSAL_TARGET_MS: u32 = 520;
+/// It falls if a proposal arrives earlier than this, because no block precedes its height.
+const EARLY_PROPOSAL_MS: u32 = 200;
+/// Removes a lead that is no longer needed, and the differences between the leads of nodes.
+const LEAD_DECREASE_GAIN: f64 = 0.1;
+/// A shard with this multiple of the mean number of operations is hot.
+const HOT_FACTOR: usize = 3;
+/// It sends early enough for a certificate at this time after the start of its height.
+const HOT_TARGET_MS: u32 = 300;
+
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
-/// Keeps a node that applies many blocks at once from pinging for each of them.
-const MIN_PING_INTERVAL_MS: u32 = 400;
+const MIN_REPAIR_DELAY_MS: u32 = 30;
+/// The part of a certificate's latency that is not spent in queues.
+const FIXED_LATENCY_MS: u32 = 240;
 
-fn get_upper_quartile<T: Copy>(sorted_values: &[T]) -> Option<T> {
-    sorted_values.get(sorted_values.len().saturating_sub(1) * 3 / 4).copied()
+/// The size and timing of one chunk.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Plan {
+    pub byte_budget: usize,
+    /// How long before the start of the height the chunk is sent.
+    pub lead_time: Duration,
+    pub(super) expected_bytes: usize,
+    pub(super) build_time: Duration,
+    /// How long members wait for the next part before they pull.
+    pub(super) repair_delay: Duration,
+}
+
+/// When a certificate arrived, and when the height of its chunk started.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CertificateTime {
+    pub height_start: Duration,
+    pub received_at: Duration,
+}
+
+/// What one block showed to a replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Observation {
+    /// The operations of the shard's chunk, if the block has one.
+    operation_count: Option<usize>,
+    mean_operation_count: usize,
+    /// The number of blocks since the execution height of the shard's latest chunk.
+    age_blocks: u64,
+    /// Whether any chunk of the block is late.
+    has_late_chunk: bool,
+    proposal_delay: Option<Duration>,
+    certificate_time: Option<CertificateTime>,
+}
+
+impl Observation {
+    /// `block` leads from the first of `heads` to the second.
+    pub fn new(
+        heads @ [_, head]: [&ChainHead; 2],
+        shard: ShardId,
+        block: &Block,
+        proposal_delay: Option<Duration>,
+        certificate_time: Option<CertificateTime>,
+    ) -> Self {
+        let (body, own_chunk) = (&block.body, block.body.find_chunk(shard));
+        let latest_height = own_chunk
+            .map_or(head.ledger().shards()[shard.as_index()].last_chunk.height, |chunk| {
+                chunk.header.get_execution_height()
+            });
+        let transaction_count: usize =
+            body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
+        Self {
+            operation_count: own_chunk.map(|chunk| {
+                chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
+            }),
+            // Nearly every transaction causes a credit.
+            mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
+            age_blocks: block.header.height.count_blocks_since(latest_height),
+            has_late_chunk: body.chunks.iter().any(|chunk| chunk.header.delay_blocks > 0),
+            proposal_delay,
+            certificate_time,
+        }
+    }
+}
+
+/// Returns the credits that `shard` applies in `body`, which leads from `parent` to `head`.
+fn count_applied_credits(
+    [parent, head]: [&ChainHead; 2],
+    shard: ShardId,
+    body: &BlockBody,
+) -> usize {
+    let count_pending = |head: &ChainHead| -> usize {
+        head.ledger().get_inbox(shard).iter().map(|entry| usize::from(entry.credit_count)).sum()
+    };
+    let sent =
+        body.chunks.iter().map(|chunk| usize::from(chunk.header.credit_counts[shard.as_index()]));
+    (count_pending(parent) + sent.sum::<usize>()).saturating_sub(count_pending(head))
 }
 
 pub(crate) struct Planner {
-    shard: ShardId,
-    /// Of the latest blocks, oldest first.
-    observations: Vec<Observation>,
-    /// The report of the height that is being decided.
-    current_report: Option<ChunkReport>,
-    /// The size of the shard's latest included chunk.
-    witness_bytes: usize,
-    /// The lead that was still possible when the head became final.
-    available_lead_time: Duration,
-    next_ping_time: Duration,
+    operation_budget: f64,
+    /// A further limit in operations, after the shard has had no chunk for too long.
+    backoff_limit: f64,
+    /// The operations of the shard's latest chunks, newest first.
+    recent_sizes: VecDeque<usize>,
+    operation_bytes: f64,
+    /// The lead of all shards that are neither hot nor omitted. It follows from the proposals alone,
+    /// because the exchange of batches makes every shard wait for the last one.
+    common_lead_time: Duration,
+    /// The lead of the shard's chunks of the latest heights, newest first.
+    recent_lead_times: VecDeque<Duration>,
+    /// The time from sending to the certificate of the shard's latest chunk.
+    latency: Duration,
     plan: Plan,
 }
 
 impl Planner {
-    pub fn new(context: &Context, shard: ShardId) -> Self {
-        let mut planner = Self {
-            shard,
-            observations: Vec::new(),
-            current_report: None,
-            witness_bytes: 0,
-            available_lead_time: Duration::ZERO,
-            next_ping_time: Duration::ZERO,
-            plan: Plan::default(),
-        };
-        planner.update_plan(context);
-        planner
+    pub fn new(config: &ProtocolConfig) -> Self {
+        Self {
+            operation_budget: f64::INFINITY,
+            backoff_limit: f64::INFINITY,
+            recent_sizes: VecDeque::new(),
+            operation_bytes: INITIAL_OPERATION_BYTES,
+            common_lead_time: Duration::ZERO,
+            recent_lead_times: VecDeque::new(),
+            latency: Duration::ZERO,
+            plan: Plan {
+                byte_budget: config.max_chunk_bytes,
+                repair_delay: Duration::from_millis(MIN_REPAIR_DELAY_MS.into()),
+                ..Plan::default()
+            },
+        }
     }
 
     pub fn plan(&self) -> Plan {
         self.plan
     }
 
-    pub fn estimate_build_time(&self, context: &Context) -> Duration {
-        let witness_bytes = self.witness_bytes.min(self.plan.byte_budget);
-        context.timers.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(witness_bytes as f64 / 1e6)
+    /// Learns the size of an operation from a chunk that this node has built.
+    pub(super) fn record_own_chunk(&mut self, operation_count: usize, witness_bytes: usize) {
+        if operation_count >= MIN_SAMPLE_OPERATIONS {
+            self.operation_bytes = witness_bytes as f64 / operation_count as f64;
+        }
     }
 
-    /// Keeps `report` if `from` produces the chunk of the current height or produced the head's.
-    pub fn handle_report(
+    /// Plans the chunk that follows the head's block.
+    pub(super) fn observe_block(&mut self, context: &Context, observation: Observation) {
+        let (timers, chain) = (&context.timers, &context.chain);
+        let idle_time = chain.height_start.saturating_sub(timers.now());
+        self.update_plan(timers, &chain.config, observation, idle_time);
+    }
+
+    /// The next height starts after `idle_time`.
+    fn update_plan(
         &mut self,
-        context: &Context,
-        from: ValidatorId,
-        height: Height,
-        report: ChunkReport,
+        timers: &Timers,
+        config: &ProtocolConfig,
+        observation: Observation,
+        idle_time: Duration,
     ) {
-        let head_duties = context.chain.recent_blocks.back().map(|recent| &recent.duties);
-        let mut duties = head_duties.into_iter().chain([context.chain.head.duties()]);
-        if !duties.any(|duties| {
-            (duties.height(), duties.get_chunk_producer(self.shard)) == (height, from)
-        }) {
+        self.recent_lead_times.truncate(MAX_INCLUSION_DELAY_BLOCKS.into());
+        self.recent_lead_times.push_front(self.plan.lead_time);
+        let max_bytes = config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES);
+        let [min_budget, max_budget] = [max_bytes / MIN_BUDGET_DIVISOR, max_bytes]
+            .map(|bytes| bytes as f64 / self.operation_bytes);
+        self.update_budget(timers, observation, (min_budget, max_budget));
+        let operation_budget =
+            self.operation_budget.min(self.backoff_limit).clamp(min_budget, max_budget);
+        let byte_budget = (operation_budget * self.operation_bytes).round() as usize;
+        let latest_size = self.recent_sizes.front().copied().unwrap_or(0);
+        let expected_bytes = byte_budget
+            .min(EMPTY_WITNESS_BYTES + (latest_size as f64 * self.operation_bytes) as usize);
+        let build_time =
+            timers.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(expected_bytes as f64 / 1e6);
+        let max_lead_time = timers.scale_ms(config.max_lead_ms.into());
+        let lead_time = self.update_lead_time(timers, observation, max_lead_time);
+        // A pull of a part that is only queued adds load.
+        let queueing_time = self.latency.saturating_sub(timers.scale_ms(FIXED_LATENCY_MS));
+        self.plan = Plan {
+            byte_budget,
+            // The head's chunk has to be applied before the next one is built.
+            lead_time: lead_time.min(idle_time.saturating_sub(2 * build_time)),
+            expected_bytes,
+            build_time,
+            repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
+                + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
+        };
+    }
+
+    fn update_budget(
+        &mut self,
+        timers: &Timers,
+        observation: Observation,
+        (min_budget, max_budget): (f64, f64),
+    ) {
+        if let Some(size) = observation.operation_count {
+            self.recent_sizes.truncate(SIZE_MEMORY_CHUNKS - 1);
+            self.recent_sizes.push_front(size);
+        }
+        let budget = self.operation_budget.clamp(min_budget, max_budget);
+        // Chunks below the lowest budget cannot have been late because of their size.
+        let peak_size = self.recent_sizes.iter().max().map(|&size| budget.min(size as f64));
+        let peak_size = peak_size.filter(|&size| size >= min_budget);
+        if observation.operation_count.is_none() {
+            // Every block that could have included a chunk lacks it.
+            if observation.age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into() {
+                let limit = self.backoff_limit.min(budget) / 2.0;
+                self.backoff_limit = limit.min(peak_size.unwrap_or(limit)).max(min_budget);
+            }
             return;
         }
-        if height == context.chain.height() {
-            self.current_report.get_or_insert(report);
-        } else if let Some(latest) =
-            self.observations.last_mut().filter(|latest| latest.report.is_none())
-        {
-            latest.report = Some(report);
-            self.update_plan(context);
+        let Some(time) = observation.certificate_time else { return };
+        let lead_time = self.recent_lead_times.get(observation.age_blocks as usize);
+        let lead_time = lead_time.copied().unwrap_or_default();
+        self.latency = (time.received_at + lead_time).saturating_sub(time.height_start);
+        let factor =
+            (lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS)).div_duration_f64(self.latency);
+        if factor >= 1.0 {
+            self.operation_budget = budget * factor.min(MAX_BUDGET_FACTOR);
+            self.backoff_limit *= factor.min(MAX_RECOVERY_FACTOR);
+        } else if let Some(peak_size) = peak_size {
+            self.operation_budget =
+                peak_size.min(self.backoff_limit) * factor.max(MIN_BUDGET_FACTOR);
         }
     }
 
-    /// Takes note of `block`, which has just become the head.
-    pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
-        let observation = self.build_observation(context, block);
-        if self.observations.len() == OBSERVATION_COUNT {
-            self.observations.remove(0);
+    fn update_lead_time(
+        &mut self,
+        timers: &Timers,
+        observation: Observation,
+        max_lead_time: Duration,
+    ) -> Duration {
+        if observation.has_late_chunk {
+            self.common_lead_time = max_lead_time;
+        } else if let Some(delay) = observation.proposal_delay {
+            let target = delay
+                .clamp(timers.scale_ms(EARLY_PROPOSAL_MS), timers.scale_ms(PROPOSAL_TARGET_MS));
+            let lead_time = self.common_lead_time.mul_f64(1.0 - LEAD_DECREASE_GAIN) + delay;
+            self.common_lead_time = lead_time.saturating_sub(target).min(max_lead_time);
         }
-        self.observations.push(Observation { report: self.current_report.take(), ..observation });
-        if let Some(chunk) = block.body.find_chunk(self.shard) {
-            self.witness_bytes = chunk.witness_bytes as usize;
-        }
-        // The head's chunk has to be applied before the next one is built.
-        let ready_at = context.timers.now() + 2 * self.estimate_build_time(context);
-        self.available_lead_time = context.chain.height_start.saturating_sub(ready_at);
-        let recipients = self.update_plan(context);
-        self.check_reachability(context, &recipients);
-    }
-
-    /// Plans with the current reachability, and returns the recipients for which the plan holds.
-    pub(super) fn update_plan(&mut self, context: &Context) -> Recipients {
-        let recipients = Recipients::choose(context, self.shard, &self.observations);
-        let (chain, parameters) = (&context.chain, context.chain.spec.parameters());
-        let mut round_trips =
-            Vec::from_iter(recipients.members.iter().filter_map(|&id| context.get_round_trip(id)));
-        round_trips.sort();
-        // The exchange of batches adds half a round trip, but full chunks do not wait for it.
-        let has_backlog = self
-            .observations
-            .iter()
-            .rev()
-            .take(BACKLOG_MEMORY_BLOCKS)
-            .any(|observation| observation.is_full);
-        let hop_count = 2 + u32::from(chain.config.same_block_credits && !has_backlog);
-        let max_lead_time = context.timers.scale_ms(chain.config.max_lead_ms.into());
-        let limits = Limits {
-            endorsement_timeout: Duration::from_millis(parameters.endorsement_timeout_ms.into()),
-            round_trip: get_upper_quartile(&round_trips).unwrap_or_default() * hop_count / 2,
-            max_lead_time,
-            available_lead_time: self.available_lead_time.min(max_lead_time),
-            max_chunk_bytes: chain.config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES),
-            shard_count: chain.spec.shard_count().into(),
-            copy_count: recipients.estimate_endorser_count(),
-        };
-        self.plan = compute_plan(&self.observations, &limits);
-        recipients
-    }
-
-    fn build_observation(&self, context: &Context, block: &Block) -> Observation {
-        let measure_chunk = |chunk: &IncludedChunk| {
-            // Nobody endorses `witness_bytes`, so the header limits how far it can be understated.
-            let min_bytes = MIN_BYTES_PER_TRANSACTION * chunk.header.transaction_count as usize;
-            let witness_bytes =
-                chunk.witness_bytes.min(context.chain.spec.parameters().max_witness_bytes);
-            Certified {
-                work: Work::new(
-                    min_bytes.max(witness_bytes as usize),
-                    chunk.endorsements.signers.iter().count(),
-                ),
-                time: Duration::from_millis(chunk.certified_after_ms.into()),
+        let hot_size = HOT_FACTOR * observation.mean_operation_count;
+        match observation.operation_count {
+            None => max_lead_time,
+            Some(size) if size > hot_size.max(MIN_SAMPLE_OPERATIONS) => {
+                let lead_time = self.latency.saturating_sub(timers.scale_ms(HOT_TARGET_MS));
+                lead_time.clamp(self.common_lead_time, max_lead_time)
             }
-        };
-        let mut chunks = Vec::from_iter(block.body.chunks.iter().map(measure_chunk));
-        chunks.sort_by_key(|chunk| chunk.time);
-        let work = chunks.iter().fold(Work(0), |sum, chunk| sum + chunk.work);
-
-        let is_running = |&shard: &ShardId| !context.chain.head.ledger().is_stalled(shard);
-        let own_chunk = block.body.find_chunk(self.shard);
-
-        Observation {
-            plan: self.plan,
-            included_count: chunks.len(),
-            omitted_count: context.chain.spec.iter_shards().filter(is_running).count()
-                - chunks.len(),
-            block: get_upper_quartile(&chunks).map(|chunk| Certified { work, time: chunk.time }),
-            chunk: own_chunk.map(measure_chunk),
-            is_full: own_chunk.is_some_and(|chunk| {
-                f64::from(chunk.witness_bytes) > FULL_SHARE * self.plan.byte_budget as f64
-            }),
-            has_credits: own_chunk.is_some_and(|chunk| {
-                chunk.header.same_block_credits.is_some() || chunk.dropped_credits.is_some()
-            }),
-            last_time: chunks.last().map_or(Duration::ZERO, |chunk| chunk.time),
-            report: None,
-        }
-    }
-
-    /// Pings the missing validators one height before this node's turn, so that the pings can time
-    /// out, and again at its turn, so that those that have returned since get the witness.
-    fn check_reachability(&mut self, context: &mut Context, recipients: &Recipients) {
-        let chain = &context.chain;
-        let [is_producer, is_next_producer] =
-            [chain.height(), chain.height().next()].map(|height| {
-                Some(chain.head.predict_chunk_producer(self.shard, height)) == chain.validator_id()
-            });
-        if (is_producer || is_next_producer) && context.timers.has_passed(self.next_ping_time) {
-            self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
-            let head = context.chain.head.clone();
-            let duties = if is_producer { head.duties() } else { head.following_duties() };
-            ping_missing_members(context, duties, self.shard);
-        }
-        if is_producer {
-            ping_relays(context, self.shard, self.witness_bytes, &recipients.members);
+            Some(_) => self.common_lead_time,
         }
     }
 }

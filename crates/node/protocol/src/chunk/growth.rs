@@ -1,0 +1,139 @@
+//! Sends a witness to further seats if its recipients do not reach a quorum in time.
+//!
+//! Load delays all members, so they endorse in close succession. Those that are still missing well
+//! after half of the seats have endorsed are written off, whatever else they have sent.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use basalt_chain::{Committee, Duties};
+use basalt_types::{ShardId, ValidatorId};
+
+use super::recipients::{Recipients, draw_longest_committee};
+use super::{ChunkHeight, aggregator::Aggregator};
+use crate::context::timers::Timers;
+
+/// The number of times that one chunk's committee may grow.
+pub(super) const MAX_GROWTH_COUNT: u8 = 2;
+/// Recipients get this multiple of the time in which half of the first ones endorsed.
+const TIMEOUT_FACTOR: f64 = 1.5;
+/// They also get this much longer than that half, where latencies are short.
+const MIN_EXTRA_TIME_MS: u32 = 120;
+/// They get up to this multiple while endorsements follow each other within `MAX_GAP_MS`.
+const MAX_TIMEOUT_FACTOR: f64 = 2.5;
+const MAX_GAP_MS: u32 = 100;
+/// The margin above the quorum, in standard deviations of the added seats that endorse.
+const MARGIN_DEVIATIONS: f64 = 1.5;
+/// The bounds on the share of the added seats that is expected to fail too.
+const FAILURE_SHARES: (f64, f64) = (0.1, 1.0 / 3.0);
+
+pub(super) struct Growth {
+    /// All validators that have been sent the witness.
+    served: BTreeSet<ValidatorId>,
+    /// When the latest of them were sent it.
+    sent_at: Duration,
+    /// `None` until half of the first recipients' seats have endorsed.
+    majority_latency: Option<Duration>,
+    /// The number of endorsed seats, and when it last changed.
+    endorsed: (u16, Duration),
+    pub step_count: u8,
+}
+
+impl Growth {
+    pub fn new(recipients: &Recipients, sent_at: Duration) -> Self {
+        let served = recipients.members.iter().copied().collect();
+        Self { served, sent_at, majority_latency: None, endorsed: (0, sent_at), step_count: 0 }
+    }
+
+    /// Returns when the latest recipients are written off.
+    fn get_deadline(&self, timers: &Timers) -> Option<Duration> {
+        let latency = self.majority_latency?;
+        let compute_deadline = |factor| {
+            self.sent_at + latency.mul_f64(factor).max(latency + timers.scale_ms(MIN_EXTRA_TIME_MS))
+        };
+        let gap_end = self.endorsed.1 + timers.scale_ms(MAX_GAP_MS);
+        Some(
+            gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(compute_deadline(TIMEOUT_FACTOR)),
+        )
+    }
+
+    /// Replaces `recipients` by further ones and returns true, once those are needed.
+    pub fn poll(
+        &mut self,
+        timers: &mut Timers,
+        (height, shard): (&ChunkHeight, ShardId),
+        aggregator: &Aggregator,
+        recipients: &mut Recipients,
+    ) -> bool {
+        if self.step_count == MAX_GROWTH_COUNT || aggregator.is_aggregating() {
+            return false;
+        }
+        let compute_missing_share = || {
+            let members = recipients.committee.members.iter();
+            let counted =
+                members.filter(|member| !recipients.uncounted.contains(&member.validator));
+            let (missing, total) = counted.fold((0, 0), |(missing, total), member| {
+                let is_missing = !aggregator.has_endorsed(member.validator);
+                (missing + u16::from(is_missing) * member.seat_count, total + member.seat_count)
+            });
+            f64::from(missing) / f64::from(total.max(1))
+        };
+        let endorsed_seats = aggregator.count_endorsed_seats(&recipients.committee);
+        if endorsed_seats != self.endorsed.0 {
+            self.endorsed = (endorsed_seats, timers.now());
+            if compute_missing_share() <= 0.5 {
+                self.majority_latency.get_or_insert(timers.now() - self.sent_at);
+            }
+        }
+        if self
+            .get_deadline(timers)
+            .is_none_or(|deadline| timers.poll_deadline(deadline).is_pending())
+        {
+            return false;
+        }
+        let is_new = |id| !self.served.contains(&id) && !recipients.unreachable.contains(&id);
+        let committee = choose_grown_committee(
+            height.duties(),
+            shard,
+            |id| aggregator.has_endorsed(id),
+            |id| is_new(id) && !recipients.uncounted.contains(&id),
+            compute_missing_share().clamp(FAILURE_SHARES.0, FAILURE_SHARES.1),
+        );
+        let members = Vec::from_iter(committee.iter_validators().filter(|&id| is_new(id)));
+        if members.is_empty() {
+            self.step_count = MAX_GROWTH_COUNT;
+            return false;
+        }
+        self.served.extend(&members);
+        (self.sent_at, self.step_count) = (timers.now(), self.step_count + 1);
+        (recipients.committee, recipients.members) = (committee, members);
+        true
+    }
+}
+
+/// Returns the committee that needs the fewest candidates to reach its quorum, if `failure_share`
+/// of their seats fail.
+fn choose_grown_committee(
+    duties: &Duties,
+    shard: ShardId,
+    has_endorsed: impl Fn(ValidatorId) -> bool,
+    is_candidate: impl Fn(ValidatorId) -> bool,
+    failure_share: f64,
+) -> Committee {
+    let table = duties.get_quorum_table();
+    let shorten_committee = |longest: Committee| {
+        let endorsed = longest.iter_prefixes(table, &has_endorsed);
+        let mut prefixes = endorsed.zip(longest.iter_prefixes(table, &is_candidate));
+        let (prefix, _) = prefixes.find(|(endorsed, added)| {
+            let variance = f64::from(added.squared_seats) * failure_share * (1.0 - failure_share);
+            let expected_seats = f64::from(added.selected_seats) * (1.0 - failure_share);
+            f64::from(endorsed.selected_seats) + expected_seats
+                >= f64::from(endorsed.size.quorum) + MARGIN_DEVIATIONS * variance.sqrt()
+        })?;
+        Some(duties.draw_committee(shard, prefix.size.seat_count))
+    };
+    let committees = duties.iter_longest_committees(shard).filter_map(shorten_committee);
+    committees
+        .min_by_key(|committee| committee.iter_validators().filter(|&id| is_candidate(id)).count())
+        .unwrap_or_else(|| draw_longest_committee(duties, shard))
+}

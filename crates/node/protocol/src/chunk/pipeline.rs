@@ -1,0 +1,220 @@
+//! This node's duties for the chunks of one execution height.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_runtime::BuildError;
+use basalt_types::{Block, ShardId, ValidatorId};
+
+use super::aggregator::Aggregator;
+use super::dissemination::Dissemination;
+use super::endorser::ValidatedChunk;
+use super::preparation::PreparedChunk;
+use super::producer::{Producer, Stage};
+use super::validation::{Validation, WitnessValidator};
+use super::{ChunkHeight, ChunkSource, ProposalState, progress::Progress};
+use crate::consensus::tally::Aggregation;
+use crate::context::{Context, outbox::Outbox};
+use crate::{Event, HeightMessage, WitnessPart};
+
+/// The result of a job for one chunk.
+#[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
+pub(crate) enum ChunkJobResult {
+    ChunkBuilt(Result<Box<PreparedChunk>, BuildError>),
+    GrowthEncoded(Vec<Arc<WitnessPart>>),
+    WitnessValidated { is_backup: bool, result: Result<Validation, String> },
+    EndorsementsAggregated(Aggregation),
+    EvidenceVerified { is_certificate: bool, is_valid: bool },
+}
+
+/// Each map has entries only for the shards that `height` has open.
+pub(super) struct ChunkPipeline {
+    pub height: ChunkHeight,
+    /// Each producer has an aggregator.
+    pub producers: BTreeMap<ShardId, Producer>,
+    aggregators: BTreeMap<ShardId, Aggregator>,
+    /// For the shards that this node stores.
+    pub progress: BTreeMap<ShardId, Progress>,
+    dissemination: Dissemination,
+    witnesses: WitnessValidator,
+}
+
+impl ChunkPipeline {
+    /// Returns the pipeline of the height that is being decided.
+    pub fn new(context: &Context) -> Self {
+        let mut pipeline = Self {
+            height: ChunkHeight::new(&context.chain),
+            producers: BTreeMap::new(),
+            aggregators: BTreeMap::new(),
+            progress: BTreeMap::new(),
+            dissemination: Dissemination::default(),
+            witnesses: WitnessValidator::default(),
+        };
+        let head = &context.chain.head;
+        if let Some(own_id) = context.chain.validator_id().filter(|_| head.rules().is_latest()) {
+            for shard in context.chain.spec.iter_shards() {
+                let producer = head.duties().get_chunk_producer(shard);
+                if producer == own_id {
+                    pipeline.add_producer(context, shard);
+                } else if head.duties().get_aggregators(shard).contains(&own_id) {
+                    pipeline.aggregators.insert(shard, Aggregator::new(shard, producer));
+                }
+            }
+        }
+        pipeline
+    }
+
+    pub fn add_producer(&mut self, context: &Context, shard: ShardId) {
+        self.producers.insert(shard, Producer::new(&context.timers, shard));
+        self.aggregators.insert(shard, Aggregator::new(shard, context.chain.identity().id));
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        message: HeightMessage,
+    ) {
+        let height = &self.height;
+        match message {
+            HeightMessage::WitnessPart { part, standby_indexes } => {
+                if let Some(parts) =
+                    self.dissemination.handle_part(context, height, from, &part, &standby_indexes)
+                {
+                    self.witnesses.handle_payload(context, height, part.manifest.clone(), parts);
+                }
+            }
+            HeightMessage::RelayPart { part, routes } => {
+                self.dissemination.relay_part(context, height, from, part, routes)
+            }
+            HeightMessage::PartRequest { payload_id, indexes } => {
+                self.dissemination.handle_request(context, height, from, payload_id, &indexes)
+            }
+            HeightMessage::BatchOffer { offer, .. } => {
+                if let Some(producer) = self.producers.get_mut(&offer.destination) {
+                    producer.exchange.handle_offer(context, height, from, offer);
+                }
+            }
+            HeightMessage::ChunkAnnouncement { header, witness_bytes } => {
+                if let Some(aggregator) = self.aggregators.get_mut(&header.shard) {
+                    aggregator.handle_announcement(height, from, *header, witness_bytes);
+                }
+            }
+            HeightMessage::Endorsement { shard, chunk_hash, share } => {
+                if let Some(aggregator) = self.aggregators.get_mut(&shard) {
+                    aggregator.handle_endorsement(from, chunk_hash, share);
+                }
+            }
+            HeightMessage::ChunkProgress { shard, evidence }
+                if height.is_open(shard) && height.duties().may_produce(from, shard) =>
+            {
+                let progress = self.progress.entry(shard).or_default();
+                if let Some(chunk) = evidence.filter(|chunk| chunk.header.shard == shard) {
+                    progress.handle_evidence(context, height, from, *chunk);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the chunk whose witness `result` has found valid, if any.
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        result: ChunkJobResult,
+    ) -> Option<ValidatedChunk> {
+        let height = &self.height;
+        match result {
+            ChunkJobResult::ChunkBuilt(result) => {
+                self.producers.get_mut(&shard)?.finish_build(&context.timers, result)
+            }
+            ChunkJobResult::GrowthEncoded(parts) => {
+                if let Stage::Sent(sent) = &mut self.producers.get_mut(&shard)?.stage {
+                    sent.finish_growth(context, height, &mut self.dissemination, parts);
+                }
+            }
+            ChunkJobResult::WitnessValidated { is_backup, result } => {
+                return self.witnesses.finish_validation(
+                    context,
+                    height,
+                    (shard, is_backup),
+                    result,
+                );
+            }
+            ChunkJobResult::EndorsementsAggregated(output) => {
+                self.aggregators.get_mut(&shard)?.finish_aggregation(context, output)
+            }
+            ChunkJobResult::EvidenceVerified { is_certificate, is_valid } => self
+                .progress
+                .get_mut(&shard)?
+                .finish_verification(context, is_certificate, is_valid),
+        }
+        None
+    }
+
+    /// Performs the duties that need no vote record: those of a relay, member and aggregator.
+    pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
+        self.dissemination.poll(context, &self.height);
+        for aggregator in self.aggregators.values_mut() {
+            aggregator.poll(context, &self.height, proposal);
+        }
+    }
+
+    /// Advances the chunks that this node has built.
+    pub fn poll_producers(
+        &mut self,
+        context: &mut Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+        proposal: &ProposalState,
+    ) {
+        for (shard, producer) in &mut self.producers {
+            if let Some(source) = sources.get_mut(shard) {
+                producer.poll_prepared(context, &self.height, source, &mut self.dissemination);
+            }
+            match (&mut producer.stage, self.aggregators.get_mut(shard)) {
+                (Stage::Sent(sent), Some(aggregator)) => {
+                    sent.poll(context, &self.height, aggregator)
+                }
+                (Stage::Waiting(Some(sender)), _) => sender.poll(context, proposal),
+                _ => {}
+            }
+        }
+    }
+
+    /// Ends the duties for the chunks that the block after the new head may not include.
+    pub fn observe_head(&mut self, context: &mut Context) {
+        let height = &self.height;
+        height.close_shards(&context.chain);
+        for producer in self.producers.values_mut() {
+            if let Stage::Sent(sent) = &mut producer.stage {
+                sent.send_results(context, context.chain.head.height());
+            }
+            producer.exchange.report_broken_offers(context, height);
+        }
+        self.producers.retain(|&shard, producer| {
+            height.is_open(shard)
+                && !matches!(producer.stage, Stage::Pending(_) | Stage::Waiting(_))
+        });
+        self.aggregators.retain(|&shard, _| height.is_open(shard));
+        self.progress.retain(|&shard, _| height.is_open(shard));
+        self.dissemination.remove_closed_shards(height);
+        self.witnesses.remove_closed_shards(height);
+    }
+
+    /// Reports why `block`, which is of this height, lacks the chunks that this node aggregates.
+    pub fn report_omissions(&self, outbox: &mut Outbox, block: &Block) {
+        for (&shard, aggregator) in
+            self.aggregators.iter().filter(|(shard, _)| block.body.find_chunk(**shard).is_none())
+        {
+            let producer = self.producers.get(&shard);
+            let cause = producer
+                .and_then(|producer| producer.omission_cause)
+                .unwrap_or(aggregator.get_omission_cause());
+            let (height, is_producer) = (block.header.height, producer.is_some());
+            if let Some(error) = producer.and_then(|producer| producer.build_error.clone()) {
+                outbox.report_event(Event::ChunkBuildFailed { shard, height, error });
+            }
+            outbox.report_event(Event::ChunkOmitted { shard, height, cause, is_producer });
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The pipelines of all heights whose chunks the next block may include, and what connects them.
+
+use std::collections::BTreeMap;
+use std::{ops::RangeInclusive, time::Duration};
+
+use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
+
+use super::dissemination::ping_relays;
+use super::endorser::{DurableEndorsements, EndorsementWriter};
+use super::pipeline::{ChunkJobResult, ChunkPipeline};
+use super::planner::{CertificateTime, Observation};
+use super::recipients::{Recipients, ping_suspects};
+use super::takeover::{poll_producer_pings, poll_takeover};
+use super::{ChunkSource, progress::Decision};
+use crate::HeightMessage;
+use crate::context::{Context, outbox::Outbox};
+
+/// Keeps a node that applies many blocks at once from pinging for each of them.
+const MIN_PING_INTERVAL_MS: u32 = 400;
+
+/// What the senders of certificates need to know of the block that is being decided.
+pub(crate) struct ProposalState {
+    /// The rounds whose proposers get certificates.
+    pub likely_rounds: RangeInclusive<u32>,
+    pub is_received: bool,
+}
+
+pub(crate) struct ChunkPipelines {
+    current: ChunkPipeline,
+    /// Those of earlier heights, oldest first.
+    late: Vec<ChunkPipeline>,
+    writer: EndorsementWriter,
+    next_ping_time: Duration,
+    has_pinged_producers: bool,
+}
+
+impl ChunkPipelines {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            current: ChunkPipeline::new(context),
+            late: Vec::new(),
+            writer: EndorsementWriter::default(),
+            next_ping_time: Duration::ZERO,
+            has_pinged_producers: false,
+        }
+    }
+
+    fn iter_pipelines(&mut self) -> impl Iterator<Item = &mut ChunkPipeline> {
+        self.late.iter_mut().chain([&mut self.current])
+    }
+
+    fn find_pipeline(&mut self, height: Height) -> Option<&mut ChunkPipeline> {
+        self.iter_pipelines().find(|pipeline| pipeline.height.height() == height)
+    }
+
+    /// Handles a message for which [`HeightMessage::is_about_chunk`] holds.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        height: Height,
+        message: HeightMessage,
+    ) {
+        if let Some(pipeline) = self.find_pipeline(height) {
+            pipeline.handle_message(context, from, message);
+        }
+    }
+
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        (height, shard): (Height, ShardId),
+        result: ChunkJobResult,
+    ) {
+        let pipeline = self.find_pipeline(height).filter(|pipeline| pipeline.height.is_open(shard));
+        if let Some(chunk) =
+            pipeline.and_then(|pipeline| pipeline.finish_job(context, shard, result))
+        {
+            self.writer.queue_chunk(chunk);
+        }
+    }
+
+    pub fn finish_write(&mut self, context: &mut Context, endorsements: DurableEndorsements) {
+        self.writer.finish_write(context, endorsements);
+    }
+
+    /// Performs the duties of a relay, a committee member and an aggregator.
+    pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
+        // Recovery restarts the current height.
+        self.current.height.start = context.chain.height_start;
+        self.writer.poll(context);
+        self.iter_pipelines().for_each(|pipeline| pipeline.poll(context, proposal));
+    }
+
+    /// Performs this node's turns as a producer and as a backup.
+    pub fn poll_producers(
+        &mut self,
+        context: &mut Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+        proposal: &ProposalState,
+    ) {
+        self.has_pinged_producers =
+            self.has_pinged_producers || poll_producer_pings(context, sources.keys().copied());
+        let Self { current, late, .. } = self;
+        for (&shard, source) in sources.iter_mut() {
+            let duties = current.height.duties();
+            if duties.find_backup_producer(shard) == context.chain.validator_id()
+                && duties.rules().is_latest()
+                && !current.producers.contains_key(&shard)
+                && poll_takeover(context, duties.get_chunk_producer(shard))
+            {
+                current.add_producer(context, shard);
+            }
+            if let Some(producer) = current.producers.get_mut(&shard) {
+                producer.poll_build(context, &current.height, source, |context| {
+                    poll_earlier_chunks(context, late, shard)
+                });
+            }
+        }
+        self.iter_pipelines()
+            .for_each(|pipeline| pipeline.poll_producers(context, sources, proposal));
+    }
+
+    /// Reports the omissions of `block`, which is of the current height.
+    pub fn report_omissions(&self, outbox: &mut Outbox, block: &Block) {
+        self.current.report_omissions(outbox, block);
+    }
+
+    /// Starts the height after `block`, which has just become the head.
+    pub fn observe_block(
+        &mut self,
+        context: &mut Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+        block: &Block,
+        proposal_received_at: Option<Duration>,
+    ) {
+        let proposal_delay =
+            proposal_received_at.map(|time| time.saturating_sub(self.current.height.start));
+        for (&shard, source) in sources.iter_mut() {
+            let certificate_time = block
+                .body
+                .find_chunk(shard)
+                .and_then(|chunk| self.measure_certificate(chunk, proposal_received_at));
+            let heads = [&*self.current.height.parent, &context.chain.head];
+            let observation =
+                Observation::new(heads, shard, block, proposal_delay, certificate_time);
+            source.planner().observe_block(context, observation);
+        }
+        self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
+        self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
+        let chain = &context.chain;
+        self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));
+        self.send_pings(context, sources);
+    }
+
+    /// Returns when this node had the certificate of `chunk`, from its producer or in the proposal.
+    fn measure_certificate(
+        &mut self,
+        chunk: &IncludedChunk,
+        proposal_received_at: Option<Duration>,
+    ) -> Option<CertificateTime> {
+        let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
+        let progress = pipeline.progress.get(&chunk.header.shard);
+        let received_at = progress
+            .and_then(|progress| progress.find_certificate_time(chunk.compute_endorsed_hash()));
+        let earliest = received_at.into_iter().chain(proposal_received_at).min()?;
+        Some(CertificateTime { height_start: pipeline.height.start, received_at: earliest })
+    }
+
+    /// Pings the suspects one height before this node's turn, so that the pings can time out,
+    /// and again at its turn, so that those that have returned since get the witness.
+    fn send_pings(
+        &mut self,
+        context: &mut Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+    ) {
+        self.has_pinged_producers = false;
+        let (head, own_id) = (context.chain.head.clone(), context.chain.validator_id());
+        if own_id.is_none() {
+            return;
+        }
+        let is_due = context.timers.has_passed(self.next_ping_time);
+        for (&shard, source) in sources {
+            let [duties, following] = [head.duties(), head.following_duties()];
+            let producer = duties.get_chunk_producer(shard);
+            let may_take_over = duties.find_backup_producer(shard) == own_id
+                && context.peers.pings.has_pending_ping(producer);
+            let has_turn = Some(producer) == own_id || may_take_over;
+            if is_due && (has_turn || Some(following.get_chunk_producer(shard)) == own_id) {
+                self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
+                ping_suspects(context, if has_turn { duties } else { following }, shard);
+            }
+            if has_turn {
+                let members = Recipients::choose(context, shard).members;
+                let payload_bytes = source.planner().plan().expected_bytes;
+                ping_relays(context, &self.current.height, shard, payload_bytes, &members);
+            }
+        }
+    }
+}
+
+/// Returns what the current producer of `shard` does about the chunks in `pipelines`.
+fn poll_earlier_chunks(
+    context: &mut Context,
+    pipelines: &mut [ChunkPipeline],
+    shard: ShardId,
+) -> Decision {
+    let mut decision = Decision::Build;
+    for ChunkPipeline { height, progress, .. } in pipelines {
+        match progress
+            .get_mut(&shard)
+            .map(|progress| progress.poll_decision(context, height, shard))
+        {
+            None | Some(Decision::Build) => {}
+            Some(Decision::Compete) => decision = Decision::Compete,
+            Some(decision) => return decision,
+        }
+    }
+    decision
+}

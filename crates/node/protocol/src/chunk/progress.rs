@@ -1,0 +1,154 @@
+//! What a replica knows of its shard's chunk of one height, and whether later producers wait for it.
+//!
+//! A competing chunk would discard a late one and add to the load that delayed it. But a faulty
+//! producer must not hold its shard for over one block longer than it could by staying silent.
+//!
+//! | The producer has sent | Producer of the next height | Of the height after it |
+//! |---|---|---|
+//! | Nothing | Builds | Builds |
+//! | Its word | Builds [`EVIDENCE_TIMEOUT_MS`] into its height | Builds |
+//! | Verified endorsements of a third of a committee | Builds nothing | Builds |
+//! | A verified certificate | Offers it to the proposers | The same |
+
+use std::time::Duration;
+
+use basalt_chain::BlockError;
+use basalt_types::{
+    Hash, IncludedChunk, ShardId, SigningPayload, ValidatorId, bls::AggregateClaim,
+};
+
+use super::{ChunkHeight, ChunkJobResult};
+use crate::context::{Context, job::HeightJob};
+
+/// How long after the start of its height a producer waits for the endorsements of its predecessor.
+const EVIDENCE_TIMEOUT_MS: u32 = 250;
+/// Endorsements of the seats of a committee divided by this show that its chunk progresses.
+pub(super) const EVIDENCE_DIVISOR: u16 = 3;
+
+/// What a producer does about an earlier chunk that is still includable.
+pub(super) enum Decision {
+    Build,
+    /// It builds a smaller chunk, because the earlier one may have failed through overload.
+    Compete,
+    /// Evidence may yet arrive, or is being verified.
+    Defer,
+    /// It builds nothing, and passes on the certificate if there is one.
+    Wait(Option<Box<IncludedChunk>>),
+}
+
+/// The most endorsements that the producer has shown.
+struct Evidence {
+    chunk: IncludedChunk,
+    sender: ValidatorId,
+    received_at: Duration,
+    is_certificate: bool,
+    /// `None` once its verification has started.
+    claim: Option<AggregateClaim>,
+    is_verified: bool,
+}
+
+/// Exists once a producer of the height has announced a chunk.
+#[derive(Default)]
+pub(super) struct Progress {
+    evidence: Option<Evidence>,
+}
+
+impl Progress {
+    /// Keeps `chunk` if it is the first partial aggregate or the first certificate. Only a producer
+    /// that has to decide verifies it, because most chunks are included before then.
+    pub fn handle_evidence(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        sender: ValidatorId,
+        chunk: IncludedChunk,
+    ) {
+        let committee = height.duties().find_committee(chunk.header.shard, chunk.seat_count);
+        let Some(committee) = committee.filter(|_| chunk.header.height == height.height()) else {
+            return context.ban_peer(sender, "endorsements of an unknown committee");
+        };
+        let signers = Vec::from_iter(committee.iter_signers(&chunk.endorsements.signers));
+        let seat_count: u16 = signers.iter().map(|member| member.seat_count).sum();
+        let is_certificate = seat_count >= committee.size.quorum;
+        if seat_count < committee.size.seat_count.div_ceil(EVIDENCE_DIVISOR)
+            || self.evidence.as_ref().is_some_and(|known| known.is_certificate >= is_certificate)
+        {
+            return;
+        }
+        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        let claim = Some(AggregateClaim {
+            digest: payload.compute_digest(context.chain.spec.chain_id()),
+            signers: signers.iter().map(|member| member.validator).collect(),
+            signature: chunk.endorsements.signature,
+        });
+        let received_at = context.timers.now();
+        self.evidence = Some(Evidence {
+            chunk,
+            sender,
+            received_at,
+            is_certificate,
+            claim,
+            is_verified: false,
+        });
+    }
+
+    /// Returns when a certificate of the chunk with `endorsed_hash` arrived.
+    pub fn find_certificate_time(&self, endorsed_hash: Hash) -> Option<Duration> {
+        let evidence = self.evidence.as_ref().filter(|evidence| evidence.is_certificate)?;
+        (evidence.chunk.header.compute_hash() == endorsed_hash).then_some(evidence.received_at)
+    }
+
+    /// Decides for the producer of the current height. This chunk is of the earlier `height`.
+    pub fn poll_decision(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        shard: ShardId,
+    ) -> Decision {
+        let is_predecessor = height.height().next() == context.chain.height();
+        let evidence =
+            self.evidence.as_mut().filter(|evidence| is_predecessor || evidence.is_certificate);
+        let Some(evidence) = evidence else {
+            let start = context.chain.height_start;
+            let is_deferred = is_predecessor
+                && context.timers.poll_delay(start, EVIDENCE_TIMEOUT_MS).is_pending();
+            return if is_deferred { Decision::Defer } else { Decision::Compete };
+        };
+        if let Some(claim) = evidence.claim.take() {
+            let (validators, is_certificate) =
+                (height.parent.validators().clone(), evidence.is_certificate);
+            let job = HeightJob::new_urgent("verify_certificates");
+            height.spawn_job(context, shard, job, move || {
+                let is_valid = validators.scheme().verify_claims(&[claim]);
+                Some(ChunkJobResult::EvidenceVerified { is_certificate, is_valid })
+            });
+        }
+        if !evidence.is_verified {
+            return Decision::Defer;
+        }
+        match context.chain.head.validate_chunk(&evidence.chunk) {
+            Ok(_) => Decision::Wait(Some(Box::new(evidence.chunk.clone()))),
+            Err(BlockError::InsufficientSeats { .. }) => Decision::Wait(None),
+            Err(_) => Decision::Build,
+        }
+    }
+
+    pub fn finish_verification(
+        &mut self,
+        context: &mut Context,
+        is_certificate: bool,
+        is_valid: bool,
+    ) {
+        let Some(mut evidence) =
+            self.evidence.take_if(|known| known.is_certificate == is_certificate)
+        else {
+            return;
+        };
+        if is_valid {
+            evidence.is_verified = true;
+            self.evidence = Some(evidence);
+        } else {
+            context.ban_peer(evidence.sender, "invalid aggregate of endorsements");
+        }
+    }
+}

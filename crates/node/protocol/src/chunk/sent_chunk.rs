@@ -1,0 +1,162 @@
+//! What a producer does from the announcement of its chunk until no block may include it.
+
+use std::sync::Arc;
+
+use basalt_types::{Chunk, Height, IncludedChunk, ReceiptDelivery, ShardId};
+
+use super::dissemination::Dissemination;
+use super::preparation::{ChunkSetup, Payload, PreparedChunk};
+use super::progress::EVIDENCE_DIVISOR;
+use super::{ChunkHeight, aggregator::Aggregator, growth::Growth};
+use crate::context::Context;
+use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent};
+
+/// Time from the start of a height at which results are sent even without a certificate.
+const RESULT_DELAY_MS: u32 = 450;
+
+/// The most that the shard's replicas have been sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reported {
+    Nothing,
+    Announcement,
+    Endorsements,
+    Certificate,
+}
+
+pub(super) struct SentChunk {
+    shard: ShardId,
+    setup: ChunkSetup,
+    payload: Arc<Payload>,
+    growth: Growth,
+    reported: Reported,
+    /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
+    /// compete with witness parts.
+    body: Option<(Arc<Chunk>, Vec<ReceiptDelivery>)>,
+    /// The outgoing receipts, and the last height whose producers have been sent them.
+    deliveries: Vec<ReceiptDelivery>,
+    delivered_height: Height,
+}
+
+impl SentChunk {
+    /// Announces `prepared`, whose payloads have been sent, and which applies `receipts`.
+    pub fn announce(
+        context: &mut Context,
+        height: &ChunkHeight,
+        prepared: PreparedChunk,
+        receipts: Vec<ReceiptDelivery>,
+    ) -> Self {
+        let PreparedChunk { setup, built, payload, sent_at, .. } = prepared;
+        let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), payload.bytes.len());
+        let (shard, transaction_count) = (header.shard, built.chunk.body.transactions.len());
+        let announcement =
+            HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
+        let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
+        height.send(context, aggregators, announcement);
+        context.report_step(HeightStep::ChunkBuilt);
+        context.outbox.report_event(Event::ChunkProduced {
+            shard,
+            witness_bytes,
+            transaction_count,
+        });
+        Self {
+            shard,
+            growth: Growth::new(&setup.recipients, sent_at.unwrap_or(context.timers.now())),
+            setup,
+            payload: Arc::new(payload),
+            reported: Reported::Nothing,
+            body: Some((Arc::new(built.chunk), receipts)),
+            deliveries: built.deliveries,
+            delivered_height: height.height(),
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        aggregator: &mut Aggregator,
+    ) {
+        let certificate = aggregator.get_certificate();
+        if certificate.is_some()
+            || context.timers.poll_delay(context.chain.height_start, RESULT_DELAY_MS).is_ready()
+        {
+            self.send_results(context, context.chain.height());
+        }
+        if let Some(certificate) = certificate {
+            return self.report_progress(context, height, Reported::Certificate, Some(certificate));
+        }
+        let recipients = &mut self.setup.recipients;
+        if self.growth.poll(&mut context.timers, (height, self.shard), aggregator, recipients) {
+            let (shard, member_count) = (self.shard, recipients.members.len());
+            context.outbox.report_event(Event::CommitteeGrown { shard, member_count });
+            self.setup.start_growth(context, height, self.payload.clone(), self.growth.step_count);
+        }
+        let is_late = height.height() < context.chain.height()
+            || context.timers.poll_deadline(height.get_deadline()).is_ready();
+        if is_late && self.reported < Reported::Endorsements {
+            self.report_progress(context, height, Reported::Announcement, None);
+            if let Some(partial) = aggregator.take_partial() {
+                self.report_progress(context, height, Reported::Endorsements, Some(&partial));
+            } else {
+                let committee = &self.setup.recipients.committee;
+                let min_seat_count = committee.size.seat_count.div_ceil(EVIDENCE_DIVISOR);
+                aggregator.start_partial_aggregation(context, height, committee, min_seat_count);
+            }
+        }
+    }
+
+    /// Sends the result of [`ChunkSetup::start_growth`], unless the committee has grown again.
+    pub fn finish_growth(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        dissemination: &mut Dissemination,
+        parts: Vec<Arc<crate::WitnessPart>>,
+    ) {
+        if parts[0].manifest.growth_index == self.growth.step_count {
+            dissemination.send_payload(context, height, parts, &self.setup.recipients);
+        }
+    }
+
+    /// Sends the body to the replicas once, and the receipts to the producers that need them first
+    /// if the block at `inclusion_height` includes the chunk.
+    pub fn send_results(&mut self, context: &mut Context, inclusion_height: Height) {
+        if self.delivered_height <= inclusion_height {
+            // Without same-block credits, the second producer needs a batch at once if the first
+            // one's chunk is omitted.
+            let producer_count = if context.chain.config.same_block_credits { 1 } else { 2 };
+            self.delivered_height = inclusion_height.next();
+            let head = context.chain.head.clone();
+            for delivery in &self.deliveries {
+                let heights =
+                    (1..=producer_count).map(|offset| inclusion_height.saturating_add(offset));
+                let producers = heights
+                    .map(|height| head.predict_chunk_producer(delivery.id.destination, height));
+                context.send(producers, Message::Receipts(vec![delivery.clone()]));
+            }
+        }
+        if let Some((chunk, receipts)) = self.body.take() {
+            context.send([context.chain.identity().id], Message::Chunks(vec![chunk.clone()]));
+            context.send_multicast(self.shard, MulticastContent::Chunk { chunk, receipts });
+        }
+    }
+
+    fn report_progress(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        step: Reported,
+        evidence: Option<&IncludedChunk>,
+    ) {
+        if self.reported < step {
+            self.reported = step;
+            let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
+            let evidence = evidence.cloned().map(Box::new);
+            height.send(
+                context,
+                replicas,
+                HeightMessage::ChunkProgress { shard: self.shard, evidence },
+            );
+        }
+    }
+}

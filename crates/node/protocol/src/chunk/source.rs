@@ -1,0 +1,34 @@
+//! What the production of chunks needs from a replica.
+
+use std::sync::Arc;
+
+use basalt_runtime::{VerifiedBatch, VerifiedTransaction};
+use basalt_types::{Hash, ValidatorId};
+
+use super::Planner;
+use crate::{SharedShardView, context::height_context::HeightContext};
+
+/// The material of one chunk.
+pub(crate) struct BuildInput {
+    pub view: SharedShardView,
+    /// The available batches of the inbox.
+    pub batches: Vec<Arc<VerifiedBatch>>,
+    pub candidates: Vec<Arc<VerifiedTransaction>>,
+}
+
+/// A stored shard.
+pub(crate) trait ChunkSource {
+    fn planner(&mut self) -> &mut Planner;
+
+    /// Returns whether the state is the shard's state at the head.
+    fn is_current(&self, chain: &HeightContext) -> bool;
+
+    /// Returns the material for a witness of about `byte_budget`.
+    fn select_input(&self, byte_budget: usize) -> BuildInput;
+
+    /// Forgets transactions that a build has found invalid.
+    fn remove_transactions(&mut self, hashes: &[Hash]);
+
+    /// Returns whether the batch offers of `producer` have caused too many fallbacks.
+    fn skips_offers(&self, producer: ValidatorId) -> bool;
+}

@@ -1,0 +1,33 @@
+//! A replica as the source of its shard's chunks.
+
+use basalt_types::{Hash, ValidatorId};
+
+use super::Replica;
+use crate::chunk::{BuildInput, ChunkSource, Planner};
+use crate::context::height_context::HeightContext;
+
+impl ChunkSource for Replica {
+    fn planner(&mut self) -> &mut Planner {
+        &mut self.planner
+    }
+
+    fn is_current(&self, chain: &HeightContext) -> bool {
+        self.follower.is_current(chain)
+    }
+
+    fn select_input(&self, byte_budget: usize) -> BuildInput {
+        BuildInput {
+            view: self.follower.view.clone(),
+            batches: self.receipts.list_inbox_batches(),
+            candidates: self.ingress.mempool.select_candidates(byte_budget),
+        }
+    }
+
+    fn remove_transactions(&mut self, hashes: &[Hash]) {
+        self.ingress.mempool.remove(hashes);
+    }
+
+    fn skips_offers(&self, producer: ValidatorId) -> bool {
+        self.source_history.is_skipped(producer)
+    }
+}
