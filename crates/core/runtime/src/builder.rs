@@ -266,6 +266,13 @@ impl<'a> Selector<'a> {
         (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)
     }
 
+    fn lacks_grant(&self, credit: Credit) -> bool {
+        let destination = self.context.spec.get_shard(credit.account);
+        destination != self.state.shard
+            && self.remaining_grants[destination.as_index()] == 0
+            && self.credits.get(&credit.get_key()) != Some(&true)
+    }
+
     /// Returns the proof bytes of the payment with `key`, or `None` if it is used or has to wait.
     fn measure_payment(&mut self, key: &RecordKey) -> Option<usize> {
         let byte_count = self.payment_paths.measure_path(&mut self.payments, key).ok()??;
@@ -286,6 +293,9 @@ impl<'a> Selector<'a> {
         self.input.validate_transaction(transaction).ok()?;
         let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
         let credit = self.find_applied_credit(transaction, sender_index);
+        // A transfer that only adds to the demand must not use one of the chunk's page reads.
+        let payment_key =
+            payment_key.filter(|_| !credit.is_some_and(|credit| self.lacks_grant(credit)));
         let proof_bytes = payment_key.map_or(Some(0), |key| self.measure_payment(&key))?;
 
         let stored = &self.state.get_leaf(sender_index).authority;
