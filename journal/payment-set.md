@@ -98,3 +98,16 @@ runs with ids and a short window.
 
 Syncing as for a needed page would stop the replica until its peers' next snapshot, up to 4,096 blocks. Instead a page that failed a
 read fails the next snapshot. All replicas write that height, so the replica downloads it, replays the later chunks and swaps its state.
+
+## CPU time at 1,250 transfers a chunk
+
+One release-build run of the `payments` benchmark with the arguments `1250 0 1250`, on a busy machine, with 4.5 million records:
+
+| Replay key | `build_chunk`, ms | `validate_witness`, ms | Witness, kB |
+|---|---|---|---|
+| Nonces | 3.4 | 7.2 | 667 |
+| New ids | 6.2 | 9.4 | 697 |
+| Ids scattered over the hour | 107 | 30.7 | 1,219 |
+
+In the `witness` benchmark at that size, signatures take 4.9 of the 6.7 ms of validation, with AVX-512 IFMA. The payment set is the next
+largest cost. Hashing its new branches by level could save at most its 2.2 ms, and was not tried.

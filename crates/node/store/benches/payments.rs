@@ -1,8 +1,8 @@
 //! The cost of payment ids on a shard with a full payment set: witness bytes and CPU time against
 //! nonces, resident memory, and the bytes that each snapshot writes.
 //!
-//! The optional arguments are the number of ids per block in the set (390), and the maximum further
-//! lag of a client's clock in milliseconds (0).
+//! The optional arguments are the number of ids per block in the set (390), the maximum further
+//! lag of a client's clock in milliseconds (0), and the transfers of the measured chunks (390).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,6 @@ use rand_chacha::ChaCha8Rng;
 const SHARD: ShardId = ShardId(0);
 const FILL_BLOCKS: u64 = 3600;
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
-const TRANSFER_COUNT: usize = 390;
 const SAMPLE_COUNT: usize = 41;
 
 /// Returns the creation time of an id that arrives in the second after `now_ms`. Its latency is 20
@@ -92,6 +91,7 @@ fn measure_sample(
 fn main() {
     let mut arguments = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (ids_per_block, skew_ms) = (arguments.next().unwrap_or(390), arguments.next().unwrap_or(0));
+    let transfer_count = arguments.next().unwrap_or(390) as usize;
     let (mut workload, mut rng) = (Workload::default(), ChaCha8Rng::seed_from_u64(1));
     workload.is_skewed = true;
     workload.fixture.context.parent_timestamp_ms = 1_800_000_000_000;
@@ -120,13 +120,14 @@ fn main() {
         (read_process_counter("status", "VmHWM:") - start_kb) * 1024.0 / 1e6,
     );
     fill.print_medians();
+    workload.end_stalls();
 
     let now_ms = workload.fixture.context.parent_timestamp_ms;
     let mut cases =
         [("nonces", None), ("new ids", Some(skew_ms)), ("scattered ids", Some(3_500_000))]
             .map(|(name, max_age_ms)| (name, max_age_ms, Measurements::default()));
     for _ in 0..SAMPLE_COUNT {
-        let mut sample = workload.generate_sample(TRANSFER_COUNT, TRANSFER_COUNT);
+        let mut sample = workload.generate_sample(transfer_count, transfer_count);
         for (_, max_age_ms, measurements) in &mut cases {
             let mut nonces = BTreeMap::new();
             measure_sample(&workload, &mut sample, measurements, |from| match *max_age_ms {

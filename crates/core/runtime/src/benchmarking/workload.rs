@@ -5,7 +5,7 @@ use std::sync::Arc;
 use basalt_trie::compute_root;
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, Amount, Chunk, ChunkPointer, CurrencyId, Operation, Outcome, ShardId,
+    AccountId, Amount, Chunk, ChunkHeader, CurrencyId, Operation, Outcome, ShardId,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -101,6 +101,22 @@ impl Workload {
         &self.fixture.states[0]
     }
 
+    /// Includes an empty chunk of every shard, so that none is stalled and shard 0 has grants.
+    pub fn end_stalls(&mut self) {
+        let (spec, chunk) =
+            (self.fixture.spec().clone(), self.fixture.build_chunk(SHARD, &[], 0).chunk);
+        let state = &mut self.fixture.states[0];
+        state.commit(state.execute_certified(&spec, &chunk).unwrap());
+        let summaries = spec.iter_shards().zip(self.fixture.ledger().shards());
+        let headers = Vec::from_iter(summaries.map(|(shard, summary)| ChunkHeader {
+            shard,
+            previous: summary.last_chunk,
+            ..chunk.header.clone()
+        }));
+        let ledger = self.fixture.ledger().apply_headers(&spec, &Vec::from_iter(&headers));
+        self.fixture.context.ledger = Arc::new(ledger.unwrap());
+    }
+
     fn draw_leaf_index(&mut self, zipf_exponent: f64) -> u32 {
         if !self.is_skewed {
             return self.random.random_range(0..ACCOUNT_COUNT);
@@ -134,7 +150,7 @@ impl Workload {
         chunk.body.transactions = transfers.map(|transfer| transfer.signed.clone()).collect();
         chunk.body.outcomes = vec![Outcome::Applied; transfer_count];
         chunk.header.shard = source;
-        chunk.header.previous = ChunkPointer::default();
+        chunk.header.previous = self.fixture.ledger().shards()[source.as_index()].last_chunk;
         let spec = self.fixture.spec();
         let batch = derive_batches(spec, chunk).remove(0);
         let delivery = derive_deliveries(spec, chunk).remove(0);
