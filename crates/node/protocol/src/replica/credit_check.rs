@@ -150,7 +150,7 @@ impl CreditChecker {
 mod tests {
     use std::sync::Arc;
 
-    use basalt_runtime::testing::TestLedger;
+    use basalt_runtime::testing::{TestConfig, TestLedger};
     use basalt_types::AccountId;
 
     use super::*;
@@ -181,6 +181,30 @@ mod tests {
             let result = checker.check_delivery(ledger.spec(), sent.delivery());
             assert_eq!(result.map_err(|error| error.height), expected);
         }
+    }
+
+    #[test]
+    fn reports_a_part_that_repeats_an_applied_segment() {
+        let mut ledger =
+            TestLedger::new(&TestConfig { accounts_per_shard: 130, ..Default::default() });
+        let sign_transfer =
+            |index| ledger.sign_transfer(AccountId(4), AccountId(4 * index + 1), 6, index);
+        ledger.advance(&Vec::from_iter((0..130).map(sign_transfer)));
+        let (mut checker, sent) =
+            (CreditChecker::default(), ledger.batches.values().next().unwrap().clone());
+        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+        let [first, mut second, third] = [(); 3].map(|()| {
+            let chunk = ledger.include_chunks(&[ledger.build_chunk(ShardId(1), &[], 0)]).remove(0);
+            checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+            assert_eq!(checker.check_chunk(&chunk, |_| Some(&sent)), Ok(()));
+            chunk
+        });
+        second.body.incoming.clone_from(&first.body.incoming);
+        for chunk in [first, second, third] {
+            assert_eq!(checker.check_chunk(&chunk, |_| None), Ok(()));
+        }
+        let error = checker.check_delivery(ledger.spec(), sent.delivery()).unwrap_err();
+        assert_eq!(error.height, Height(3));
     }
 
     #[test]

@@ -254,3 +254,21 @@ async fn rejects_wrong_key_and_zero_amount_before_submitting() {
     }
     assert!(network.submissions.lock().is_empty());
 }
+
+#[tokio::test]
+async fn follows_each_attempt_with_a_nonce_to_its_part_of_a_divided_batch() {
+    let network = MockNetwork::new();
+    *network.chain.lock() = crate::mock_chain::MockChain::with_accounts(65);
+    let attempts = Vec::from_iter((0..65).map(|index| {
+        let mut attempt = network.build_nonce_attempt(1, index);
+        attempt.transaction.operation = build_transfer(basalt_types::AccountId(2 * index + 1), 1);
+        network.queue_attempt(&attempt);
+        attempt
+    }));
+    network.chain.lock().finalize_blocks(1);
+    (0..2).for_each(|_| network.chain.lock().finalize_smallest_chunks());
+    let client = network.create_client(&[Honest]).await;
+    let outcomes = client.wait_for_outcomes(&attempts[63..]).await.unwrap();
+    let heights = Vec::from_iter(outcomes.iter().map(|outcome| outcome.status.credit_height));
+    assert_eq!(heights, [Some(Height(3)), Some(Height(4))]);
+}
