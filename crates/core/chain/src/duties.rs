@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use basalt_types::{
-    Bitmap, Hash, Height, Placement, ProtocolRules, Round, Seed, ShardId, ValidatorId,
+    Bitmap, Hash, Height, Placement, ProtocolRules, Round, Seed, ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -74,7 +74,7 @@ impl Duties {
         let filter_present = |table: &StakeTable| {
             let validators = table.validators().iter().copied();
             StakeTable::new(
-                spec.get_validator_set(height),
+                &topology.validators,
                 validators.filter(|id| !input.absent.contains(id.as_index())),
             )
         };
@@ -116,6 +116,15 @@ impl Duties {
         self.rules
     }
 
+    /// The validators of this height.
+    pub fn validators(&self) -> &Arc<ValidatorSet> {
+        &self.topology.validators
+    }
+
+    pub(crate) fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
     /// The replicas and learners of this height.
     pub fn placement(&self) -> &Arc<Placement> {
         self.input.placement.as_ref().unwrap_or(self.topology.spec.genesis_placement())
@@ -124,6 +133,7 @@ impl Duties {
     /// Returns whether `validator` has recently acknowledged blocks on time.
     pub fn is_present(&self, validator: ValidatorId) -> bool {
         !self.input.absent.contains(validator.as_index())
+            && self.validators().config().is_member(validator)
     }
 
     /// Returns the only validator that may contribute to the seed at this height.
@@ -161,7 +171,7 @@ impl Duties {
         let fraction = draw_fraction(&self.input.seed, Purpose::Collectors(round));
         for (index, region) in self.topology.regions.iter().enumerate().take(MAX_COLLECTOR_REGIONS)
         {
-            if index != self.topology.get_region_index(proposer) {
+            if index != self.topology.get_region_index(proposer) && region.total_stake() > 0 {
                 collectors.push(region.select_validator(fraction));
             }
         }
@@ -239,14 +249,15 @@ impl Duties {
     pub fn get_relay(&self, shard: ShardId, region_index: usize, part_index: u16) -> ValidatorId {
         let (region, present) =
             (&self.topology.regions[region_index], &self.present_by_region[region_index]);
-        let table = if region.validators().len() < MIN_REGIONAL_RELAY_COUNT {
-            &self.present
-        } else if present.total_stake() < region.total_stake().div_ceil(2) {
-            // The first validators to return after an outage could not serve the whole region.
-            region
-        } else {
-            present
-        };
+        let table =
+            if region.validators().len() < MIN_REGIONAL_RELAY_COUNT || region.total_stake() == 0 {
+                &self.present
+            } else if present.total_stake() < region.total_stake().div_ceil(2) {
+                // The first validators to return after an outage could not serve the whole region.
+                region
+            } else {
+                present
+            };
         // The table is cut into one slice per shard. For each part index the shards take different
         // slices. Successive indexes are evenly spaced over the slices and within a slice.
         let slice_count = self.chunk_producers.len() as u64;

@@ -2,8 +2,8 @@
 
 use basalt_runtime::HeaderError;
 use basalt_types::{
-    CertificateError, Hash, Height, ProtocolVersion, Seed, ShardId, SliceId, ValidatorId,
-    encoding::DecodeError,
+    CertificateError, ChangeError, EpochError, Hash, Height, ProtocolVersion, Seed, ShardId,
+    SliceId, ValidatorId, encoding::DecodeError,
 };
 
 /// A violated block validity rule.
@@ -62,6 +62,10 @@ pub enum BlockError {
     InsufficientHolders { slice: SliceId },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error("change: {0}")]
+    Change(#[from] ChangeError),
+    #[error(transparent)]
+    Epoch(#[from] EpochError),
     #[error(transparent)]
     ChunkHeader(#[from] HeaderError),
     #[error("checkpoint: {0}")]

@@ -6,9 +6,10 @@ use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
-    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, Hash, Height, IncludedChunk,
-    MAX_INCLUSION_DELAY_BLOCKS, Placement, ProtocolRules, ProtocolVersion, Seed, ShardId,
-    SigningPayload, ValidatorId, ValidatorSet,
+    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof,
+    FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS,
+    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningPayload,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::duties::DrawInput;
@@ -19,13 +20,31 @@ use crate::{BlockError, ChainState, Duties, Topology};
 /// A block's hash, the state after it, and the duties of the two heights that follow.
 #[derive(Debug)]
 pub struct ChainHead {
-    topology: Arc<Topology>,
     hash: Hash,
     timestamp_ms: u64,
     state: ChainState,
     duties: [Arc<Duties>; 2],
     /// The duties of each of the state's `open_heights`.
     open_duties: Vec<Arc<Duties>>,
+}
+
+/// Returns the topology of `height`, one of the next two after `state`. It reuses `known` if that
+/// has the same epoch.
+fn build_topology(
+    spec: &Arc<ChainSpec>,
+    state: &ChainState,
+    height: Height,
+    known: Option<&Arc<Topology>>,
+) -> Arc<Topology> {
+    let config = state.epochs().get_config_at(spec, height);
+    if let Some(known) = known.filter(|known| known.validators.epoch() == config.epoch) {
+        return known.clone();
+    }
+    let mut validators = spec.get_validator_set(height);
+    if validators.config() != config {
+        validators = Arc::new(validators.with_config(config.clone()));
+    }
+    Arc::new(Topology::new(spec.clone(), validators))
 }
 
 fn draw_duties(topology: &Arc<Topology>, state: &ChainState, input_index: usize) -> Arc<Duties> {
@@ -62,23 +81,25 @@ impl ChainHead {
     }
 
     fn from_state(spec: Arc<ChainSpec>, hash: Hash, timestamp_ms: u64, state: ChainState) -> Self {
-        let topology = Arc::new(Topology::new(spec, state.height().next()));
-        let duties = [0, 1].map(|input_index| draw_duties(&topology, &state, input_index));
+        let topology = build_topology(&spec, &state, state.height().next(), None);
+        let following =
+            build_topology(&spec, &state, state.height().saturating_add(2), Some(&topology));
+        let duties = [draw_duties(&topology, &state, 0), draw_duties(&following, &state, 1)];
         let draw_open_duties = |(age, open): (u64, &OpenHeight)| {
             draw_duties_at(&topology, &state, state.height().saturating_sub(age), &open.draw_input)
         };
         let open_duties = (0..).zip(&state.open_heights).map(draw_open_duties).collect();
-        Self { topology, hash, timestamp_ms, state, duties, open_duties }
+        Self { hash, timestamp_ms, state, duties, open_duties }
     }
 
     /// The chain's description.
     pub fn spec(&self) -> &Arc<ChainSpec> {
-        &self.topology.spec
+        &self.topology().spec
     }
 
     /// The validators of the next height.
     pub fn validators(&self) -> &Arc<ValidatorSet> {
-        self.spec().get_validator_set(self.height().next())
+        self.duties().validators()
     }
 
     /// The replicas and learners of the next height.
@@ -98,7 +119,7 @@ impl ChainHead {
 
     /// The validators' regions.
     pub fn topology(&self) -> &Topology {
-        &self.topology
+        self.duties().topology()
     }
 
     /// Height of the block.
@@ -230,22 +251,62 @@ impl ChainHead {
         let next_duties = if state.version() == self.state.version() {
             self.duties[1].clone()
         } else {
-            draw_duties(&self.topology, &state, 0)
+            draw_duties(self.duties[1].topology(), &state, 0)
         };
+        let following_height = state.height().saturating_add(2);
+        let following =
+            build_topology(self.spec(), &state, following_height, Some(next_duties.topology()));
         let open_duties = self.iter_includable_heights().map(|(_, duties)| duties.clone());
         Ok(Self {
             open_duties: open_duties.take(state.open_heights.len()).collect(),
-            topology: self.topology.clone(),
+
             hash: header.compute_hash(),
             timestamp_ms: header.timestamp_ms,
-            duties: [next_duties, draw_duties(&self.topology, &state, 1)],
+            duties: [next_duties, draw_duties(&following, &state, 1)],
             state,
         })
     }
 
-    /// Verifies the sum of the chunk certificates, the seed reveal, the acknowledgements and the
-    /// slice certificates of `block`. The sum proves every endorsement, though a single chunk
-    /// certificate's bytes may be wrong.
+    /// Verifies the commit of `finalized`, applies its block, and adds the epoch that it may start
+    /// to [`Self::spec`].
+    pub fn apply_finalized_block(&self, finalized: &FinalizedBlock) -> Result<Self, BlockError> {
+        self.spec().verify_commit(&finalized.block.header, &finalized.commit)?;
+        let head = self.apply_block(&finalized.block)?;
+        head.record_epoch(finalized)?;
+        Ok(head)
+    }
+
+    /// If this block, which `finalized` must be, ends an epoch, adds the next to [`Self::spec`].
+    pub fn record_epoch(&self, finalized: &FinalizedBlock) -> Result<(), BlockError> {
+        if let Some(change) = self.state.epochs().find_starting_change(self.height()) {
+            let last_header: FinalizedHeader = finalized.to_finalized_header();
+            let state_hash = self.state.compute_state_hash();
+            self.spec().add_epoch(EpochProof {
+                last_header,
+                state_hash,
+                change: change.clone(),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Verifies the approvals and the possession proofs of `signed`, at about 1 ms each. See
+    /// [`ChainState::validate_change`] for the other rules.
+    pub fn verify_change(&self, signed: &SignedChange) -> Result<(), ChangeError> {
+        let digest = signed.change.to_payload().compute_digest(self.spec().chain_id());
+        self.validators().verify_quorum(digest, &signed.approvals)?;
+        let scheme = self.validators().scheme();
+        let invalid_index = signed.change.edits.iter().position(|edit| {
+            edit.find_new_keys().is_some_and(|keys| {
+                !scheme.verify_possession(&keys.consensus_key, &keys.possession_proof)
+            })
+        });
+        invalid_index.map_or(Ok(()), |edit_index| Err(ChangeError::PossessionProof { edit_index }))
+    }
+
+    /// Verifies the sum of the chunk certificates, the seed reveal, the acknowledgements, the
+    /// slice certificates and the change of `block`. The sum proves every endorsement, though a
+    /// single chunk certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
         let (spec, body) = (self.spec(), &block.body);
         let chunk_claims: Vec<_> = body
@@ -261,12 +322,13 @@ impl ChainHead {
             claims.push(AggregateClaim { digest, signers: vec![block.header.proposer], signature });
         }
         if let Some(acknowledgements) = &body.acknowledgements {
-            let signers = spec.get_validator_set(self.height());
+            let signers = self.validators();
             acknowledgements.late.check_bit_count(signers.validator_count())?;
             let payload = SigningPayload::Acknowledgement { block_hash: self.hash };
             let digest = payload.compute_digest(spec.chain_id());
             claims.push(signers.build_digest_claim(digest, &acknowledgements.aggregate)?);
         }
+        body.change.iter().try_for_each(|signed| self.verify_change(signed))?;
         for certificate in &body.slice_certificates {
             claims.push(self.validate_slice_certificate(certificate)?);
         }
@@ -347,8 +409,11 @@ impl ChainHead {
         if body.seed_reveal.is_some() != (proposer == base_proposer) {
             return Err(BlockError::SeedReveal { proposer, base_proposer });
         }
-        let mut state = self.state.apply_body(self.spec(), proposer, body)?;
-        state.open_heights = self.list_next_open_heights(timestamp_ms);
+        let mut state = self.state.apply_body(self.spec(), self.validators(), proposer, body)?;
+        // No chunk crosses into an epoch, whose validators could not accept the earlier keys.
+        if state.epochs().find_starting_change(state.height()).is_none() {
+            state.open_heights = self.list_next_open_heights(timestamp_ms);
+        }
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
         if let Some(shard) = self.ledger().find_wrong_chunk_form(body) {
             return Err(BlockError::ChunkForm { shard });

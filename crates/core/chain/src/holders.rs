@@ -69,9 +69,10 @@ impl Holders {
 }
 
 impl ChainHead {
-    /// Draws the holders of the slice at `slice_index` of `cycle`.
+    /// Draws the holders of the slice at `slice_index` of `cycle`, from the validators of its start.
     pub fn draw_holders(&self, cycle: &SnapshotCycle, slice_index: u8) -> Holders {
-        let (topology, validators) = (self.topology(), self.validators());
+        let topology = self.duties().topology().get_topology_at(cycle.start_height);
+        let validators = &topology.validators;
         let version = self.get_protocol_rules(cycle.start_height).version;
         let table = topology.committee_rules.get_quorum_table(version, cycle.seed.bias_level);
         let is_independent = |size: &CommitteeSize| size.get_draw() == SeatDraw::WithReplacement;

@@ -6,10 +6,10 @@
 //! honest validators absent, but only until the next honest block, whose turn they cannot affect.
 
 use basalt_runtime::LedgerState;
-use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId};
+use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId, ValidatorSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::repair::RepairInput;
+use crate::{EpochState, repair::RepairInput};
 
 const ABSENT_SCORE: u8 = 2;
 const MAX_SCORE: u8 = 3;
@@ -32,16 +32,23 @@ impl Participation {
         }
     }
 
-    /// Records the `acknowledgements` of `height` that a block of `proposer` carries.
+    /// Adds records for new ids. They are absent until they acknowledge a block.
+    pub fn add_validators(&mut self, validator_count: usize) {
+        self.acknowledged_heights.resize(validator_count, Height(0));
+        self.miss_scores.resize(validator_count, MAX_SCORE);
+    }
+
+    /// Records the `acknowledgements` of `height` that a block of `proposer` carries. Like every
+    /// signature in a block, they are by the `validators` of that block.
     pub fn record_acknowledgements(
         &mut self,
-        spec: &ChainSpec,
+        validators: &ValidatorSet,
         height: Height,
         proposer: ValidatorId,
         acknowledgements: &Acknowledgements,
     ) {
         let signers = &acknowledgements.aggregate.signers;
-        let validators = spec.get_validator_set(height);
+
         let timely_stake = acknowledgements.sum_timely_stake(validators);
         let counts_misses = timely_stake >= validators.quorum_stake()
             && self.last_scoring_proposer != Some(proposer);
@@ -64,8 +71,14 @@ impl Participation {
         &'a self,
         spec: &'a ChainSpec,
         ledger: &'a LedgerState,
+        epochs: &'a EpochState,
     ) -> RepairInput<'a> {
-        RepairInput { spec, ledger, acknowledged_heights: &self.acknowledged_heights }
+        RepairInput {
+            spec,
+            ledger,
+            upcoming: epochs.get_upcoming_config(spec),
+            acknowledged_heights: &self.acknowledged_heights,
+        }
     }
 
     pub fn build_absent_set(&self) -> Bitmap {

@@ -107,12 +107,20 @@ struct ShardCycles {
 }
 
 impl ShardCycles {
-    fn is_cycle_due(&self, shard: ShardId, shard_count: usize, height: Height) -> bool {
+    fn is_cycle_due(
+        &self,
+        shard: ShardId,
+        shard_count: usize,
+        height: Height,
+        epoch_start: Height,
+    ) -> bool {
         let get_age = |cycle: &SnapshotCycle| height.count_blocks_since(cycle.start_height);
         match (&self.running, &self.certified) {
             (Some(running), _) => get_age(running) >= running.get_timeout_blocks(),
-            (None, Some(certified)) => get_age(certified) >= certified.get_interval_blocks(),
-            (None, None) => {
+            (None, Some(certified)) if certified.start_height >= epoch_start => {
+                get_age(certified) >= certified.get_interval_blocks()
+            }
+            (None, _) => {
                 let period = STAGGER_BLOCKS * MAX_STAGGERED_SHARDS.min(shard_count as u64);
                 height.0 % period == (1 + STAGGER_BLOCKS * u64::from(shard.0)) % period
             }
@@ -168,17 +176,20 @@ impl SnapshotCycles {
     }
 
     /// Returns the cycles after the block with `body` and `seed`, which leads to `ledger`. The
-    /// caller checks the signers of its certificates.
+    /// caller checks the signers of its certificates. `epoch_start` is the first height of the next
+    /// block's epoch. Its start abandons the running cycles, whose holders may have lost their keys,
+    /// and every shard starts a cycle with holders from the new set.
     pub(crate) fn apply_body(
         &self,
         body: &BlockBody,
         seed: Seed,
         ledger: &LedgerState,
+        epoch_start: Height,
     ) -> Result<Self, BlockError> {
         let mut next = self.clone();
         next.record_certificates(&body.slice_certificates)?;
         if body.version >= ProtocolVersion::V3 {
-            next.start_due_cycles(ledger, seed);
+            next.start_due_cycles(ledger, seed, epoch_start);
         }
         Ok(next)
     }
@@ -199,11 +210,13 @@ impl SnapshotCycles {
         Ok(())
     }
 
-    fn start_due_cycles(&mut self, ledger: &LedgerState, seed: Seed) {
+    fn start_due_cycles(&mut self, ledger: &LedgerState, seed: Seed, epoch_start: Height) {
         let (start_height, summaries) = (ledger.height(), ledger.shards());
         self.0.resize_with(summaries.len(), ShardCycles::default);
         for ((shard, cycles), &summary) in (0..).map(ShardId).zip(&mut self.0).zip(summaries) {
-            if cycles.is_cycle_due(shard, summaries.len(), start_height) {
+            if start_height < epoch_start {
+                (cycles.running, cycles.uncertified_slices) = (None, 0);
+            } else if cycles.is_cycle_due(shard, summaries.len(), start_height, epoch_start) {
                 let cycle = SnapshotCycle { shard, start_height, summary, seed };
                 cycles.uncertified_slices = u16::MAX >> (u16::BITS as u8 - cycle.count_slices());
                 cycles.running = Some(Arc::new(cycle));

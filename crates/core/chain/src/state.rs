@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BlockBody, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, Readiness, ShardId,
-    ValidatorId,
+    BlockBody, ChainSpec, EpochProof, Hash, HashDomain, Height, ProtocolVersion, Readiness,
+    ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::open_height::OpenHeight;
 use crate::repair::{RepairState, compute_durable_height};
 use crate::{
-    BlockError, SnapshotCycles, duties::DrawInput, participation::Participation, seed::derive_seed,
+    BlockError, EpochState, SnapshotCycles, duties::DrawInput, participation::Participation,
+    seed::derive_seed,
 };
 
 /// A shard is suspended once its latest chunk is this far above its durable height.
@@ -32,12 +33,20 @@ pub struct ChainState {
     /// version 3.
     pub(crate) open_heights: Vec<OpenHeight>,
     snapshot_cycles: SnapshotCycles,
+    epochs: EpochState,
 }
 
 impl BorshSerialize for ChainState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { ledger, draw_inputs, participation, repair, open_heights, snapshot_cycles } =
-            self;
+        let Self {
+            ledger,
+            draw_inputs,
+            participation,
+            repair,
+            open_heights,
+            snapshot_cycles,
+            epochs,
+        } = self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
         self.version().write_field(ProtocolVersion::V2, &bias_levels, writer)?;
@@ -47,7 +56,7 @@ impl BorshSerialize for ChainState {
             &(repair, placements, open_heights),
             writer,
         )?;
-        self.version().write_field(ProtocolVersion::V3, snapshot_cycles, writer)
+        self.version().write_field(ProtocolVersion::V3, &(snapshot_cycles, epochs), writer)
     }
 }
 
@@ -63,6 +72,7 @@ impl BorshDeserialize for ChainState {
             repair: None,
             open_heights: Vec::new(),
             snapshot_cycles: SnapshotCycles::default(),
+            epochs: EpochState::default(),
         };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
@@ -71,7 +81,8 @@ impl BorshDeserialize for ChainState {
             [state.draw_inputs[0].placement, state.draw_inputs[1].placement],
             state.open_heights,
         ) = state.version().read_field::<(_, [_; 2], _)>(ProtocolVersion::V3, reader)?;
-        state.snapshot_cycles = state.version().read_field(ProtocolVersion::V3, reader)?;
+        (state.snapshot_cycles, state.epochs) =
+            state.version().read_field(ProtocolVersion::V3, reader)?;
         Ok(state)
     }
 }
@@ -93,6 +104,7 @@ impl ChainState {
             repair: None,
             open_heights: Vec::new(),
             snapshot_cycles: SnapshotCycles::default(),
+            epochs: EpochState::default(),
         }
     }
 
@@ -116,14 +128,29 @@ impl ChainState {
         &self.snapshot_cycles
     }
 
+    /// The validators of the next height, and the pending change.
+    pub fn epochs(&self) -> &EpochState {
+        &self.epochs
+    }
+
     /// Returns the hash that the block header commits to.
     pub fn compute_hash(&self) -> Hash {
+        let state_hash = self.compute_state_hash();
+        let change = self.epochs.find_starting_change(self.height());
+        change.map_or(state_hash, |change| EpochProof::compute_commitment(&state_hash, change))
+    }
+
+    pub(crate) fn compute_state_hash(&self) -> Hash {
         Hash::from_value(HashDomain::ChainState, self)
     }
 
     /// Returns the highest block for which the chain holds an acknowledgement by `validator`.
     pub fn get_acknowledged_height(&self, validator: ValidatorId) -> Height {
-        self.participation.acknowledged_heights[validator.as_index()]
+        self.participation
+            .acknowledged_heights
+            .get(validator.as_index())
+            .copied()
+            .unwrap_or_default()
     }
 
     /// Returns the height through which several replicas have confirmed the chunks of `shard` on
@@ -139,7 +166,7 @@ impl ChainState {
 
     /// Returns how many fewer replicas than at genesis `shard` has, not counting the overdue ones.
     pub fn count_missing_replicas(&self, spec: &ChainSpec, shard: ShardId) -> usize {
-        let input = self.participation.build_repair_input(spec, &self.ledger);
+        let input = self.participation.build_repair_input(spec, &self.ledger, &self.epochs);
         self.repair
             .as_ref()
             .map_or(0, |repair| repair.get_shard(shard).count_missing_replicas(input))
@@ -158,7 +185,12 @@ impl ChainState {
     ) -> Result<(), BlockError> {
         let Readiness { shard, validator, .. } = *readiness;
         let repair = self.repair.as_ref().ok_or(BlockError::Readiness { shard, validator })?;
-        repair.validate_readiness(spec, self.height().next(), readiness)
+        repair.validate_readiness(
+            spec,
+            self.epochs.get_config(spec),
+            self.height().next(),
+            readiness,
+        )
     }
 
     /// Checks that enough replicas keep up with `shard` for it to add a chunk.
@@ -189,6 +221,7 @@ impl ChainState {
     pub(crate) fn apply_body(
         &self,
         spec: &ChainSpec,
+        validators: &ValidatorSet,
         proposer: ValidatorId,
         body: &BlockBody,
     ) -> Result<Self, BlockError> {
@@ -201,16 +234,35 @@ impl ChainState {
         let ledger = Arc::new(ledger);
         let mut participation = self.participation.clone();
         if let Some(acknowledgements) = &body.acknowledgements {
-            participation.record_acknowledgements(spec, self.height(), proposer, acknowledgements);
+            participation.record_acknowledgements(
+                validators,
+                self.height(),
+                proposer,
+                acknowledgements,
+            );
         }
+        let included = match &body.change {
+            Some(signed) => Some((&signed.change, self.validate_change(spec, &signed.change)?)),
+            None => None,
+        };
+        let revealer = body.seed_reveal.map(|_| proposer);
+        let epochs = self.epochs.apply_block(validators, ledger.height(), included, revealer);
+        let config = epochs.get_config(spec);
+        participation.add_validators(config.members.len());
         let repair = (body.version >= ProtocolVersion::V3)
             .then(|| self.repair.clone().unwrap_or_else(|| RepairState::from_genesis(spec)))
             .map(|repair| {
-                repair.apply_block(participation.build_repair_input(spec, &ledger), &body.readiness)
+                let input = participation.build_repair_input(spec, &ledger, &epochs);
+                repair.apply_block(input, validators.config(), &body.readiness)
             })
             .transpose()?;
         let [input, next_input] = &self.draw_inputs;
-        let snapshot_cycles = self.snapshot_cycles.apply_body(body, input.get_seed(), &ledger)?;
+        let snapshot_cycles = self.snapshot_cycles.apply_body(
+            body,
+            input.get_seed(),
+            &ledger,
+            config.first_height,
+        )?;
         let seed = derive_seed(next_input.get_seed(), ledger.height(), body);
         let following_input = DrawInput {
             seed: seed.hash,
@@ -225,6 +277,7 @@ impl ChainState {
             repair,
             open_heights: Vec::new(),
             snapshot_cycles,
+            epochs,
         })
     }
 }

@@ -1,29 +1,37 @@
 //! The fixed grouping of validators by region. It affects routing, never safety.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use basalt_types::{ChainSpec, Height, ValidatorId};
+use basalt_types::{ChainSpec, Height, ValidatorId, ValidatorSet};
 
 use crate::{CommitteeRules, draw::StakeTable};
 
 /// Maximum number of validators to which one relay forwards a proposal.
 const MAX_GROUP_SIZE: usize = 32;
 
-/// Committee rules, regions and proposal relay groups of the validator set.
-#[derive(Debug)]
+/// Committee rules, regions and proposal relay groups of one epoch.
 pub struct Topology {
     pub(crate) spec: Arc<ChainSpec>,
+    pub(crate) validators: Arc<ValidatorSet>,
     pub(crate) committee_rules: CommitteeRules,
     pub(crate) all_validators: StakeTable,
     /// In descending order of stake.
     pub(crate) regions: Vec<StakeTable>,
     region_indexes: Vec<usize>,
     groups: Vec<Vec<ValidatorId>>,
+    /// The topologies of earlier epochs that have been used, by epoch.
+    earlier: Mutex<BTreeMap<u32, Arc<Topology>>>,
+}
+
+impl std::fmt::Debug for Topology {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Topology(epoch={})", self.validators.epoch())
+    }
 }
 
 impl Topology {
-    pub(crate) fn new(spec: Arc<ChainSpec>, height: Height) -> Self {
-        let validators = spec.get_validator_set(height);
+    pub(crate) fn new(spec: Arc<ChainSpec>, validators: Arc<ValidatorSet>) -> Self {
         let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
         for validator in validators.iter_validators() {
             members_by_name
@@ -33,7 +41,7 @@ impl Topology {
         }
         let mut regions: Vec<_> = members_by_name
             .into_values()
-            .map(|members| StakeTable::new(validators, members.into_iter()))
+            .map(|members| StakeTable::new(&validators, members.into_iter()))
             .collect();
         regions.sort_by_key(|region| Reverse(region.total_stake()));
 
@@ -45,14 +53,36 @@ impl Topology {
             let group_size = members.len().div_ceil(members.len().div_ceil(MAX_GROUP_SIZE));
             groups.extend(members.chunks(group_size).map(<[_]>::to_vec));
         }
-        let all_validators = StakeTable::new(validators, validators.iter_validators());
+        let all_validators = StakeTable::new(&validators, validators.iter_validators());
         let committee_rules = CommitteeRules::new(&spec, validators.clone());
-        Self { spec, committee_rules, all_validators, regions, region_indexes, groups }
+        let earlier = Mutex::default();
+        Self {
+            spec,
+            validators,
+            committee_rules,
+            all_validators,
+            regions,
+            region_indexes,
+            groups,
+            earlier,
+        }
     }
 
-    /// Returns a number that is equal for validators of the same region.
+    /// Returns the topology of `height`, which must not be in a later epoch.
+    pub(crate) fn get_topology_at(self: &Arc<Self>, height: Height) -> Arc<Self> {
+        if height >= self.validators.first_height() {
+            return self.clone();
+        }
+        let validators = self.spec.get_validator_set(height);
+        let mut earlier = self.earlier.lock().unwrap_or_else(PoisonError::into_inner);
+        let entry = earlier.entry(validators.epoch());
+        entry.or_insert_with(|| Arc::new(Self::new(self.spec.clone(), validators))).clone()
+    }
+
+    /// Returns a number that is equal for validators of the same region. It is 0 for a retired
+    /// or unknown id.
     pub fn get_region_index(&self, validator: ValidatorId) -> usize {
-        self.region_indexes[validator.as_index()]
+        self.region_indexes.get(validator.as_index()).copied().unwrap_or(0)
     }
 
     /// A partition of the validators into small groups, each within one region.

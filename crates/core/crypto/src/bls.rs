@@ -3,7 +3,7 @@
 
 mod key_table;
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, sync::Arc};
 
 use blst::{
     BLST_ERROR::BLST_SUCCESS, MultiPoint, Pairing, blst_p1_affine, blst_p2_affine, min_sig,
@@ -50,6 +50,17 @@ pub trait ShareSigner: Send + Sync {
 pub trait AggregateScheme: Send + Sync {
     /// Identifies a member of the set.
     type Signer;
+
+    /// Returns the same scheme for the set with `public_keys`. If one is malformed, no claim holds.
+    fn replace_keys(
+        &self,
+        public_keys: &[BlsPublicKey],
+    ) -> Arc<dyn AggregateScheme<Signer = Self::Signer>>;
+
+    /// Returns whether `proof` proves possession of `public_key`.
+    fn verify_possession(&self, public_key: &BlsPublicKey, proof: &BlsSignature) -> bool {
+        public_key.verify_possession(proof)
+    }
 
     /// Sums `shares` without verifying them. Returns `None` if there is none or one is malformed.
     fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<BlsSignature>;
@@ -167,8 +178,16 @@ impl<Signer: Copy + Into<usize>> BlsScheme<Signer> {
     }
 }
 
-impl<Signer: Copy + Into<usize>> AggregateScheme for BlsScheme<Signer> {
+impl<Signer: Copy + Into<usize> + 'static> AggregateScheme for BlsScheme<Signer> {
     type Signer = Signer;
+
+    fn replace_keys(
+        &self,
+        public_keys: &[BlsPublicKey],
+    ) -> Arc<dyn AggregateScheme<Signer = Signer>> {
+        let create_empty = |_| Self { keys: KeyTable::new(Vec::new()), signer_type: PhantomData };
+        Arc::new(Self::new(public_keys.iter().copied()).unwrap_or_else(create_empty))
+    }
 
     fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<BlsSignature> {
         let decode_share = |share: &SignatureShare| min_sig::Signature::deserialize(&share.0).ok();

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::read_value;
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, ProtocolVersion, Readiness, Round, ShardId, SliceCertificate, ValidatorId,
-    ValidatorSet, Vote, VoteCertificate, VoteKind,
+    Height, ProtocolVersion, Readiness, Round, ShardId, SignedChange, SliceCertificate,
+    ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -31,7 +31,8 @@ pub struct BlockHeader {
     pub body_hash: Hash,
     /// Merkle root of every shard's [`crate::ShardSummary`] after this block.
     pub shards_root: Hash,
-    /// Hash of the chain state after this block, which includes every inbox.
+    /// Hash of the chain state after this block, which includes every inbox. The last block of an
+    /// epoch has [`crate::EpochProof::compute_commitment`] instead.
     pub chain_state_hash: Hash,
 }
 
@@ -136,6 +137,8 @@ pub struct BlockBody {
     pub readiness: Vec<Readiness>,
     /// At most one certificate per shard, in shard order. Empty before version 3.
     pub slice_certificates: Vec<SliceCertificate>,
+    /// A change of the validator set, which becomes pending. Absent before version 3.
+    pub change: Option<Box<SignedChange>>,
 }
 
 impl BorshSerialize for BlockBody {
@@ -148,10 +151,11 @@ impl BorshSerialize for BlockBody {
             seed,
             readiness,
             slice_certificates,
+            change,
         } = self;
         (chunks, seed_reveal, acknowledgements).serialize(writer)?;
         version.write_field(ProtocolVersion::V2, seed, writer)?;
-        version.write_field(ProtocolVersion::V3, &(readiness, slice_certificates), writer)
+        version.write_field(ProtocolVersion::V3, &(readiness, slice_certificates, change), writer)
     }
 }
 
@@ -159,7 +163,8 @@ impl BlockBody {
     fn read_fields(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<Self> {
         let (chunks, seed_reveal, acknowledgements) = BorshDeserialize::deserialize_reader(reader)?;
         let seed = version.read_field(ProtocolVersion::V2, reader)?;
-        let (readiness, slice_certificates) = version.read_field(ProtocolVersion::V3, reader)?;
+        let (readiness, slice_certificates, change) =
+            version.read_field(ProtocolVersion::V3, reader)?;
         Ok(Self {
             version,
             chunks,
@@ -168,6 +173,7 @@ impl BlockBody {
             seed,
             readiness,
             slice_certificates,
+            change,
         })
     }
 

@@ -1,20 +1,33 @@
-//! A validated genesis with its chain id, and verification of certificates against it.
+//! A validated genesis with its chain id, the later epochs that a verifier has learned, and
+//! verification of certificates against them.
 
-use std::{fmt, sync::Arc};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::{collections::BTreeSet, fmt};
 
-use crate::bls::{AggregateClaim, BlsScheme, ValidatorScheme};
+use crate::bls::{BlsScheme, ValidatorScheme};
 use crate::{
-    AccountId, AggregateSignature, BlockHeader, CertificateError, Commit, CurrencyId, Genesis,
-    GenesisError, Hash, Height, Parameters, Placement, ShardId, SigningPayload, ValidatorId,
-    ValidatorSet, VoteCertificate,
+    AccountId, BlockHeader, CertificateError, Commit, CurrencyId, EpochConfig, EpochError,
+    EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height, Parameters, Placement,
+    ShardId, SigningPayload, ValidatorId, ValidatorSet, VoteCertificate,
 };
 
-/// The immutable description of a chain, shared by all components.
+/// An epoch after the first.
+#[derive(Clone)]
+struct ProvenEpoch {
+    proof: Arc<EpochProof>,
+    validators: Arc<ValidatorSet>,
+}
+
+/// The description of a chain, shared by all components of one verifier. Only the list of known
+/// epochs changes, and it only grows.
 pub struct ChainSpec {
     genesis: Genesis,
     chain_id: Hash,
     validators: Arc<ValidatorSet>,
     placement: Arc<Placement>,
+    /// Epoch `n` is at index `n - 1`.
+    later_epochs: RwLock<Vec<ProvenEpoch>>,
+    accepts_changes: bool,
 }
 
 impl fmt::Debug for ChainSpec {
@@ -39,15 +52,90 @@ impl ChainSpec {
     ) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let members = genesis.validators.clone();
-        let validators = Arc::new(ValidatorSet::new(0, members, scheme));
+        let config =
+            EpochConfig { epoch: 0, first_height: Height(0), members, retired: BTreeSet::new() };
+        let validators = Arc::new(ValidatorSet::new(config.into(), scheme));
         let placement =
             Arc::new(Placement::from_genesis(&genesis.validators, genesis.shards.len()));
-        Ok(Self { chain_id: genesis.compute_chain_id(), genesis, validators, placement })
+        Ok(Self {
+            chain_id: genesis.compute_chain_id(),
+            genesis,
+            validators,
+            placement,
+            later_epochs: RwLock::default(),
+            accepts_changes: false,
+        })
     }
 
-    /// Returns the validators that sign at `height`. The genesis set is the only epoch.
-    pub fn get_validator_set(&self, _height: Height) -> &Arc<ValidatorSet> {
-        &self.validators
+    /// Returns the description of the same chain for another verifier, which knows only epoch 0.
+    pub fn clone_without_epochs(&self) -> Self {
+        Self {
+            genesis: self.genesis.clone(),
+            validators: self.validators.clone(),
+            placement: self.placement.clone(),
+            later_epochs: RwLock::default(),
+            ..*self
+        }
+    }
+
+    /// Lets blocks include changes. Only tests call it, until nodes and clients follow epochs.
+    pub fn enable_changes(self) -> Self {
+        Self { accepts_changes: true, ..self }
+    }
+
+    /// Returns whether blocks may include changes.
+    pub fn accepts_changes(&self) -> bool {
+        self.accepts_changes
+    }
+
+    fn read_epochs(&self) -> RwLockReadGuard<'_, Vec<ProvenEpoch>> {
+        self.later_epochs.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Verifies `proof` and learns its epoch, whose predecessor must be known. Returns whether the
+    /// epoch is new.
+    pub fn add_epoch(&self, proof: EpochProof) -> Result<bool, EpochError> {
+        let (FinalizedHeader { header, commit }, epoch) = (&proof.last_header, proof.change.epoch);
+        if EpochProof::compute_commitment(&proof.state_hash, &proof.change)
+            != header.chain_state_hash
+        {
+            return Err(EpochError::Commitment { epoch });
+        }
+        let index = header.epoch as usize;
+        let is_same = |known: &ProvenEpoch| known.proof.last_header.header == *header;
+        if self.read_epochs().get(index).is_some_and(is_same) {
+            return Ok(false);
+        }
+        self.verify_commit(header, commit)?;
+        let previous = self.get_validator_set(header.height);
+        let config = previous.config().apply_change(&proof.change, header.height.next())?;
+        let mut epochs = self.later_epochs.write().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = epochs.get(index) {
+            return if is_same(known) { Ok(false) } else { Err(EpochError::Conflict { epoch }) };
+        }
+        let validators = Arc::new(previous.with_config(config.into()));
+        epochs.push(ProvenEpoch { proof: proof.into(), validators });
+        Ok(true)
+    }
+
+    /// Returns the proofs of up to `max_count` known epochs after `known_epoch`, in order.
+    pub fn list_epoch_proofs(&self, known_epoch: u32, max_count: usize) -> Vec<EpochProof> {
+        let epochs = self.read_epochs();
+        let later = epochs.iter().skip(known_epoch as usize).take(max_count);
+        later.map(|epoch| EpochProof::clone(&epoch.proof)).collect()
+    }
+
+    /// Returns the validators of the latest known epoch.
+    pub fn get_latest_validators(&self) -> Arc<ValidatorSet> {
+        self.get_validator_set(Height(u64::MAX))
+    }
+
+    /// Returns the validators that sign at `height`, provided its epoch is known. That holds for
+    /// every height up to that of a verified header.
+    pub fn get_validator_set(&self, height: Height) -> Arc<ValidatorSet> {
+        let epochs = self.read_epochs();
+        let mut sets = epochs.iter().map(|epoch| &epoch.validators);
+        sets.rfind(|set| set.first_height() <= height).unwrap_or(&self.validators).clone()
     }
 
     /// The validators at height 0. Code that knows its height uses [`Self::get_validator_set`].
@@ -104,15 +192,6 @@ impl ChainSpec {
         Some(CurrencyId(index as u8))
     }
 
-    /// Returns the unverified claim of `aggregate`, whose bitmap is indexed by validator id.
-    pub fn build_claim(
-        &self,
-        payload: SigningPayload,
-        aggregate: &AggregateSignature,
-    ) -> Result<AggregateClaim, CertificateError> {
-        self.validators.build_digest_claim(payload.compute_digest(&self.chain_id), aggregate)
-    }
-
     /// Checks that more than two-thirds of stake signed the vote of `certificate`.
     pub fn verify_certificate(
         &self,
@@ -129,6 +208,22 @@ impl ChainSpec {
         header: &BlockHeader,
         commit: &Commit,
     ) -> Result<(), CertificateError> {
-        self.verify_certificate(&commit.to_certificate(header))
+        let (epoch, height) = (header.epoch, header.height);
+        let latest_known_epoch = self.read_epochs().len() as u32;
+        let validators = self.get_validator_set(height);
+        // A later epoch cannot start below the first height of the latest known one.
+        if epoch > latest_known_epoch && validators.epoch() >= latest_known_epoch {
+            return Err(CertificateError::UnknownEpoch { epoch, latest_known_epoch });
+        }
+        if epoch != validators.epoch() {
+            return Err(CertificateError::WrongEpoch {
+                epoch,
+                height,
+                expected: validators.epoch(),
+            });
+        }
+        let VoteCertificate { vote, aggregate } = commit.to_certificate(header);
+        validators
+            .verify_quorum(SigningPayload::Vote(vote).compute_digest(&self.chain_id), &aggregate)
     }
 }

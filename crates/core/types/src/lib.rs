@@ -10,8 +10,10 @@ mod bitmap;
 mod block;
 pub mod bls;
 mod chain_spec;
+mod change;
 mod chunk;
 pub mod encoding;
+mod epoch_proof;
 mod genesis;
 mod ids;
 mod late;
@@ -37,7 +39,12 @@ pub use block::{
 };
 pub use bls::AggregateSignature;
 pub use chain_spec::ChainSpec;
+pub use change::{
+    Change, ChangeError, Edit, EpochConfig, MAX_CHANGE_BYTES, MAX_CHANGE_EDITS, MAX_REGION_BYTES,
+    SignedChange, ValidatorKeys,
+};
 pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
+pub use epoch_proof::{EpochError, EpochProof};
 pub use genesis::{
     CommitteeSize, Currency, DEFAULT_CREDIT_LIMIT, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION,
     Genesis, GenesisError, GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD,

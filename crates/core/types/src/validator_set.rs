@@ -1,9 +1,9 @@
 //! The validators of one epoch: their keys and stakes.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::bls::{AggregateClaim, ValidatorScheme};
-use crate::{AggregateSignature, GenesisValidator, Hash, PeerId, ValidatorId};
+use crate::{AggregateSignature, EpochConfig, GenesisValidator, Hash, Height, PeerId, ValidatorId};
 
 /// An aggregate signature that does not prove its payload.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,45 +15,74 @@ pub enum CertificateError {
     InsufficientStake { signed_stake: u64, total_stake: u64 },
     #[error("the aggregate signature is invalid")]
     InvalidSignature,
+    #[error("signer {validator} has been removed from the validator set")]
+    RetiredSigner { validator: ValidatorId },
+    /// The certificate may be valid: the verifier needs further epoch proofs.
+    #[error("the header has epoch {epoch}, above the latest_known_epoch {latest_known_epoch}")]
+    UnknownEpoch { epoch: u32, latest_known_epoch: u32 },
+    #[error("the header has epoch {epoch}, but its height {height} belongs to epoch {expected}")]
+    WrongEpoch { epoch: u32, height: Height, expected: u32 },
 }
 
 /// The validators that sign a range of heights.
 pub struct ValidatorSet {
-    epoch: u32,
-    members: Vec<GenesisValidator>,
+    config: Arc<EpochConfig>,
+    /// The ids that are not retired.
+    ids: Arc<[ValidatorId]>,
     total_stake: u64,
-    scheme: Arc<ValidatorScheme>,
+    genesis_scheme: Arc<ValidatorScheme>,
+    /// Built on first use, because it decompresses every key.
+    scheme: OnceLock<Arc<ValidatorScheme>>,
 }
 
 impl ValidatorSet {
-    /// Indexes `members`, which must satisfy the genesis rules.
-    pub(crate) fn new(
-        epoch: u32,
-        members: Vec<GenesisValidator>,
-        scheme: Arc<ValidatorScheme>,
-    ) -> Self {
-        let total_stake = members.iter().map(|validator| validator.stake).fold(0, u64::strict_add);
-        Self { epoch, members, total_stake, scheme }
+    pub(crate) fn new(config: Arc<EpochConfig>, genesis_scheme: Arc<ValidatorScheme>) -> Self {
+        Self {
+            ids: config.iter_validators().collect(),
+            total_stake: config.sum_total_stake(),
+            scheme: if config.epoch == 0 { genesis_scheme.clone().into() } else { OnceLock::new() },
+            config,
+            genesis_scheme,
+        }
+    }
+
+    /// Returns the set of `config`, with the signature scheme of this one.
+    pub fn with_config(&self, config: Arc<EpochConfig>) -> Self {
+        Self::new(config, self.genesis_scheme.clone())
+    }
+
+    /// The data that defines the set.
+    pub fn config(&self) -> &Arc<EpochConfig> {
+        &self.config
+    }
+
+    /// The first height that the set signs, or 0 for the genesis set.
+    pub fn first_height(&self) -> Height {
+        self.config.first_height
     }
 
     /// Number of the set. The genesis set is epoch 0.
     pub fn epoch(&self) -> u32 {
-        self.epoch
+        self.config.epoch
     }
 
     /// The validators' signature scheme.
     pub fn scheme(&self) -> &ValidatorScheme {
-        self.scheme.as_ref()
+        let build_scheme = || {
+            let keys = Vec::from_iter(self.members().iter().map(|member| member.consensus_key));
+            self.genesis_scheme.replace_keys(&keys)
+        };
+        self.scheme.get_or_init(build_scheme).as_ref()
     }
 
-    /// The validators, indexed by id.
+    /// The validators, indexed by id. Retired ones have no stake.
     pub fn members(&self) -> &[GenesisValidator] {
-        &self.members
+        &self.config.members
     }
 
-    /// Number of validators.
+    /// Number of ids, including the retired ones. It is the length of a signer bitmap.
     pub fn validator_count(&self) -> usize {
-        self.members.len()
+        self.members().len()
     }
 
     /// Sum of all stakes.
@@ -66,19 +95,20 @@ impl ValidatorSet {
         self.total_stake.strict_mul(2) / 3 + 1
     }
 
-    /// Iterates over all validator ids.
+    /// Iterates over the ids that are not retired, in ascending order.
     pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
-        (0..self.validator_count() as u16).map(ValidatorId)
+        let ids = self.ids.clone();
+        (0..ids.len()).map(move |index| ids[index])
     }
 
     /// Returns the entry of `validator`, which must exist.
     pub fn get_validator(&self, validator: ValidatorId) -> &GenesisValidator {
-        &self.members[validator.as_index()]
+        &self.members()[validator.as_index()]
     }
 
-    /// Returns the validator id of `peer`, or `None` for an observer.
+    /// Returns the validator id of `peer`, or `None` for an observer or a retired validator.
     pub fn find_validator(&self, peer: PeerId) -> Option<ValidatorId> {
-        (peer.as_index() < self.validator_count()).then_some(ValidatorId(peer.0))
+        Some(ValidatorId(peer.0)).filter(|&validator| self.config.is_member(validator))
     }
 
     /// Returns the total stake of `validators`, which must be distinct.
@@ -96,6 +126,11 @@ impl ValidatorSet {
         aggregate: &AggregateSignature,
     ) -> Result<AggregateClaim, CertificateError> {
         aggregate.signers.check_bit_count(self.validator_count())?;
+        let has_signed =
+            |validator: &&ValidatorId| aggregate.signers.contains(validator.as_index());
+        if let Some(&validator) = self.config.retired.iter().find(has_signed) {
+            return Err(CertificateError::RetiredSigner { validator });
+        }
         let signers = aggregate.signers.iter().map(|index| ValidatorId(index as u16)).collect();
         Ok(AggregateClaim { digest, signers, signature: aggregate.signature })
     }
@@ -112,7 +147,7 @@ impl ValidatorSet {
             let total_stake = self.total_stake;
             return Err(CertificateError::InsufficientStake { signed_stake, total_stake });
         }
-        if !self.scheme.verify_claims(&[claim]) {
+        if !self.scheme().verify_claims(&[claim]) {
             return Err(CertificateError::InvalidSignature);
         }
         Ok(())

@@ -61,6 +61,8 @@ pub enum SigningPayload {
     SeedReveal { height: Height },
     /// The signer has verified every part of this slice and synced it to disk.
     Slice(SliceId),
+    /// The signer approves the change of the validator set with this hash.
+    Change { change_hash: Hash },
 }
 
 impl SigningPayload {

@@ -3,8 +3,10 @@
 //! It aggregates like BLS and costs one multiplication. It has no security: the adversary is
 //! limited to the keys of its own validators by construction.
 
-use basalt_types::bls::{AggregateClaim, AggregateScheme, ShareSigner};
-use basalt_types::{BlsSignature, Hash, HashDomain, SignatureShare, ValidatorId};
+use std::sync::Arc;
+
+use basalt_types::bls::{AggregateClaim, AggregateScheme, ShareSigner, ValidatorScheme};
+use basalt_types::{BlsPublicKey, BlsSignature, Hash, HashDomain, SignatureShare, ValidatorId};
 
 /// The key of one validator.
 #[derive(Clone, Copy)]
@@ -54,6 +56,14 @@ impl LinearScheme {
 
 impl AggregateScheme for LinearScheme {
     type Signer = ValidatorId;
+
+    fn replace_keys(&self, public_keys: &[BlsPublicKey]) -> Arc<ValidatorScheme> {
+        Arc::new(Self::new(public_keys.len()))
+    }
+
+    fn verify_possession(&self, _: &BlsPublicKey, proof: &BlsSignature) -> bool {
+        *proof == BlsSignature([0; 48])
+    }
 
     fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<BlsSignature> {
         let add_share =

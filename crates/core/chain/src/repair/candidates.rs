@@ -4,7 +4,7 @@
 //! eligible one becomes the learner. A faulty validator can forfeit its turn, but neither the time of
 //! a repair nor a block's contents can cause a new draw.
 
-use basalt_types::{ShardId, ValidatorId, ValidatorSet};
+use basalt_types::{EpochConfig, ShardId, ValidatorId};
 
 use super::{RepairInput, shard::ShardRepair};
 use crate::draw::{Purpose, generate_fractions, scale_fraction};
@@ -16,14 +16,14 @@ const MAX_SILENT_BLOCKS: u64 = 32;
 /// The validators that can take a further shard.
 pub(super) struct Candidates<'a> {
     input: RepairInput<'a>,
-    validators: &'a ValidatorSet,
+    validators: &'a EpochConfig,
     /// The number of further shards that each validator can take.
     free_counts: Vec<usize>,
 }
 
 impl<'a> Candidates<'a> {
     pub fn new(input: RepairInput<'a>, shards: &[ShardRepair]) -> Self {
-        let validators = input.spec.get_validator_set(input.ledger.height());
+        let validators = input.upcoming;
         let genesis_counts = input.spec.genesis().validators.iter().map(|one| one.shards.len());
         let max_shard_count = (genesis_counts.max().unwrap_or(0) + 1).min(shards.len() - 1);
         let max_silent_blocks =
@@ -42,7 +42,8 @@ impl<'a> Candidates<'a> {
     /// Adds a learner to `entry`, unless no validator is eligible.
     pub fn assign_learner(&mut self, entry: &mut ShardRepair) {
         let mut eligible = Vec::from_iter(self.validators.iter_validators().filter(|&validator| {
-            self.free_counts[validator.as_index()] > 0
+            self.validators.get_stake(validator) > 0
+                && self.free_counts[validator.as_index()] > 0
                 && entry.iter_members().all(|member| member != validator)
         }));
         if eligible.is_empty() {
@@ -65,7 +66,7 @@ impl<'a> Candidates<'a> {
     }
 
     fn get_region(&self, validator: ValidatorId) -> &'a str {
-        &self.validators.get_validator(validator).region
+        &self.validators.members[validator.as_index()].region
     }
 
     /// Returns the regions that have fewer members of the shard than at genesis. Preferring the
@@ -84,9 +85,9 @@ impl<'a> Candidates<'a> {
     /// Draws all validators in proportion to stake, without replacement.
     fn generate_order(&self, shard: ShardId) -> impl Iterator<Item = ValidatorId> + use<'a> {
         let validators = self.validators;
-        let get_stake = |validator: ValidatorId| validators.get_validator(validator).stake;
+        let get_stake = |validator: ValidatorId| validators.get_stake(validator);
         let mut remaining = Vec::from_iter(validators.iter_validators());
-        let mut remaining_stake = validators.total_stake();
+        let mut remaining_stake = validators.sum_total_stake();
         let fractions = generate_fractions(self.input.spec.chain_id(), Purpose::Learners(shard));
         fractions.map_while(move |fraction| {
             let (position, mut stake_sum) = (scale_fraction(fraction, remaining_stake), 0);

@@ -12,7 +12,7 @@ mod candidates;
 mod shard;
 
 use basalt_runtime::LedgerState;
-use basalt_types::{ChainSpec, Height, Placement, Readiness, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, EpochConfig, Height, Placement, Readiness, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::candidates::Candidates;
@@ -29,6 +29,8 @@ const MIN_SYNC_TIMEOUT_BLOCKS: u64 = 64;
 pub(crate) struct RepairInput<'a> {
     pub spec: &'a ChainSpec,
     pub ledger: &'a LedgerState,
+    /// The validators after the pending change, so that a removal is repaired before it is active.
+    pub upcoming: &'a EpochConfig,
     /// Indexed by validator id.
     pub acknowledged_heights: &'a [Height],
 }
@@ -79,6 +81,7 @@ impl RepairState {
     pub fn validate_readiness(
         &self,
         spec: &ChainSpec,
+        signers: &EpochConfig,
         height: Height,
         readiness: &Readiness,
     ) -> Result<(), BlockError> {
@@ -86,11 +89,8 @@ impl RepairState {
         let digest = Readiness::compute_digest(spec.chain_id(), height, shard);
         let is_valid =
             self.0.get(shard.as_index()).is_some_and(|entry| entry.is_learner(validator))
-                && spec
-                    .get_validator_set(height)
-                    .get_validator(validator)
-                    .network_key
-                    .verify(&digest, &signature);
+                && signers.is_member(validator)
+                && signers.members[validator.as_index()].network_key.verify(&digest, &signature);
         if is_valid { Ok(()) } else { Err(BlockError::Readiness { shard, validator }) }
     }
 
@@ -98,6 +98,7 @@ impl RepairState {
     pub fn apply_block(
         mut self,
         input: RepairInput,
+        signers: &EpochConfig,
         readiness: &[Readiness],
     ) -> Result<Self, BlockError> {
         let mut previous_key = None;
@@ -105,7 +106,7 @@ impl RepairState {
             if previous_key.replace((shard, validator)) >= Some((shard, validator)) {
                 return Err(BlockError::ReadinessOrder { shard, validator });
             }
-            self.validate_readiness(input.spec, input.ledger.height(), statement)?;
+            self.validate_readiness(input.spec, signers, input.ledger.height(), statement)?;
         }
         // Replicas that acknowledge can still withhold the shard's data. If most shards have no
         // chunks, the cause is not their placement.

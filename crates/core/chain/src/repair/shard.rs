@@ -42,6 +42,7 @@ impl Member {
     fn is_overdue(&self, input: RepairInput) -> bool {
         let height = input.get_acknowledged_height(self.validator).next().max(self.first_height);
         input.count_blocks_since(height) >= input.spec.parameters().get_repair_after_blocks()
+            || !input.upcoming.is_member(self.validator)
     }
 }
 
@@ -147,7 +148,9 @@ impl ShardRepair {
             }
         }
         for learner in &self.learners {
-            if input.has_sync_timed_out(learner.first_height) {
+            if input.has_sync_timed_out(learner.first_height)
+                || !input.upcoming.is_member(learner.validator)
+            {
                 self.forfeited.insert(learner.validator);
             }
         }
@@ -159,12 +162,14 @@ impl ShardRepair {
         self.remove_replicas(input);
     }
 
-    /// Marks the overdue replicas beyond the target, the longest silent first.
+    /// Marks the overdue replicas beyond the target, removed ones first and then the longest silent.
     fn mark_departures(&mut self, input: RepairInput) {
         let mut staying = Vec::from_iter(self.replicas.iter_mut().filter(|one| !one.is_departing));
         let surplus_count = staying.len().saturating_sub(input.get_target_count(self.shard));
         staying.retain(|replica| replica.is_overdue(input));
-        staying.sort_by_key(|replica| input.get_acknowledged_height(replica.validator));
+        staying.sort_by_key(|&&mut Member { validator, .. }| {
+            (input.upcoming.is_member(validator), input.get_acknowledged_height(validator))
+        });
         staying.into_iter().take(surplus_count).for_each(|replica| replica.is_departing = true);
     }
 

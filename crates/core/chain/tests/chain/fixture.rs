@@ -10,6 +10,9 @@ use basalt_types::*;
 
 pub const COMMITTEE_SIZE: CommitteeSize = CommitteeSize { seat_count: 12, quorum: 9 };
 
+/// A rotated key is derived from the validator's id plus this number.
+pub const ROTATED_KEY_OFFSET: u16 = 1000;
+
 pub fn build_genesis(shard_count: u16, replicas_per_shard: u16) -> (Genesis, Vec<ShardState>) {
     let config = TestConfig {
         shard_count,
@@ -33,13 +36,24 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new((genesis, states): (Genesis, Vec<ShardState>)) -> Self {
-        Self { head: ChainHead::from_genesis(Arc::new(ChainSpec::new(genesis).unwrap())), states }
+        Self {
+            head: ChainHead::from_genesis(Arc::new(
+                ChainSpec::new(genesis).unwrap().enable_changes(),
+            )),
+            states,
+        }
     }
 
     pub fn sign_payload(&self, payload: SigningPayload, signers: &[ValidatorId]) -> BlsSignature {
         let digest = payload.compute_digest(self.head.spec().chain_id());
-        let shares: Vec<_> =
-            signers.iter().map(|&id| derive_consensus_key(id).sign_share(&digest)).collect();
+        let sign_share = |&id: &ValidatorId| {
+            let genesis_entry = self.head.spec().genesis().validators.get(id.as_index());
+            let key = self.head.validators().get_validator(id).consensus_key;
+            let is_rotated = genesis_entry.is_some_and(|entry| entry.consensus_key != key);
+            derive_consensus_key(ValidatorId(id.0 + ROTATED_KEY_OFFSET * u16::from(is_rotated)))
+                .sign_share(&digest)
+        };
+        let shares: Vec<_> = signers.iter().map(sign_share).collect();
         self.head.validators().scheme().aggregate_shares(&shares).unwrap()
     }
 
@@ -77,18 +91,22 @@ impl TestChain {
         }
     }
 
+    pub fn sign_without(
+        &self,
+        payload: SigningPayload,
+        silent: &[ValidatorId],
+    ) -> AggregateSignature {
+        let validators = self.head.validators();
+        let ids = Vec::from_iter(validators.iter_validators().filter(|id| !silent.contains(id)));
+        let signers =
+            Bitmap::from_indexes(validators.validator_count(), ids.iter().map(|id| id.as_index()));
+        AggregateSignature { signers, signature: self.sign_payload(payload, &ids) }
+    }
+
     pub fn acknowledge_without(&self, silent: &[ValidatorId]) -> Option<Acknowledgements> {
-        let spec = self.head.spec();
-        let ids: Vec<_> =
-            spec.genesis_validators().iter_validators().filter(|id| !silent.contains(id)).collect();
-        let signature = self
-            .sign_payload(SigningPayload::Acknowledgement { block_hash: self.head.hash() }, &ids);
-        let signers = Bitmap::from_indexes(
-            spec.genesis_validators().validator_count(),
-            ids.iter().map(|id| id.as_index()),
-        );
-        let late = Bitmap::from_indexes(spec.genesis_validators().validator_count(), []);
-        Some(Acknowledgements { aggregate: AggregateSignature { signers, signature }, late })
+        let payload = SigningPayload::Acknowledgement { block_hash: self.head.hash() };
+        let late = Bitmap::from_indexes(self.head.validators().validator_count(), []);
+        Some(Acknowledgements { aggregate: self.sign_without(payload, silent), late })
     }
 
     pub fn propose_block(&self, proposer: ValidatorId, mut body: BlockBody) -> Block {

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod duties;
+mod epochs;
 mod fixture;
 mod late;
 mod participation;

@@ -51,8 +51,10 @@ impl SignedReceiptsRoot {
     /// Returns whether `producer` signed this root for `height`.
     pub(crate) fn verify(&self, spec: &ChainSpec, height: Height, producer: ValidatorId) -> bool {
         let digest = compute_digest(spec, height, self.source, self.receipts_root);
-        let validator = spec.get_validator_set(height).get_validator(producer);
-        validator.network_key.verify(&digest, &self.signature)
+        spec.get_validator_set(height)
+            .get_validator(producer)
+            .network_key
+            .verify(&digest, &self.signature)
     }
 }
 

@@ -1,0 +1,129 @@
+//! The limits of one change. They protect liveness and recoverability: safety needs only that under
+//! a third of the stake is faulty in every epoch.
+
+use basalt_types::{
+    ChainSpec, Change, ChangeError, EpochConfig, Height, ProtocolVersion, ValidatorId,
+};
+
+use crate::ChainState;
+
+/// A validator is online if the chain holds its acknowledgement of one of this many latest blocks.
+const MAX_SILENT_BLOCKS: u64 = 32;
+/// One step moves at most one part in this many of the stake.
+const STEP_DIVISOR: u64 = 10;
+
+/// Returns the stake that validators lose from `current` to `next`.
+pub(crate) fn sum_retired_stake(current: &EpochConfig, next: &EpochConfig) -> u64 {
+    current
+        .iter_validators()
+        .map(|id| current.get_stake(id).saturating_sub(next.get_stake(id)))
+        .sum()
+}
+
+fn check_step_size(current: &EpochConfig, next: &EpochConfig) -> Result<(), ChangeError> {
+    let total_stake = current.sum_total_stake();
+    let check_moves = |direction, compute_move: &dyn Fn(ValidatorId) -> u64| {
+        let moves =
+            Vec::from_iter(current.iter_validators().map(compute_move).filter(|&one| one > 0));
+        let stake = moves.iter().sum();
+        if moves.len() > 1 && stake > total_stake / STEP_DIVISOR {
+            return Err(ChangeError::StepSize { direction, stake, total_stake });
+        }
+        Ok(())
+    };
+    check_moves("removes or rekeys", &|id| {
+        let [before, after] = [current, next].map(|config| &config.members[id.as_index()]);
+        let kept_stake = if before.consensus_key == after.consensus_key { after.stake } else { 0 };
+        before.stake.saturating_sub(kept_stake)
+    })?;
+    check_moves("adds", &|id| next.get_stake(id).saturating_sub(current.get_stake(id)))?;
+    let [total_stake, next_total_stake] = [total_stake, next.sum_total_stake()].map(u128::from);
+    let rises_to_third = |&id: &ValidatorId| {
+        let [stake, next_stake] = [current, next].map(|config| u128::from(config.get_stake(id)));
+        3 * next_stake >= next_total_stake && next_stake * total_stake > stake * next_total_stake
+    };
+    next.iter_validators()
+        .find(rises_to_third)
+        .map_or(Ok(()), |validator| Err(ChangeError::StakeShare { validator }))
+}
+
+impl ChainState {
+    /// Checks that the next block may include `change`, apart from its signatures. Returns the
+    /// configuration that it yields.
+    pub fn validate_change(
+        &self,
+        spec: &ChainSpec,
+        change: &Change,
+    ) -> Result<EpochConfig, ChangeError> {
+        if self.version() < ProtocolVersion::V3 || !spec.accepts_changes() {
+            return Err(ChangeError::Unsupported);
+        }
+        let next = self.epochs().build_config(spec, self.height().next(), change)?;
+        let current = self.epochs().get_config(spec);
+        check_step_size(current, &next)?;
+        self.check_online_stake(current, &next)?;
+        self.check_shards(spec, current, &next)?;
+        Ok(next)
+    }
+
+    /// Returns whether the chain holds a recent acknowledgement by `validator`.
+    pub fn is_online(&self, validator: ValidatorId) -> bool {
+        let height = self.get_acknowledged_height(validator);
+        height > Height(0) && self.height().count_blocks_since(height) <= MAX_SILENT_BLOCKS
+    }
+
+    fn check_online_stake(
+        &self,
+        current: &EpochConfig,
+        next: &EpochConfig,
+    ) -> Result<(), ChangeError> {
+        let gains_offline =
+            |&id: &_| next.get_stake(id) > current.get_stake(id) && !self.is_online(id);
+        if let Some(validator) = next.iter_validators().find(gains_offline) {
+            return Err(ChangeError::OfflineValidator { validator });
+        }
+        let [(previous_online, previous_total), (online_stake, total_stake)] =
+            [current, next].map(|config| {
+                let online = config.iter_validators().filter(|&id| self.is_online(id));
+                (online.map(|id| config.get_stake(id)).sum::<u64>(), config.sum_total_stake())
+            });
+        let is_falling = u128::from(online_stake) * u128::from(previous_total)
+            < u128::from(previous_online) * u128::from(total_stake);
+        if is_falling && 5 * online_stake <= 4 * total_stake {
+            return Err(ChangeError::OnlineStake { online_stake, total_stake });
+        }
+        Ok(())
+    }
+
+    /// Checks that each shard keeps a running replica, and enough holders of its snapshot.
+    fn check_shards(
+        &self,
+        spec: &ChainSpec,
+        current: &EpochConfig,
+        next: &EpochConfig,
+    ) -> Result<(), ChangeError> {
+        let (leaving_stake, total_stake) =
+            (sum_retired_stake(current, next), current.sum_total_stake());
+        let placement = self.draw_inputs[1].placement.as_ref().unwrap_or(spec.genesis_placement());
+        for shard in spec.iter_shards() {
+            let online = placement
+                .get_replicas(shard)
+                .iter()
+                .filter(|&&id| current.is_member(id) && self.is_online(id));
+            if online.clone().count() > 0 && online.clone().all(|&id| !next.is_member(id)) {
+                return Err(ChangeError::LastReplica { shard });
+            }
+            // A shard without a certified snapshot has no holders to lose.
+            let Some(cycle) = self.snapshot_cycles().find_certified(shard) else { continue };
+            let retirements = self.epochs().retired_stakes.iter();
+            let later = retirements.filter(|(first_height, _)| *first_height > cycle.start_height);
+            let earlier_stake = later.map(|(_, stake)| *stake).fold(0, u64::saturating_add);
+            let retired_stake = earlier_stake.saturating_add(leaving_stake);
+            if earlier_stake > 0 && leaving_stake > 0 && retired_stake > total_stake / STEP_DIVISOR
+            {
+                return Err(ChangeError::UncoveredSnapshot { shard, retired_stake, total_stake });
+            }
+        }
+        Ok(())
+    }
+}

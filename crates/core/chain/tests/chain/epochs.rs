@@ -1,0 +1,281 @@
+//! Changes of the validator set.
+
+use std::sync::Arc;
+
+use basalt_chain::{ACTIVATION_DELAY_BLOCKS, BlockError, ChainHead};
+use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
+use basalt_types::encoding::encode;
+use basalt_types::*;
+
+use crate::fixture::*;
+
+const JOINER: ValidatorId = ValidatorId(16);
+
+fn derive_keys(key_id: ValidatorId) -> ValidatorKeys {
+    let key = derive_consensus_key(key_id);
+    ValidatorKeys {
+        consensus_key: key.get_public_key(),
+        possession_proof: key.prove_possession(),
+        network_key: derive_network_key(key_id).get_public_key(),
+    }
+}
+
+fn add_joiner() -> Edit {
+    Edit::AddValidator { keys: derive_keys(JOINER), region: "new".into() }
+}
+
+fn remove_validator(id: u16) -> Edit {
+    Edit::RemoveValidator { validator: ValidatorId(id) }
+}
+
+/// 16 validators with equal stakes, whose blocks have the acknowledgements of all but `silent`.
+struct Network {
+    chain: TestChain,
+    silent: Vec<ValidatorId>,
+    last_block: Option<FinalizedBlock>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let chain = TestChain::new(build_genesis(4, 4));
+        let mut network = Self { chain, silent: Vec::new(), last_block: None };
+        network.append_blocks(2);
+        network
+    }
+
+    fn get_stake(&self) -> u64 {
+        self.chain.head.spec().genesis().validators[0].stake
+    }
+
+    fn sign_by_all(&self, payload: SigningPayload) -> AggregateSignature {
+        self.chain.sign_without(payload, &[])
+    }
+
+    fn sign_change(&self, edits: Vec<Edit>) -> SignedChange {
+        let head = &self.chain.head;
+        let expiry_height = head.height().next();
+        let change = Change { epoch: head.validators().epoch() + 1, expiry_height, edits };
+        SignedChange { approvals: self.sign_by_all(change.to_payload()), change }
+    }
+
+    fn sign_commit(&self, header: &BlockHeader) -> Commit {
+        let kind = VoteKind::Precommit(header.compute_hash());
+        let vote = Vote { height: header.height, round: Round(0), kind };
+        Commit { round: Round(0), precommits: self.sign_by_all(SigningPayload::Vote(vote)) }
+    }
+
+    fn validate_change(&self, change: &Change) -> Result<(), ChangeError> {
+        self.chain.head.state().validate_change(self.chain.head.spec(), change).map(drop)
+    }
+
+    fn validate_edits(&self, edits: Vec<Edit>) -> Result<(), ChangeError> {
+        self.validate_change(&self.sign_change(edits).change)
+    }
+
+    fn append_block(&mut self, proposer: ValidatorId, change: Option<SignedChange>) {
+        let acknowledgements = self.chain.acknowledge_without(&self.silent);
+        let body =
+            BlockBody { acknowledgements, change: change.map(Box::new), ..BlockBody::default() };
+        let block = self.chain.propose_block(proposer, body);
+        let finalized =
+            FinalizedBlock { commit: self.sign_commit(&block.header), block: block.into() };
+        self.chain.head.verify_signatures(&finalized.block).unwrap();
+        self.chain.head = self.chain.head.apply_finalized_block(&finalized).unwrap();
+        self.last_block = Some(finalized);
+    }
+
+    fn append_blocks(&mut self, block_count: u64) {
+        (0..block_count)
+            .for_each(|_| self.append_block(self.chain.head.duties().get_base_proposer(), None));
+    }
+
+    fn include_change(&mut self, edits: Vec<Edit>) {
+        self.append_block(
+            self.chain.head.duties().get_base_proposer(),
+            Some(self.sign_change(edits)),
+        );
+    }
+
+    /// Appends blocks through the last one of the epoch.
+    fn activate_change(&mut self, edits: Vec<Edit>) {
+        self.include_change(edits);
+        while self.chain.head.state().epochs().pending().is_some() {
+            self.append_blocks(1);
+        }
+    }
+
+    fn find_first_height(&self) -> Option<Height> {
+        self.chain.head.state().epochs().pending().unwrap().find_first_height()
+    }
+}
+
+#[test]
+fn replaces_a_validator_in_two_steps() {
+    let mut network = Network::new();
+    network.activate_change(vec![add_joiner()]);
+    assert_eq!(network.chain.head.validators().first_height(), Height(3 + ACTIVATION_DELAY_BLOCKS));
+    let swap =
+        vec![remove_validator(0), Edit::SetStake { validator: JOINER, stake: network.get_stake() }];
+    assert_eq!(
+        network.validate_edits(swap.clone()),
+        Err(ChangeError::OfflineValidator { validator: JOINER })
+    );
+    network.append_blocks(1);
+    network.activate_change(swap);
+
+    let head = &network.chain.head;
+    assert!(head.validators().iter_validators().eq((1..=16).map(ValidatorId)));
+    assert!(!head.duties().is_present(ValidatorId(0)));
+    assert_eq!(head.placement().get_learners(ShardId(0)).len(), 1);
+    assert!(head.find_duties(head.height()).is_none(), "no chunk crosses the boundary");
+    network.append_blocks(2);
+    assert!(network.chain.head.find_duties(network.chain.head.height()).is_some());
+}
+
+#[test]
+fn activates_only_after_a_third_of_stake_has_revealed() {
+    let mut network = Network::new();
+    network.include_change(vec![remove_validator(0)]);
+    for _ in 0..40 {
+        let base_proposer = network.chain.head.duties().get_base_proposer();
+        network.append_block(ValidatorId((base_proposer.0 + 1) % 16), None);
+    }
+    let mut revealers = std::collections::BTreeSet::new();
+    while revealers.len() < 6 {
+        assert_eq!(network.find_first_height(), None);
+        revealers.insert(network.chain.head.duties().get_base_proposer());
+        network.append_blocks(1);
+    }
+    let expected = network.chain.head.height().saturating_add(ACTIVATION_DELAY_BLOCKS);
+    assert_eq!(network.find_first_height(), Some(expected));
+}
+
+#[test]
+fn rejects_expired_conflicting_replayed_and_unapproved_changes() {
+    let mut network = Network::new();
+    let mut signed = network.sign_change(vec![add_joiner()]);
+    let minority = Vec::from_iter((0..6).map(ValidatorId));
+    signed.approvals = network.chain.sign_without(signed.change.to_payload(), &minority);
+    let body = BlockBody { change: Some(signed.clone().into()), ..BlockBody::default() };
+    let result =
+        network.chain.head.verify_signatures(&network.chain.propose_block(ValidatorId(0), body));
+    assert!(matches!(
+        result,
+        Err(BlockError::Change(ChangeError::Approvals(CertificateError::InsufficientStake { .. })))
+    ));
+    let keys = ValidatorKeys {
+        possession_proof: derive_keys(ValidatorId(0)).possession_proof,
+        ..derive_keys(JOINER)
+    };
+    let rogue = network.sign_change(vec![Edit::RotateKeys { validator: ValidatorId(0), keys }]);
+    assert_eq!(
+        network.chain.head.verify_change(&rogue),
+        Err(ChangeError::PossessionProof { edit_index: 0 })
+    );
+
+    network.append_blocks(1);
+    assert!(matches!(network.validate_change(&signed.change), Err(ChangeError::Expired { .. })));
+    network.include_change(vec![add_joiner()]);
+    assert_eq!(
+        network.validate_edits(vec![remove_validator(1)]),
+        Err(ChangeError::Pending { epoch: 1 })
+    );
+    network.append_blocks(ACTIVATION_DELAY_BLOCKS);
+    let replayed = Change { expiry_height: Height(u64::MAX), ..signed.change };
+    assert_eq!(
+        network.validate_change(&replayed),
+        Err(ChangeError::Epoch { actual: 1, expected: 2 })
+    );
+}
+
+#[test]
+fn refuses_unsafe_steps() {
+    let mut network = Network::new();
+    let (stake, validator) = (network.get_stake(), ValidatorId(1));
+    let result = network.validate_edits(vec![remove_validator(0), remove_validator(1)]);
+    assert!(matches!(result, Err(ChangeError::StepSize { .. })));
+    let set_stake = |stake| vec![Edit::SetStake { validator, stake }];
+    assert_eq!(network.validate_edits(set_stake(7 * stake)), Ok(()));
+    assert_eq!(
+        network.validate_edits(set_stake(8 * stake)),
+        Err(ChangeError::StakeShare { validator })
+    );
+    assert_eq!(network.validate_edits(set_stake(u64::MAX)), Err(ChangeError::TotalStake));
+    let keys = derive_keys(ValidatorId(2));
+    assert_eq!(
+        network.validate_edits(vec![Edit::RotateKeys { validator, keys }]),
+        Err(ChangeError::Key { validator })
+    );
+    let result =
+        network.validate_edits(vec![add_joiner(), Edit::SetStake { validator: JOINER, stake }]);
+    assert_eq!(result, Err(ChangeError::UnknownValidator { validator: JOINER }));
+
+    network.silent = network.chain.head.placement().get_replicas(ShardId(0))[1..].to_vec();
+    network.append_blocks(33);
+    assert!(matches!(
+        network.validate_edits(vec![remove_validator(1)]),
+        Err(ChangeError::OnlineStake { .. })
+    ));
+    assert_eq!(network.validate_edits(vec![remove_validator(network.silent[0].0)]), Ok(()));
+    let edits = vec![remove_validator(0), Edit::SetStake { validator, stake: 3 * stake }];
+    assert_eq!(network.validate_edits(edits), Err(ChangeError::LastReplica { shard: ShardId(0) }));
+}
+
+#[test]
+fn verifier_follows_proofs_and_refuses_retired_keys() {
+    let (mut network, retired_network) = (Network::new(), Network::new());
+    let verifier = network.chain.head.spec().clone_without_epochs();
+    let keys = derive_keys(ValidatorId(ROTATED_KEY_OFFSET + 1));
+    network.activate_change(vec![Edit::RotateKeys { validator: ValidatorId(1), keys }]);
+    network.append_blocks(1);
+    let FinalizedHeader { header, commit } =
+        network.last_block.as_ref().unwrap().to_finalized_header();
+    let expected = CertificateError::UnknownEpoch { epoch: 1, latest_known_epoch: 0 };
+    assert_eq!(verifier.verify_commit(&header, &commit), Err(expected));
+
+    let [proof] = &network.chain.head.spec().list_epoch_proofs(0, 9)[..] else {
+        panic!("expected one proof")
+    };
+    let mut forged = proof.clone();
+    forged.change.edits = vec![remove_validator(2)];
+    assert_eq!(verifier.add_epoch(forged), Err(EpochError::Commitment { epoch: 1 }));
+    assert_eq!([(); 2].map(|()| verifier.add_epoch(proof.clone())), [Ok(true), Ok(false)]);
+    assert_eq!(verifier.verify_commit(&header, &commit), Ok(()));
+    assert_eq!(
+        verifier.verify_commit(&proof.last_header.header, &proof.last_header.commit),
+        Ok(())
+    );
+
+    for (epoch, height) in [(0, header.height), (1, header.height), (1, Height(1)), (2, Height(1))]
+    {
+        let forged = BlockHeader { epoch, height, ..header.clone() };
+        assert!(verifier.verify_commit(&forged, &retired_network.sign_commit(&forged)).is_err());
+    }
+}
+
+#[test]
+fn checkpoints_restore_every_height_of_a_change_and_commit_to_its_configuration() {
+    let mut network = Network::new();
+    network.include_change(vec![add_joiner()]);
+    for _ in 0..=ACTIVATION_DELAY_BLOCKS {
+        let (head, header) =
+            (&network.chain.head, &network.last_block.as_ref().unwrap().block.header);
+        let restore_head =
+            |bytes: &[u8]| ChainHead::from_checkpoint(Arc::clone(head.spec()), header, bytes);
+        let checkpoint = encode(head.state());
+        let restored = restore_head(&checkpoint).unwrap();
+        assert_eq!(restored.validators().config(), head.validators().config());
+        if head.state().epochs().pending().is_none() {
+            let config = encode(head.validators().config());
+            let start = checkpoint.windows(config.len()).position(|bytes| bytes == config).unwrap();
+            for index in (start..start + config.len()).step_by(7) {
+                let mut altered = checkpoint.clone();
+                altered[index] ^= 1;
+                assert!(restore_head(&altered).is_err());
+            }
+        }
+        network.chain.head = restored;
+        network.append_blocks(1);
+    }
+    assert_eq!(network.last_block.unwrap().block.header.epoch, 1);
+}
