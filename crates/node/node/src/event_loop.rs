@@ -4,12 +4,12 @@ use std::{collections::HashMap, pin::pin, time::Duration};
 
 use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
-use basalt_protocol::{Action, Event, Input, Node, Priority, RequestId};
+use basalt_protocol::{Action, Event, Input, Message, Node, Priority, RequestId};
 use basalt_store::StoreError;
-use basalt_types::{Height, ShardId, SignedTransaction, encoding};
+use basalt_types::{Height, PeerId, ShardId, SignedTransaction, encoding};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::backend::SharedShardViews;
+use crate::{MessageFilter, backend::SharedShardViews};
 use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
@@ -69,6 +69,7 @@ pub(crate) struct EventLoop {
     pub client_requests: mpsc::Receiver<ClientRequest>,
     pub pending_replies: PendingReplies,
     pub shard_views: SharedShardViews,
+    pub filter: Option<Box<dyn MessageFilter>>,
 }
 
 impl EventLoop {
@@ -119,11 +120,13 @@ impl EventLoop {
     }
 
     fn decode_message(
-        &self,
+        &mut self,
         InboundMessage { from, payload, .. }: InboundMessage,
     ) -> Option<Input> {
         match encoding::decode(&payload) {
-            Ok(message) => Some(Input::Message { from, message }),
+            Ok(message) => (self.filter.as_mut())
+                .is_none_or(|filter| filter.admit_message(&self.node, &message))
+                .then_some(Input::Message { from, message }),
             Err(error) => {
                 self.reporter.metrics.record_undecodable_message();
                 tracing::debug!(peer = %from, %error, "cannot decode a message");
@@ -132,17 +135,43 @@ impl EventLoop {
         }
     }
 
+    fn send_message(
+        &mut self,
+        delay: Duration,
+        recipients: Vec<PeerId>,
+        message: &Message,
+        expires_at: Duration,
+    ) {
+        let priority = convert_priority(message.get_priority());
+        let payload = encoding::encode(message);
+        self.traffic_metrics.record_message(message, payload.len(), &recipients);
+        let expires_at = self.clock.to_instant(expires_at) + delay;
+        if delay.is_zero() {
+            return self.network.send_message(&recipients, priority, payload.into(), expires_at);
+        }
+        let network = self.network.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            network.send_message(&recipients, priority, payload.into(), expires_at);
+        });
+    }
+
     /// Returns whether any action sent a message.
     fn perform_actions(&mut self) -> bool {
         let mut has_sent = false;
         for action in self.node.take_actions() {
             match action {
                 Action::Send { recipients, message, expires_at } => {
-                    let priority = convert_priority(message.get_priority());
-                    let payload = encoding::encode(&message);
-                    self.traffic_metrics.record_message(&message, payload.len(), &recipients);
-                    let expires_at = self.clock.to_instant(expires_at);
-                    self.network.send_message(&recipients, priority, payload.into(), expires_at);
+                    if let Some(filter) = &mut self.filter {
+                        let now = self.clock.read_time().monotonic;
+                        let rewritten =
+                            filter.rewrite_message(&self.node, now, recipients, message);
+                        for (delay, recipients, message) in rewritten {
+                            self.send_message(delay, recipients, &message, expires_at);
+                        }
+                    } else {
+                        self.send_message(Duration::ZERO, recipients, &message, expires_at);
+                    }
                     has_sent = true;
                 }
                 Action::Run(job) => self.executor.submit_job(job),

@@ -11,6 +11,7 @@ mod disk_monitor;
 mod error;
 mod event_loop;
 mod executor;
+mod filter;
 mod metrics;
 mod process;
 mod reporter;
@@ -19,5 +20,6 @@ mod signals;
 mod thread_pool;
 
 pub use error::NodeError;
-pub use process::run_node;
+pub use filter::MessageFilter;
+pub use process::{run_filtered_node, run_node};
 pub use signals::listen_for_stop_signal;

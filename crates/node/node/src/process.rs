@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    NodeError,
+    MessageFilter, NodeError,
     allocator::configure_allocator,
     backend::{NodeBackend, answer_peer_queries},
     clock::Clock,
@@ -54,6 +54,14 @@ const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 ///
 /// It takes over the process: it installs signal handlers and makes a panic on any thread abort.
 pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
+    run_filtered_node(home, None)
+}
+
+/// Like [`run_node`], and passes each peer message through `filter`.
+pub fn run_filtered_node(
+    home: LoadedHome,
+    filter: Option<Box<dyn MessageFilter>>,
+) -> Result<(), NodeError> {
     install_panic_hook();
     configure_allocator();
     let threads = home.config.threads;
@@ -70,7 +78,9 @@ pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
     let task = {
         let _context = network_runtime.enter();
         let stop_signal = listen_for_stop_signal().map_err(NodeError::Signals)?;
-        tokio::spawn(RunningNode::start(&home, &api_runtime)?.run_until_stopped(stop_signal))
+        let mut running_node = RunningNode::start(&home, &api_runtime)?;
+        running_node.event_loop.filter = filter;
+        tokio::spawn(running_node.run_until_stopped(stop_signal))
     };
     let result = network_runtime.block_on(task).expect("a panic aborts the process");
     api_runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
@@ -164,6 +174,7 @@ impl RunningNode {
             traffic_metrics,
             client_requests,
             pending_replies,
+            filter: None,
             shard_views: backend.shard_views.clone(),
         };
         Ok(Self { event_loop, network_driver, api_server })

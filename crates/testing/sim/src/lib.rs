@@ -29,6 +29,7 @@ mod violation;
 mod workload;
 
 pub use adversary::{AdversaryPlan, Behavior};
+pub use basalt_attacks::Attack;
 pub use checker::BlockRecord;
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, Outage};

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use basalt_types::PeerId;
+use basalt_types::{PeerId, ValidatorId};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::simulation::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_bytes};
-use crate::{FaultKind, Interceptor, LoadGenerator, Outage, Scenario};
+use crate::{Attack, FaultKind, Interceptor, LoadGenerator, Outage, Scenario};
 
 /// A sender notices a loss this long after the round trip, on average.
 const LOSS_DETECTION_TIME: Duration = Duration::from_millis(15);
@@ -63,6 +64,36 @@ fn build_lossy_links(
                 Duration::from_millis(ROUND_TRIPS_MS[source][destination]) + LOSS_DETECTION_TIME;
         }
     }))
+}
+
+impl Scenario {
+    /// Returns the validators of random hosts, with at most `stake_percent` of the stake. Whole hosts
+    /// keep the CPU time of honest validators the same whether these attack or stop.
+    pub fn choose_coalition(&self, stake_percent: u8) -> Vec<ValidatorId> {
+        let mut ranks = Vec::from_iter(0..self.stakes.len());
+        ranks.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed));
+        let mut validators = Vec::from_iter((0..self.stakes.len() as u16).map(ValidatorId));
+        validators.sort_by_key(|&id| ranks[self.get_host_index(id.into())]);
+        let (max_stake, mut stake) =
+            (self.stakes.iter().sum::<u64>() * u64::from(stake_percent) / 100, 0);
+        validators.retain(|id| {
+            stake += self.stakes[id.as_index()];
+            stake <= max_stake
+        });
+        validators
+    }
+}
+
+impl LoadGenerator {
+    /// Makes a coalition perform `attacks`. Without any, it crashes for `duration`.
+    pub fn start_coalition(&mut self, stake_percent: u8, attacks: &[Attack], duration: Duration) {
+        let validators = self.simulation.scenario().choose_coalition(stake_percent);
+        if attacks.is_empty() {
+            self.simulation.inject_fault(FaultKind::Outage(Outage::Kill), validators, duration);
+        } else {
+            self.simulation.start_attacks(&validators, attacks);
+        }
+    }
 }
 
 impl LoadCase {

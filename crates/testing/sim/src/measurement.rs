@@ -4,7 +4,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use basalt_genesis::draw_stakes;
-use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario};
+use basalt_sim::{Attack, LoadCase, LoadGenerator, LoadReport, Scenario};
 use serde_json::{Map, Value};
 
 /// The length of the intervals before and after the fault.
@@ -34,6 +34,12 @@ pub struct LoadArguments {
     /// Duration of the fault.
     #[arg(long, default_value_t = 15, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
     seconds: u32,
+    /// Adds a coalition with this percentage of the stake to the fault. It crashes unless it attacks.
+    #[arg(long, value_name = "PERCENT", requires = "case", value_parser = clap::value_parser!(u8).range(1..=33))]
+    coalition: Option<u8>,
+    /// What each validator of the coalition does.
+    #[arg(long, requires = "coalition", value_delimiter = ',')]
+    attacks: Vec<Attack>,
     /// Protocol settings as a JSON object. Sizes are for a 32nd of the transactions.
     #[arg(long, default_value = "{}", requires = "case")]
     config: String,
@@ -80,7 +86,11 @@ impl LoadArguments {
             println!("{name}: {report}");
         };
         print_report("before", generator.run_for(MARGIN_SECONDS)?);
-        case.start_fault(&mut generator, Duration::from_secs(self.seconds.into()));
+        let duration = Duration::from_secs(self.seconds.into());
+        case.start_fault(&mut generator, duration);
+        if let Some(stake_percent) = self.coalition {
+            generator.start_coalition(stake_percent, &self.attacks, duration);
+        }
         generator.simulation.take_step_times();
         print_report("during", generator.run_for(self.seconds)?);
         let steps = generator.simulation.take_step_times().into_iter();
@@ -90,8 +100,11 @@ impl LoadArguments {
             "  committee growths: {}",
             generator.simulation.counters().get("node.committee_grown")
         );
-        generator.simulation.set_interceptor(None);
-        print_report("after", generator.run_for(MARGIN_SECONDS)?);
+        // Attacks do not end.
+        if self.coalition.is_none() {
+            generator.simulation.set_interceptor(None);
+            print_report("after", generator.run_for(MARGIN_SECONDS)?);
+        }
         Ok(())
     }
 }

@@ -32,6 +32,7 @@ pub use coding::{
     initialize_coding_tables,
 };
 pub use dissemination::Route;
+pub(crate) use dissemination::compute_max_layout;
 pub(crate) use endorsement_history::EndorsementHistory;
 pub(crate) use endorser::DurableEndorsements;
 use height::ChunkHeight;

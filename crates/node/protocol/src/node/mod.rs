@@ -178,6 +178,17 @@ impl Node {
         self.context.timers.next_deadline()
     }
 
+    /// Returns the largest layout that relays forward to `recipient_count` members for the payload of
+    /// `manifest`, whose height must be the current one. `has_demand` selects this shard or an idle one.
+    pub fn compute_max_layout(
+        &self,
+        manifest: &crate::Manifest,
+        recipient_count: usize,
+        has_demand: bool,
+    ) -> crate::PartLayout {
+        crate::chunk::compute_max_layout(&self.context.chain, manifest, recipient_count, has_demand)
+    }
+
     /// Returns the monotonic time at which the height after the head starts.
     pub fn get_height_start(&self) -> Duration {
         self.context.chain.height_start

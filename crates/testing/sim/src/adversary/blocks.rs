@@ -164,22 +164,8 @@ impl Adversary {
         body: &mut BlockBody,
         candidates: impl Iterator<Item = ValidatorId>,
     ) {
-        let Some(record) = &mut body.acknowledgements else { return };
-        let signers = &record.aggregate.signers;
-        let mut timely_stake = self
-            .spec
-            .genesis_validators()
-            .sum_stake(signers.iter().map(|index| ValidatorId(index as u16)));
-        let is_honest_signer =
-            |&id: &ValidatorId| signers.contains(id.as_index()) && !self.controls_node(id.into());
-        let victims = candidates.filter(is_honest_signer).take_while(|&id| {
-            timely_stake -= self.spec.genesis_validators().get_validator(id).stake;
-            timely_stake >= self.spec.genesis_validators().quorum_stake()
-        });
-        record.late = Bitmap::from_indexes(
-            self.spec.genesis_validators().validator_count(),
-            victims.map(|id| id.as_index()),
-        );
+        let honest = candidates.filter(|&id| !self.controls_node(id.into()));
+        basalt_attacks::mark_late(self.spec.genesis_validators(), body, honest);
     }
 
     pub(super) fn send_proposal(

@@ -166,6 +166,10 @@ impl Adversary {
         }
     }
 
+    pub fn add_validator(&mut self, validator: ValidatorId) {
+        self.plan.validators.push(validator);
+    }
+
     pub fn controls_node(&self, node: PeerId) -> bool {
         self.plan.validators.contains(&ValidatorId(node.0))
     }

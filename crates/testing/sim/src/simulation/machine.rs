@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use basalt_attacks::Attacker;
 use basalt_protocol::{
     Action, Completion, Event, HaltCause, HeightMessage, Input, Lane, Message, Node, NodeSetup,
     NodeStatus, Now, Role, SharedShardView,
@@ -67,6 +68,7 @@ pub(super) struct Machine {
     /// The latest endorsed chunk above the node's head, which the node must not prune yet.
     pub last_endorsement: Option<(ShardId, ChunkPointer)>,
     pub step_times: StepTimes,
+    pub attacker: Option<Attacker>,
 }
 
 impl Machine {
@@ -86,6 +88,7 @@ impl Machine {
             data_loss_height: None,
             last_endorsement: None,
             step_times: StepTimes::new(),
+            attacker: None,
         }
     }
 
@@ -145,7 +148,9 @@ impl Simulation {
         }
         let input = match event {
             ProcessEvent::Message { from, message } => {
-                Some(Input::Message { from, message: Rc::unwrap_or_clone(message) })
+                let is_admitted = (machine.attacker.as_mut())
+                    .is_none_or(|attacker| attacker.admit_message(&process.node, &message));
+                is_admitted.then(|| Input::Message { from, message: Rc::unwrap_or_clone(message) })
             }
             ProcessEvent::ClientRequest(input) => Some(*input),
             ProcessEvent::Timer { deadline } if deadline != process.timer_deadline => return Ok(()),
@@ -239,6 +244,8 @@ impl Simulation {
                         self.checker.signatures.check_message(from, &envelope.message)?;
                     }
                     self.send_message(envelope, expires_at);
+                } else if self.machines[node.as_index()].attacker.is_some() {
+                    self.send_as_attacker(envelope, expires_at);
                 } else {
                     let process = self.machines[node.as_index()].process.as_ref();
                     let views = &process.expect("the node handled an input").views;

@@ -1,5 +1,6 @@
 //! The event loop that drives every node in virtual time.
 
+mod attackers;
 mod clients;
 mod duplicates;
 mod faults;
@@ -27,7 +28,7 @@ use self::machine::{Machine, ProcessEvent};
 pub use self::network::Traffic;
 use self::network::{Direction, Link, Transit};
 pub(crate) use self::network::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_bytes};
-use crate::adversary::Adversary;
+use crate::adversary::{Adversary, Envelope};
 use crate::checker::{BlockRecord, Checker};
 use crate::genesis::TestChain;
 use crate::{Counters, Fault, MAX_REGION_COUNT, Scenario, Violation};
@@ -41,6 +42,10 @@ enum Task {
         node: PeerId,
         start_count: u32,
         event: ProcessEvent,
+    },
+    SendMessage {
+        envelope: Box<Envelope>,
+        expires_at: Duration,
     },
     EnterUplink(Transit),
     EnterRegionLink(Transit),
@@ -233,6 +238,7 @@ impl Simulation {
                     self.handle_process_event(node, event)?;
                 }
             }
+            Task::SendMessage { envelope, expires_at } => self.send_message(*envelope, expires_at),
             Task::EnterUplink(transit) => self.enter_uplink(transit),
             Task::EnterRegionLink(transit) => self.enter_region_link(transit),
             Task::EnterDownlink(transit) => self.enter_downlink(transit),

@@ -13,6 +13,7 @@
 use basalt_types::{BlockBody, ShardId};
 
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
+use crate::context::height_context::HeightContext;
 use crate::{Manifest, PartLayout, PayloadKind, chunk::ChunkHeight};
 
 /// The base allowances of all shards together give each validator this much to receive.
@@ -143,6 +144,24 @@ impl RelayAllowance {
         let data_part_count =
             min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count.max(1));
         PartLayout { data_part_count: data_part_count as u16, ..preferred }
+    }
+}
+
+/// Returns the largest layout that relays forward for the payload of `manifest`, which is of the
+/// height after the head of `chain`. Without `has_demand`, it ignores the recent blocks.
+pub(crate) fn compute_max_layout(
+    chain: &HeightContext,
+    manifest: &Manifest,
+    recipient_count: usize,
+    has_demand: bool,
+) -> PartLayout {
+    let mut height = ChunkHeight::new(chain);
+    height.recent_blocks.retain(|_| has_demand);
+    let Manifest { shard, kind, is_backup, .. } = *manifest;
+    let allowance = RelayAllowance::new(&height, shard, kind, is_backup, recipient_count);
+    PartLayout {
+        witness_bytes: allowance.get_max_witness_bytes() as u32,
+        data_part_count: allowance.max_data_part_count as u16,
     }
 }
 

@@ -21,6 +21,7 @@ use basalt_types::{Bitmap, Hash, ValidatorId};
 use bytes::Bytes;
 
 pub(super) use self::allowance::RelayAllowance;
+pub(crate) use self::allowance::compute_max_layout;
 pub use self::routes::Route;
 pub(super) use self::routes::{choose_layout, ping_relays};
 use self::{

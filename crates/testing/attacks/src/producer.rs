@@ -1,0 +1,131 @@
+//! The attacks of a chunk producer, an aggregator and a replica.
+
+use basalt_protocol::{
+    HeightMessage, Manifest, Message, Node, PartLayout, PayloadKind, Route, encode_witness,
+};
+use basalt_types::{Bitmap, IncludedChunk};
+
+use crate::{Attack, Attacker, Outgoing, get_block_interval};
+
+impl Attacker {
+    pub(crate) fn attack_as_producer(&mut self, node: &Node, outgoing: &mut Outgoing) {
+        let false_bytes = self.get_overstated_bytes(node);
+        let is_withheld = match &mut outgoing.message {
+            Message::AtHeight(_, message) => match message {
+                HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. }
+                    if self.has_signed(node, &part.manifest) =>
+                {
+                    let manifest = &part.manifest;
+                    let is_first = !self.manifests.contains_key(&(manifest.height, manifest.shard));
+                    if is_first && self.performs(Attack::RelayFlood) {
+                        self.record_manifest(node, manifest);
+                        self.flood_relays(node, manifest);
+                    }
+                    if self.performs(Attack::LateChunks) {
+                        outgoing.delay = get_block_interval(node);
+                    }
+                    self.performs(Attack::WithheldChunks) || self.performs(Attack::RelayFlood)
+                }
+                HeightMessage::BatchOffer { .. } => self.performs(Attack::WithheldOffers),
+                HeightMessage::ChunkAnnouncement { witness_bytes, .. } => {
+                    *witness_bytes = false_bytes.unwrap_or(*witness_bytes);
+                    self.performs(Attack::WithheldCertificates)
+                }
+                HeightMessage::CertifiedChunk(chunk) => {
+                    chunk.witness_bytes = false_bytes.unwrap_or(chunk.witness_bytes);
+                    self.performs(Attack::WithheldCertificates)
+                }
+                HeightMessage::ChunkProgress { evidence: Some(chunk), .. } => {
+                    if self.performs(Attack::WithheldCertificates) {
+                        understate_certificate(node, chunk);
+                    }
+                    false
+                }
+                _ => false,
+            },
+            Message::Multicast { .. } | Message::Chunks(_) | Message::Receipts(_) => {
+                self.performs(Attack::WithheldBodies)
+            }
+            _ => false,
+        };
+        if is_withheld {
+            outgoing.recipients.clear();
+        }
+    }
+
+    pub(crate) fn get_overstated_bytes(&self, node: &Node) -> Option<u32> {
+        let max_bytes = node.head().spec().parameters().max_witness_bytes;
+        self.performs(Attack::OverstatedSizes).then_some(max_bytes / self.transaction_weight as u32)
+    }
+
+    /// Sends all data and recovery parts that relays forward to the longest committee. Each has a
+    /// root of its own, so no member can decode them and find the witness invalid.
+    fn flood_relays(&mut self, node: &Node, original: &Manifest) {
+        let (head, height, shard) = (node.head(), original.height, original.shard);
+        let Some(committee) = head.duties().iter_longest_committees(shard).next() else { return };
+        if height != head.height().next() {
+            return;
+        }
+        let region_indexes =
+            head.validators().iter_validators().map(|id| head.topology().get_region_index(id));
+        let region_count = region_indexes.max().unwrap_or(0) as u16 + 1;
+        let home_region_index = head.topology().get_region_index(self.id) as u16;
+        for kind in [PayloadKind::Transfers, PayloadKind::Credits] {
+            let manifest = Manifest {
+                kind,
+                is_backup: original.is_backup,
+                ..Manifest::new(height, shard, committee.size.seat_count, original.layout)
+            };
+            let layout = self.compute_flood_layout(node, &manifest, committee.members.len());
+            let standby_indexes = Bitmap::from_indexes(layout.count_parts(), []);
+            let routes = Vec::from_iter((0..region_count).map(|region_index| Route {
+                region_index,
+                standby_indexes: standby_indexes.clone(),
+            }));
+            for index in 0..layout.count_parts() {
+                let manifest = Manifest { layout, ..manifest.clone() };
+                let relay = manifest.get_relay(head.duties(), home_region_index, index as u16);
+                let payload = vec![(index % 251) as u8; layout.witness_bytes as usize];
+                let part = encode_witness(head.spec(), &self.network_key, manifest, payload)
+                    .swap_remove(index);
+                self.add_message(
+                    relay,
+                    height,
+                    HeightMessage::RelayPart { part, routes: routes.clone() },
+                );
+            }
+        }
+    }
+
+    /// Returns the largest permitted layout, with the allowance of an idle shard scaled down like
+    /// the transactions.
+    fn compute_flood_layout(
+        &self,
+        node: &Node,
+        manifest: &Manifest,
+        member_count: usize,
+    ) -> PartLayout {
+        // With many recipients, the smallest permitted part size would hide the demand.
+        let [layout, idle] =
+            [true, false].map(|has_demand| node.compute_max_layout(manifest, 1, has_demand));
+        let idle_bytes = idle.witness_bytes as usize;
+        let total_bytes = (layout.witness_bytes as usize).saturating_sub(idle_bytes)
+            + idle_bytes / self.transaction_weight;
+        let permitted = node.compute_max_layout(manifest, member_count, true);
+        let witness_bytes = permitted.witness_bytes.min((total_bytes / member_count).max(1) as u32);
+        PartLayout { witness_bytes, ..permitted }
+    }
+}
+
+/// Presents a certificate as endorsements that fall short of the quorum of a longer committee.
+fn understate_certificate(node: &Node, chunk: &mut IncludedChunk) {
+    let Some(duties) = node.head().find_duties(chunk.header.height) else { return };
+    let Some(committee) = duties.find_committee(chunk.header.shard, chunk.seat_count) else {
+        return;
+    };
+    let signers =
+        committee.iter_signers(&chunk.endorsements.signers).map(|member| member.validator);
+    let longer = duties.draw_committee(chunk.header.shard, chunk.seat_count * 3 / 2);
+    chunk.endorsements.signers = longer.build_bitmap(&Vec::from_iter(signers));
+    chunk.seat_count = longer.size.seat_count;
+}
