@@ -235,6 +235,10 @@ impl RecordedNetwork {
             "transfer {NETWORK} --key user.key --from BP98-0 --to BP95-1 --amount 7 --currency JPY"
         ));
         self.check_audit_and_backup(height, transaction_count + 1);
+        let is_protected = |shard: &Value| shard["certified_snapshot_height"].is_u64();
+        let are_protected =
+            |list: &Value| list["shards"].as_array().unwrap().iter().all(is_protected);
+        self.get_json(0, "/v1/shards", are_protected).await;
 
         // An empty disk, the disk from before the upgrade, and the backup that spans it.
         let [first, second, third, fourth] = balances;
