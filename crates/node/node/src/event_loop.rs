@@ -1,6 +1,11 @@
 //! The task that owns the protocol state machine.
 
-use std::{collections::HashMap, pin::pin, time::Duration};
+use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    future::poll_fn,
+    pin::{Pin, pin},
+};
 
 use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
@@ -8,12 +13,16 @@ use basalt_protocol::{Action, Event, Input, Message, Node, Priority, RequestId};
 use basalt_store::StoreError;
 use basalt_types::{Height, PeerId, ShardId, SignedTransaction, encoding};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Interval, Sleep};
 
 use crate::{MessageFilter, backend::SharedShardViews};
 use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
 const MAX_UNANSWERED_REQUESTS: usize = 16_384;
+/// Time for which further inputs may delay a message. The transport shares the event loop's thread,
+/// and a turn for each message would answer a burst of requests far slower than it arrives.
+const MAX_SEND_DELAY: Duration = Duration::from_micros(500);
 const PHASE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type AdmissionResults = Vec<Result<(), AdmissionError>>;
@@ -77,9 +86,13 @@ impl EventLoop {
     pub async fn handle_inputs(&mut self) -> StoreError {
         let mut timer = pin!(tokio::time::sleep_until(self.get_next_deadline()));
         let mut phase_timer = tokio::time::interval(PHASE_UPDATE_INTERVAL);
+        // When the first message was queued since this task last gave up its thread.
+        let mut queued_at = None;
         loop {
             if self.perform_actions() {
-                // The connection tasks that were woken may be queued on this thread.
+                queued_at.get_or_insert_with(Instant::now);
+            }
+            if queued_at.take_if(|queued_at| queued_at.elapsed() > MAX_SEND_DELAY).is_some() {
                 tokio::task::yield_now().await;
             }
             let deadline = self.get_next_deadline();
@@ -87,30 +100,49 @@ impl EventLoop {
                 // `reset` would leave an earlier deadline in tokio's wheel, and wake the thread then.
                 timer.set(tokio::time::sleep_until(deadline));
             }
-            let accepts_messages = self.executor.has_capacity();
-            let accepts_requests = accepts_messages && self.pending_replies.has_capacity();
-            // The branches are polled in random order, so no source starves another.
-            let input = tokio::select! {
-                result = self.executor.receive_completion() => match result {
-                    Ok(completion) => Some(Input::JobFinished(completion)),
-                    Err(error) => return error,
-                },
-                message = self.network.receive_message(), if accepts_messages => {
-                    self.decode_message(message)
-                }
-                Some(request) = self.client_requests.recv(), if accepts_requests => {
-                    Some(self.pending_replies.register_request(request))
-                }
-                () = &mut timer => Some(Input::Timeout),
-                _ = phase_timer.tick() => {
-                    self.reporter.update_phase();
-                    None
-                }
+            let result = {
+                let mut receive_input = pin!(self.receive_input(timer.as_mut(), &mut phase_timer));
+                poll_fn(|context| {
+                    let poll = receive_input.as_mut().poll(context);
+                    queued_at = queued_at.filter(|_| poll.is_ready());
+                    poll
+                })
+                .await
+            };
+            let input = match result {
+                Ok(input) => input,
+                Err(error) => return error,
             };
             if let Some(input) = input {
                 let now = self.clock.read_time();
                 self.node.handle(now, input);
                 self.reporter.metrics.record_input(self.clock.to_instant(now.monotonic).elapsed());
+            }
+        }
+    }
+
+    async fn receive_input(
+        &mut self,
+        timer: Pin<&mut Sleep>,
+        phase_timer: &mut Interval,
+    ) -> Result<Option<Input>, StoreError> {
+        let accepts_messages = self.executor.has_capacity();
+        let accepts_requests = accepts_messages && self.pending_replies.has_capacity();
+        // The branches are polled in random order, so no source starves another.
+        tokio::select! {
+            result = self.executor.receive_completion() => {
+                result.map(|completion| Some(Input::JobFinished(completion)))
+            }
+            message = self.network.receive_message(), if accepts_messages => {
+                Ok(self.decode_message(message))
+            }
+            Some(request) = self.client_requests.recv(), if accepts_requests => {
+                Ok(Some(self.pending_replies.register_request(request)))
+            }
+            () = timer => Ok(Some(Input::Timeout)),
+            _ = phase_timer.tick() => {
+                self.reporter.update_phase();
+                Ok(None)
             }
         }
     }

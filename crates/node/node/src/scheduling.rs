@@ -7,6 +7,10 @@ use std::io;
 
 use tokio::runtime::{Builder, Runtime};
 
+/// Number of task polls after which the network runtime resumes a task that has yielded. With
+/// tokio's default of 61, a busy transport reads 2,000 packets for each turn of the event loop.
+const CRITICAL_EVENT_INTERVAL: u32 = 3;
+
 /// The discriminant is added to the niceness of the process. Each step of 6 divides the share of a
 /// contended core by about 4, so a lower class is delayed but never starved while it holds a lock.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +47,11 @@ impl SchedulingClass {
         thread_count: usize,
         max_blocking_threads: usize,
     ) -> io::Result<Runtime> {
-        Builder::new_multi_thread()
+        let mut builder = Builder::new_multi_thread();
+        if matches!(self, Self::Critical) {
+            builder.event_interval(CRITICAL_EVENT_INTERVAL);
+        }
+        builder
             .thread_name(name)
             .worker_threads(thread_count)
             .max_blocking_threads(max_blocking_threads)
@@ -55,7 +63,31 @@ impl SchedulingClass {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering};
+
     use super::*;
+
+    #[test]
+    fn resumes_a_yielding_task_while_another_always_has_work() {
+        let poll_count = Arc::new(AtomicU32::new(0));
+        let busy_count = poll_count.clone();
+        let busy_task = std::future::poll_fn(move |context| {
+            busy_count.fetch_add(1, Ordering::Relaxed);
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        });
+        let yielding_task = async move {
+            tokio::spawn(busy_task);
+            for _ in 0..100 {
+                tokio::task::yield_now().await;
+            }
+            poll_count.load(Ordering::Relaxed)
+        };
+        let runtime = SchedulingClass::Critical.build_runtime("test", 1, 1).unwrap();
+        let poll_count = runtime.block_on(runtime.spawn(yielding_task)).unwrap();
+        assert!(poll_count <= 500, "poll_count {poll_count}");
+    }
 
     #[test]
     fn changes_niceness_of_runtime_threads_only() {
