@@ -85,7 +85,7 @@ impl AcknowledgementPool {
 
     pub fn handle_share(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: ValidatorId,
         share: SignatureShare,
         is_stalling: bool,
@@ -105,6 +105,7 @@ impl AcknowledgementPool {
         {
             self.late_signers.push(from);
         }
+        self.poll(context);
     }
 
     pub fn poll(&mut self, context: &mut Context) {

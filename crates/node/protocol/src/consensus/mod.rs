@@ -43,6 +43,7 @@ use basalt_types::{
     Block, Commit, FinalizedBlock, Hash, Round, SigningPayload, ValidatorId, Vote, VoteCertificate,
     VoteKind,
 };
+use rand::RngExt;
 
 pub(crate) use self::{
     acknowledgements::AcknowledgementPool,
@@ -60,6 +61,11 @@ use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
 use crate::context::height_context::HeightContext;
 use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context, peer::retry::Retry};
 pub use voter::Voter;
+
+/// The expected number of validators that pass a round's entry certificate to its proposer.
+const ENTRY_SENDER_COUNT: f64 = 32.0;
+/// A timeout vote that arrives this soon after its round has ended has crossed the certificate.
+const BROADCAST_TIME_MS: u32 = 200;
 
 /// What this node knows about its current round.
 struct RoundState {
@@ -168,6 +174,11 @@ impl Consensus {
         self.round_state.timeout_retry.attempt_count
     }
 
+    /// Returns whether the current round's proposal or commit is late, so that the next may follow.
+    pub fn is_overdue(&self) -> bool {
+        self.round_state.has_requested_proposal || self.count_timeout_votes() > 0
+    }
+
     /// Returns the finalized block and the head after it, once both are known.
     pub fn get_decision(&self) -> Option<(FinalizedBlock, Arc<ChainHead>)> {
         let VoteCertificate { vote, aggregate } = self.commit_certificate.as_ref()?;
@@ -194,6 +205,9 @@ impl Consensus {
             self.collector.add_vote(context, from, signed);
         } else if vote.kind == VoteKind::Timeout
             && let Some(certificate) = &self.round_state.entry_certificate
+            && context.timers.has_passed(
+                self.round_state.entered_at + context.timers.scale_ms(BROADCAST_TIME_MS),
+            )
         {
             context.send_at_height([from], HeightMessage::Certificate(certificate.clone()));
         }
@@ -258,7 +272,7 @@ impl Consensus {
         self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time());
     }
 
-    fn needs_certificate(&self, vote: Vote) -> bool {
+    pub fn needs_certificate(&self, vote: Vote) -> bool {
         self.commit_certificate.is_none()
             && match vote.kind {
                 VoteKind::Prevote(_) => !self.prevote_certificates.contains_key(&vote.round),
@@ -296,8 +310,14 @@ impl Consensus {
         context.outbox.report_event(Event::RoundEntered { height: context.chain.height(), round });
         self.round_state = RoundState::new(context, round, Some(certificate.clone()));
         self.send_lock(context, round);
-        context
-            .send_at_height([self.round_state.proposer], HeightMessage::Certificate(certificate));
+        // Faulty collectors may have withheld the certificate from the proposer.
+        let validators = context.chain.head.validators();
+        let stake = validators.get_validator(context.chain.identity().id).stake;
+        let probability = ENTRY_SENDER_COUNT * stake as f64 / validators.total_stake() as f64;
+        if probability >= 1.0 || context.rng.random_bool(probability) {
+            let message = HeightMessage::Certificate(certificate);
+            context.send_at_height([self.round_state.proposer], message);
+        }
     }
 
     fn send_lock(&self, context: &mut Context, round: Round) {

@@ -10,9 +10,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
-use basalt_types::{
-    FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload, VoteKind,
-};
+use basalt_types::{FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
 
 use crate::chunk::{ChunkPipelines, ProposalState};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
@@ -42,8 +40,8 @@ pub(crate) struct CurrentHeight {
     pub consensus: Consensus,
     /// This validator's acknowledgement of the parent block, once it is signed.
     own_acknowledgement: Option<SignatureShare>,
-    /// The rounds to whose proposers that was last sent, and the number of timeout votes then.
-    acknowledged_at: Option<(RangeInclusive<u32>, u32)>,
+    /// The last round to whose proposer that was sent, and the number of timeout votes then.
+    acknowledged_at: Option<(u32, u32)>,
     announced_rounds: shards::AnnouncedRounds,
 }
 
@@ -142,14 +140,9 @@ impl Node {
     /// [`Self::get_next_deadline`], although it may first handle further inputs.
     pub fn handle(&mut self, now: Now, input: Input) {
         self.context.timers.set_time(now);
-        // A collector gets hundreds of these in a row, and they can only start an aggregation job.
-        let is_block_vote = matches!(
-            &input,
-            Input::Message { message: Message::AtHeight(height, HeightMessage::Vote(signed)), .. }
-                if *height <= self.context.chain.height() && signed.vote.kind != VoteKind::Timeout
-        );
+        let is_self_contained = self.is_self_contained(&input);
         self.dispatch_input(input);
-        if is_block_vote {
+        if is_self_contained {
             return;
         }
         loop {
@@ -165,6 +158,29 @@ impl Node {
             }
             let Some((from, message)) = self.context.outbox.pop_local_message() else { return };
             self.dispatch_message(from, message);
+        }
+    }
+
+    /// Returns whether `input` can only cause a reply or an aggregation job, so that no component
+    /// needs a poll. A proposer or a collector gets hundreds of these in a row.
+    fn is_self_contained(&self, input: &Input) -> bool {
+        match input {
+            Input::Message {
+                message: Message::Ping { .. } | Message::HeadQuery { .. }, ..
+            } => true,
+            Input::Message { message: Message::AtHeight(height, message), .. } => {
+                let is_late = *height < self.context.chain.height();
+                let is_share = matches!(
+                    message,
+                    HeightMessage::Vote(_) | HeightMessage::Acknowledgement { .. }
+                );
+                let is_redundant = matches!(message, HeightMessage::Certificate(certificate)
+                    if is_late || !self.current.consensus.needs_certificate(certificate.vote));
+                // The first message of a later height starts the timer of block sync.
+                (is_share || is_redundant)
+                    && (*height <= self.context.chain.height() || self.block_sync.is_behind())
+            }
+            _ => false,
         }
     }
 
@@ -329,23 +345,31 @@ impl Node {
         );
         current.consensus.poll_votes(context, &mut self.write_ahead);
         current.consensus.skip_rounds(context, expected_round);
+        let is_overdue = current.consensus.is_overdue();
         self.announce_readiness(&likely_rounds);
-        self.acknowledge_head(likely_rounds);
+        self.acknowledge_head(round.0..=expected_round.0 + u32::from(is_overdue));
     }
 
-    /// Sends the acknowledgement to the proposers of `rounds`, and again with each new round and
-    /// timeout vote, so that the block that ends a halt records who is absent.
+    /// Sends the acknowledgement to the proposers of `rounds`, and again with each timeout vote and
+    /// the round after it, so that the block that ends a halt records who is absent.
     fn acknowledge_head(&mut self, rounds: RangeInclusive<u32>) {
-        let position = Some((rounds.clone(), self.current.consensus.count_timeout_votes()));
+        let timeout_count = self.current.consensus.count_timeout_votes();
+        let first_round = match self.current.acknowledged_at {
+            Some((last_round, count)) if count == timeout_count => {
+                (last_round + 1).max(*rounds.start())
+            }
+            _ => *rounds.start(),
+        };
+        let rounds = first_round..=*rounds.end();
         let (context, height) = (&self.context, self.context.chain.head.height());
         // A learner's shard is exempt, or its sync would get it replaced in its other shards.
         let is_durable = |replica: &Replica| {
             replica.follower.is_durable(&context.chain) || !replica.has_duties(&context.chain)
         };
-        if self.current.acknowledged_at == position || !self.replicas.values().all(is_durable) {
+        if rounds.is_empty() || !self.replicas.values().all(is_durable) {
             return;
         }
-        self.current.acknowledged_at = position;
+        self.current.acknowledged_at = Some((*rounds.end(), timeout_count));
         // An acknowledgement on the chain above the vote record then proves a rollback.
         if self.write_ahead.record().height < height {
             self.write_ahead.store_record(VoteRecord { height, ..VoteRecord::default() });

@@ -43,6 +43,11 @@ impl BlockSync {
         }
     }
 
+    /// Returns whether a peer has claimed a higher head.
+    pub fn is_behind(&self) -> bool {
+        !self.claimed_heights.is_empty()
+    }
+
     pub fn observe_head(&mut self, chain: &HeightContext) {
         self.claimed_heights.retain(|_, height| *height > chain.head.height());
         (self.behind_retry, self.stalled_retry) = Default::default();
