@@ -33,7 +33,8 @@ pub use context::interface::{
 pub use context::job::{Completion, Job, Lane};
 pub use node::Node;
 pub use peer::message::{
-    HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, Request, SignedVote,
+    HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, RelayRole, Request,
+    SignedVote,
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{

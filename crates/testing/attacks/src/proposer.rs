@@ -11,12 +11,12 @@ impl Attacker {
     pub(crate) fn attack_as_proposer(&self, node: &Node, now: Duration, outgoing: &mut Outgoing) {
         let head = node.head();
         let Message::AtHeight(height, message) = &mut outgoing.message else { return };
-        let (proposal, signature, should_relay) = match message {
-            HeightMessage::Proposal { proposal, signature, should_relay }
+        let (proposal, signature, relay_role) = match message {
+            HeightMessage::Proposal { proposal, signature, relay_role }
                 if *height == head.height().next()
                     && head.duties().get_proposer(proposal.round) == self.id =>
             {
-                (proposal, signature, should_relay)
+                (proposal, signature, relay_role)
             }
             HeightMessage::Proposal { .. }
             | HeightMessage::Vote(_)
@@ -38,7 +38,7 @@ impl Attacker {
         } else if self.performs(Attack::StalledRounds) {
             // Voters that have a proposal wait longer, and half of them prevent a timeout certificate.
             let is_chosen = |peer: &PeerId| peer.0 % 8 < 4 && peer.0 != self.id.0;
-            if std::mem::take(should_relay) {
+            if relay_role.take().is_some() {
                 outgoing.recipients = head.validators().iter_validators().map(Into::into).collect();
             }
             outgoing.recipients.retain(is_chosen);

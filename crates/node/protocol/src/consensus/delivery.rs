@@ -5,13 +5,13 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
-use basalt_types::{Round, Signature, ValidatorId, VoteCertificate};
+use basalt_types::{Round, Signature, ValidatorId, VoteCertificate, VoteKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{AcknowledgementPool, Consensus, write_ahead::WriteAhead};
 use crate::context::{Context, height_context::HeightContext};
 use crate::peer::peers::prefer_candidates;
-use crate::{HeightMessage, Proposal, peer::retry::Retry};
+use crate::{HeightMessage, Proposal, RelayRole, peer::retry::Retry};
 
 /// Up to this many validators, the proposer sends to each of them itself.
 const MAX_DIRECT_RECIPIENTS: usize = 32;
@@ -21,6 +21,11 @@ const MAX_SEND_COUNT: u32 = 3;
 /// Time from the moment a proposal is due until a voter requests it. It exceeds the usual delay
 /// through a relay, and leaves a round trip before the timeout.
 const REQUEST_DELAY_MS: u32 = 180;
+/// Time for which a backup relay waits for the primary's copy.
+const BACKUP_DELAY_MS: u32 = 25;
+/// Time from a prevote certificate to its copies for regions whose collectors are responsive. The
+/// height is usually final by then.
+const SPARE_DELAY_MS: u32 = 200;
 /// The CPU time of sending one small message.
 const CERTIFICATE_SEND_TIME: Duration = Duration::from_micros(100);
 
@@ -50,34 +55,155 @@ impl OwnProposal {
             return;
         }
         let validators = context.chain.head.validators();
-        let should_relay = validators.validator_count() > MAX_DIRECT_RECIPIENTS;
-        let recipients = if should_relay {
-            choose_relays(context, acknowledgements)
-        } else {
-            validators.iter_validators().collect()
-        };
-        write_ahead.send_after_sync(&context.chain, recipients, self.build_message(should_relay));
+        if validators.validator_count() <= MAX_DIRECT_RECIPIENTS {
+            let recipients = validators.iter_validators().collect();
+            return write_ahead.send_after_sync(
+                &context.chain,
+                recipients,
+                self.build_message(None),
+            );
+        }
+        let is_repeat = self.retry.attempt_count > 1;
+        let roles =
+            [RelayRole::Primary, if is_repeat { RelayRole::Primary } else { RelayRole::Backup }];
+        for (relays, role) in choose_relays(context, acknowledgements).into_iter().zip(roles) {
+            write_ahead.send_after_sync(&context.chain, relays, self.build_message(Some(role)));
+        }
     }
 
-    fn build_message(&self, should_relay: bool) -> HeightMessage {
+    fn build_message(&self, relay_role: Option<RelayRole>) -> HeightMessage {
         let (proposal, signature) = (self.proposal.clone(), self.signature);
-        HeightMessage::Proposal { proposal, signature, should_relay }
+        HeightMessage::Proposal { proposal, signature, relay_role }
     }
 }
 
-impl Consensus {
-    /// Forwards the round's first proposal to this validator's group.
-    pub(super) fn relay_proposal(
-        &mut self,
-        context: &mut Context,
+/// Forwards one proposal of a round to this validator's group.
+///
+/// A primary does not know its backup, which is drawn by stake. It thus keeps the backup silent
+/// only with the probability of the share of stake that it serves.
+#[derive(Default)]
+pub(super) enum Relay {
+    #[default]
+    Idle,
+    /// Another relay has sent the proposal.
+    Served,
+    /// A backup waits until `forward_at`.
+    Waiting {
         proposal: Arc<Proposal>,
         signature: Signature,
-    ) {
-        if std::mem::replace(&mut self.round_state.has_relayed, true) {
-            return;
+        forward_at: Duration,
+    },
+    Forwarded,
+}
+
+impl Relay {
+    pub fn has_forwarded(&self) -> bool {
+        matches!(self, Self::Forwarded)
+    }
+
+    /// Records another relay's `copy`, which may be unverified.
+    pub fn observe_copy(&mut self, copy: &Arc<Proposal>) {
+        if matches!(self, Self::Waiting { proposal, .. } if proposal == copy) {
+            *self = Self::Served;
         }
-        let recipients = list_group_members(&context.chain);
-        let message = HeightMessage::Proposal { proposal, signature, should_relay: false };
+    }
+
+    /// Handles a proposal whose signature is valid.
+    pub fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        (proposal, signature): (Arc<Proposal>, Signature),
+        role: Option<RelayRole>,
+    ) {
+        let delay_ms = match (&*self, role) {
+            (Self::Idle, None) => return *self = Self::Served,
+            (Self::Idle, Some(RelayRole::Backup)) => BACKUP_DELAY_MS,
+            (Self::Idle | Self::Served | Self::Waiting { .. }, Some(RelayRole::Primary)) => 0,
+            _ => return,
+        };
+        let forward_at = context.timers.compute_deadline(delay_ms);
+        *self = Self::Waiting { proposal, signature, forward_at };
+        self.poll(context);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        if let Self::Waiting { proposal, signature, forward_at } = self
+            && context.timers.poll_deadline(*forward_at).is_ready()
+        {
+            let (proposal, signature) = (proposal.clone(), *signature);
+            let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
+            context.send_at_height(list_group_members(&context.chain), message);
+            *self = Self::Forwarded;
+        }
+    }
+}
+
+/// Copies of a prevote certificate that matter only if a responsive collector is faulty.
+pub(super) struct SpareCopies {
+    send_at: Duration,
+    recipients: Vec<ValidatorId>,
+    message: HeightMessage,
+}
+
+impl Consensus {
+    /// Sends the delayed copies that are due. The proposer of `expected_round` pings its collectors.
+    pub fn poll_delivery(&mut self, context: &mut Context, expected_round: Round) {
+        self.round_state.relay.poll(context);
+        let is_due =
+            |copies: &mut SpareCopies| context.timers.poll_deadline(copies.send_at).is_ready();
+        if let Some(copies) = self.spare_copies.take_if(is_due) {
+            context.send_at_height(copies.recipients, copies.message);
+        }
+        if self.pinged_round.replace(expected_round) != Some(expected_round) {
+            let collectors = context.chain.head.duties().get_collectors(expected_round);
+            if collectors[0] == context.chain.identity().id {
+                collectors[1..].iter().for_each(|&collector| context.send_ping(collector));
+            }
+        }
+    }
+
+    /// Sends `certificate` to the other `collectors`, and to this collector's region and those without
+    /// one. Because collectors may fail, the first of them, which is the proposer, afterwards covers
+    /// the other regions, and the others cover the proposer's.
+    pub(super) fn broadcast_certificate(
+        &mut self,
+        context: &mut Context,
+        collectors: &[ValidatorId],
+        certificate: &VoteCertificate,
+    ) {
+        let (own_id, head) = (context.chain.identity().id, context.chain.head.clone());
+        let (proposer, kind) = (collectors[0], certificate.vote.kind);
+        let is_in_region_of = |id, others: &[ValidatorId]| {
+            let get_region = |id| head.topology().get_region_index(id);
+            others.iter().any(|&other| get_region(other) == get_region(id))
+        };
+        let (mut recipients, mut covered): (Vec<_>, Vec<_>) =
+            order_recipients(&context.chain, kind).into_iter().partition(|&id| {
+                collectors.contains(&id)
+                    || is_in_region_of(id, &[own_id])
+                    || !is_in_region_of(id, collectors)
+            });
+        recipients.sort_by_key(|&id| (!collectors.contains(&id), !is_in_region_of(id, &[own_id])));
+        covered.retain(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));
+        let responsive =
+            Vec::from_iter(collectors.iter().copied().filter(|&id| context.is_responsive(id)));
+        let (mut spare, mut needed): (Vec<_>, Vec<_>) =
+            covered.into_iter().partition(|&id| is_in_region_of(id, &responsive));
+        let message = HeightMessage::Certificate(certificate.clone());
+        let is_backup = collectors.iter().take(2).any(|&id| id == own_id);
+        match kind {
+            VoteKind::Prevote(_) if is_backup => {
+                let (send_at, message) =
+                    (context.timers.compute_deadline(SPARE_DELAY_MS), message.clone());
+                self.spare_copies = Some(SpareCopies { send_at, recipients: spare, message });
+            }
+            VoteKind::Precommit(_) if is_backup => needed.append(&mut spare),
+            // A certificate of timeouts needs no spare copies, because the proposal contains it.
+            _ => {}
+        }
+        // The transport serves regions in turn, so these copies would delay the first ones.
+        let delay = CERTIFICATE_SEND_TIME * recipients.len() as u32;
+        context.send_after_delay(delay, needed, message.clone());
         context.send_at_height(recipients, message);
     }
 
@@ -108,7 +234,7 @@ impl Consensus {
             && let Some(own_proposal) = &mut self.round_state.own_proposal
             && own_proposal.requesters.insert(from)
         {
-            write_ahead.send_after_sync(chain, vec![from], own_proposal.build_message(false));
+            write_ahead.send_after_sync(chain, vec![from], own_proposal.build_message(None));
         }
     }
 }
@@ -123,6 +249,18 @@ fn sort_by_stake(
     others
 }
 
+/// Returns the other validators in the order in which they get a certificate of `kind`.
+fn order_recipients(chain: &HeightContext, kind: VoteKind) -> Vec<ValidatorId> {
+    let mut validators = sort_by_stake(chain, chain.head.validators().iter_validators());
+    if matches!(kind, VoteKind::Precommit(_)) {
+        // No further quorum waits for a commit, but the next height waits for its producers.
+        let get_producer = |shard| chain.head.following_duties().get_chunk_producer(shard);
+        let producers = BTreeSet::from_iter(chain.spec.iter_shards().map(get_producer));
+        validators.sort_by_cached_key(|id| !producers.contains(id));
+    }
+    validators
+}
+
 /// Returns the validators for which this one is a relay, in the order of sending.
 fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
     let groups = chain.head.topology().groups().iter();
@@ -130,39 +268,12 @@ fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
     sort_by_stake(chain, own_groups.flatten().copied())
 }
 
-/// Sends `certificate` to the other `collectors`, and to this collector's region and those without
-/// one. The first of them is the proposer, which afterwards covers the other regions too, because
-/// their collectors may be faulty.
-pub(super) fn broadcast_certificate(
-    context: &mut Context,
-    collectors: &[ValidatorId],
-    certificate: &VoteCertificate,
-) {
-    let (own_id, head) = (context.chain.identity().id, &context.chain.head);
-    let get_region = |id| head.topology().get_region_index(id);
-    let is_covered = |&id: &ValidatorId| {
-        get_region(id) != get_region(own_id)
-            && !collectors.contains(&id)
-            && collectors[1..].iter().any(|&collector| get_region(collector) == get_region(id))
-    };
-    let validators = sort_by_stake(&context.chain, head.validators().iter_validators());
-    let (covered, mut recipients): (Vec<_>, Vec<_>) = validators.into_iter().partition(is_covered);
-    recipients.sort_by_key(|&id| (!collectors.contains(&id), get_region(id) != get_region(own_id)));
-    let message = HeightMessage::Certificate(certificate.clone());
-    if own_id == collectors[0] {
-        // The transport serves regions in turn, so these copies would delay the first ones.
-        let delay = CERTIFICATE_SEND_TIME * recipients.len() as u32;
-        context.send_after_delay(delay, covered, message.clone());
-    }
-    context.send_at_height(recipients, message);
-}
-
-/// Returns two relays of each group, among its members that have acknowledged the parent to this
+/// Returns the primary and the backup relay of each group, among its members that have acknowledged the parent to this
 /// node: the fastest, and one drawn by stake, because faulty validators may be the fastest.
 fn choose_relays(
     context: &mut Context,
     acknowledgements: &AcknowledgementPool,
-) -> Vec<ValidatorId> {
+) -> [Vec<ValidatorId>; 2] {
     let (own_id, head) = (context.chain.identity().id, context.chain.head.clone());
     let (mut fastest_relays, mut drawn_relays) = (Vec::new(), Vec::new());
     for mut group in head.topology().groups().iter().cloned() {
@@ -179,9 +290,8 @@ fn choose_relays(
         let get_stake = |&id: &ValidatorId| head.validators().get_validator(id).stake;
         drawn_relays.extend(group.choose_weighted(&mut context.rng, get_stake).ok());
     }
-    // Every group gets its first copy before any gets its second.
     let mut relays =
         [fastest_relays, drawn_relays].map(|relays| context.sort_distant_first(relays.into_iter()));
     relays[0].push(own_id);
-    relays.concat()
+    relays
 }

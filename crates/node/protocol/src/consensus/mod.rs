@@ -53,7 +53,7 @@ pub(crate) use self::{
 use self::{
     candidates::Candidates,
     collector::Collector,
-    delivery::{OwnProposal, broadcast_certificate},
+    delivery::{OwnProposal, Relay, SpareCopies},
     monitor::MONITORED_ROUND_COUNT,
 };
 use crate::consensus::tally::Aggregation;
@@ -75,7 +75,7 @@ struct RoundState {
     entry_certificate: Option<VoteCertificate>,
     /// The proposed block, and the earlier round that prevoted it.
     proposal: Option<(Hash, Option<Round>)>,
-    has_relayed: bool,
+    relay: Relay,
     /// When the proposer noticed that its deadline had passed.
     overdue_since: Option<Duration>,
     own_proposal: Option<OwnProposal>,
@@ -90,7 +90,7 @@ impl RoundState {
             entered_at: context.timers.now(),
             entry_certificate,
             proposal: None,
-            has_relayed: false,
+            relay: Relay::default(),
             overdue_since: None,
             own_proposal: None,
             has_requested_proposal: false,
@@ -110,6 +110,9 @@ pub(crate) struct Consensus {
     commit_certificate: Option<VoteCertificate>,
     pub candidates: Candidates,
     collector: Collector,
+    spare_copies: Option<SpareCopies>,
+    /// The latest round whose collectors this node has pinged as its proposer.
+    pinged_round: Option<Round>,
     /// When the latest justified proposal arrived.
     pub proposal_received_at: Option<Duration>,
 }
@@ -141,6 +144,8 @@ impl Consensus {
             proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
+            spare_copies: None,
+            pinged_round: None,
             proposal_received_at: None,
         };
         if let Some((certificate, block)) = record.lock {
@@ -290,7 +295,7 @@ impl Consensus {
         // sent to only a few validators.
         let collectors = get_collectors(&context.chain, vote);
         if collectors.contains(&context.chain.identity().id) {
-            broadcast_certificate(context, &collectors, &certificate);
+            self.broadcast_certificate(context, &collectors, &certificate);
         }
         match vote.kind {
             VoteKind::Precommit(_) => self.commit_certificate = Some(certificate),

@@ -15,8 +15,12 @@ use crate::context::{Context, height_context::HeightContext};
 
 /// Number of consecutive rounds whose proposers may be monitored.
 pub(super) const MONITORED_ROUND_COUNT: u32 = 8;
-/// The pings of a height end with this many proposers that appear to be available.
-const AVAILABLE_PROPOSER_COUNT: usize = 2;
+/// The pings of a height end with a proposer whose latency is below this, or else with this many
+/// that appear to be available.
+const FAST_LATENCY_MS: u32 = 80;
+const AVAILABLE_PROPOSER_COUNT: usize = 3;
+/// The voters spread their pings over this time, or a proposer would be slow to answer them.
+const PING_SPREAD_MS: u32 = 250;
 /// A proposer that is this much slower would miss most of its height's certificates. It exceeds
 /// the round trips between regions, which a false region label can add to a latency.
 const SLOW_MARGIN_MS: u32 = 240;
@@ -26,7 +30,7 @@ const MAX_DISTANCE: Duration = Duration::from_millis(160);
 const SILENT_MARGIN_MS: u32 = 1000;
 /// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
 const MAX_SPARE_BIAS_LEVEL: u16 = 40;
-const CHECK_INTERVAL_MS: u32 = 50;
+const MIN_CHECK_INTERVAL_MS: u32 = 25;
 
 /// Returns whether a running proposer may be skipped. Each missing seed reveal enlarges the
 /// committees, which in an overloaded network would make further proposers slow.
@@ -48,6 +52,8 @@ pub(crate) struct ProposerMonitor {
     proposers: Vec<ValidatorId>,
     /// The proposers of the following height.
     following_proposers: Vec<ValidatorId>,
+    /// When their pings start.
+    following_ping_time: Duration,
     monitored: MonitoredPeers,
 }
 
@@ -72,7 +78,9 @@ impl ProposerMonitor {
         };
         let max_latency = min_latency.unwrap_or_default() + context.timers.scale_ms(margin_ms);
         self.monitored.ping_proposers(context, &self.proposers, max_latency, false);
-        self.monitored.ping_proposers(context, &self.following_proposers, max_latency, true);
+        if context.timers.poll_deadline(self.following_ping_time).is_ready() {
+            self.monitored.ping_proposers(context, &self.following_proposers, max_latency, true);
+        }
         let is_available =
             |&id: &ValidatorId| self.monitored.is_available(context, id, max_latency);
         let offset = self.proposers.iter().position(is_available).filter(|_| min_latency.is_some());
@@ -88,6 +96,9 @@ impl ProposerMonitor {
         self.proposers = list_proposers(head.duties(), round);
         if previous.0 != height {
             self.following_proposers = list_proposers(head.following_duties(), Round(0));
+            let delay_ms = PING_SPREAD_MS * u32::from(context.chain.identity().id.0)
+                / head.validators().validator_count() as u32;
+            self.following_ping_time = context.timers.compute_deadline(delay_ms);
             self.monitored.measure_regions(context);
             let pinged = std::mem::take(&mut self.monitored.pinged);
             self.monitored.start_times.retain(|id, _| pinged.contains(id));
@@ -145,14 +156,19 @@ impl MonitoredPeers {
             if should_refresh || !is_available || !self.start_times.contains_key(&proposer) {
                 self.ping_once(context, proposer);
             }
+            let (latency, timers) = (self.measure_peer(context, proposer).0, &mut context.timers);
+            let fast_latency = timers.scale_ms(FAST_LATENCY_MS);
+            let is_fast = latency < fast_latency;
             if is_available && context.peers.pings.has_pending_ping(proposer) {
-                context.timers.arm_timer(context.timers.compute_deadline(CHECK_INTERVAL_MS));
+                let delay =
+                    if is_fast { fast_latency } else { max_latency }.saturating_sub(latency);
+                timers.arm_timer(timers.now() + delay.max(timers.scale_ms(MIN_CHECK_INTERVAL_MS)));
             }
-            available_count += usize::from(
-                is_available && context.chain.head.following_duties().is_present(proposer),
-            );
-            if available_count == AVAILABLE_PROPOSER_COUNT {
-                return;
+            if is_available && context.chain.head.following_duties().is_present(proposer) {
+                available_count += 1;
+                if is_fast || available_count == AVAILABLE_PROPOSER_COUNT {
+                    return;
+                }
             }
         }
     }

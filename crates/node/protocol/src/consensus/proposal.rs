@@ -10,7 +10,9 @@ use basalt_types::{
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
 use crate::slices::Slices;
-use crate::{HeightStep, Proposal, consensus::write_ahead::WriteAhead, context::Context};
+use crate::{
+    HeightStep, Proposal, RelayRole, consensus::write_ahead::WriteAhead, context::Context,
+};
 
 const READ_GRACE_MS: u32 = 10;
 
@@ -29,11 +31,14 @@ impl Consensus {
         context: &mut Context,
         from: ValidatorId,
         (proposal, signature): (Arc<Proposal>, Signature),
-        should_relay: bool,
+        relay_role: Option<RelayRole>,
     ) {
         let round = proposal.round;
-        let is_redundant =
-            self.round_state.proposal.is_some() && (!should_relay || self.round_state.has_relayed);
+        if relay_role.is_none() {
+            self.round_state.relay.observe_copy(&proposal);
+        }
+        let is_redundant = self.round_state.proposal.is_some()
+            && (relay_role.is_none() || self.round_state.relay.has_forwarded());
         let is_obsolete = round < self.round() && self.proposed_rounds.contains(&round);
         if is_obsolete || (round == self.round() && is_redundant) {
             return;
@@ -73,9 +78,8 @@ impl Consensus {
         if round != self.round() {
             return;
         }
-        if should_relay && from == proposer {
-            self.relay_proposal(context, proposal.clone(), signature);
-        }
+        let relay_role = relay_role.filter(|_| from == proposer);
+        self.round_state.relay.handle_proposal(context, (proposal.clone(), signature), relay_role);
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
             self.proposal_received_at = Some(context.timers.now());

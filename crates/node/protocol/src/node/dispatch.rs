@@ -109,11 +109,13 @@ impl Node {
                 self.read_barrier.handle_reply(&context.chain, from, &reply);
             }
             (Message::Ping { nonce }, Some(from)) => {
-                let (unix_ms, can_propose) = (context.timers.unix_ms(), self.can_propose());
-                self.context.send([from], Message::Pong { nonce, unix_ms, can_propose })
+                let (unix_ms, head_height) =
+                    (context.timers.unix_ms(), context.chain.head.height());
+                let ready_height = self.can_propose().then_some(head_height);
+                self.context.send([from], Message::Pong { nonce, unix_ms, ready_height })
             }
-            (Message::Pong { nonce, unix_ms, can_propose }, Some(from)) => {
-                context.handle_pong(from, nonce, unix_ms, can_propose)
+            (Message::Pong { nonce, unix_ms, ready_height }, Some(from)) => {
+                context.handle_pong(from, nonce, unix_ms, ready_height)
             }
             (Message::Head(height), Some(from)) => {
                 self.block_sync.record_claim(&context.chain, from, height)
@@ -205,13 +207,8 @@ impl Node {
                 let readiness = basalt_types::Readiness { shard, validator: from, signature };
                 current.acknowledgements.handle_readiness(context, readiness)
             }
-            HeightMessage::Proposal { proposal, signature, should_relay } => {
-                current.consensus.handle_proposal(
-                    context,
-                    from,
-                    (proposal, signature),
-                    should_relay,
-                );
+            HeightMessage::Proposal { proposal, signature, relay_role } => {
+                current.consensus.handle_proposal(context, from, (proposal, signature), relay_role);
             }
             HeightMessage::ProposalRequest { round } => current.consensus.handle_proposal_request(
                 &context.chain,

@@ -227,7 +227,8 @@ impl Node {
     /// plays no part, because a faulty proposer decides who sees its commit before its block.
     pub(crate) fn can_propose(&self) -> bool {
         self.recovery.voting_state == VotingState::Voting
-            && !(self.is_slow() && can_spare_reveal(&self.context.chain))
+            && !((self.is_slow() || self.block_sync.has_just_caught_up(&self.context.timers))
+                && can_spare_reveal(&self.context.chain))
     }
 
     fn is_slow(&self) -> bool {
@@ -330,6 +331,7 @@ impl Node {
         self.chunks.poll(context, &proposal);
         current.acknowledgements.poll(context);
         current.consensus.poll_fetches(context);
+        current.consensus.poll_delivery(context, expected_round);
         if !is_voting {
             return;
         }

@@ -55,6 +55,15 @@ impl Proposal {
     }
 }
 
+/// What a proposer asks of the recipient of its proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RelayRole {
+    /// Forwards it to its group.
+    Primary,
+    /// Forwards it unless the primary's copy arrives soon.
+    Backup,
+}
+
 /// A message that matters only while its height is being decided, or its chunks are includable.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -85,7 +94,7 @@ pub enum HeightMessage {
     /// Learner to block proposers: the signature of its [`basalt_types::Readiness`].
     Readiness { shard: ShardId, signature: Signature },
     /// Block proposer to relays, and relay to its group.
-    Proposal { proposal: Arc<Proposal>, signature: Signature, should_relay: bool },
+    Proposal { proposal: Arc<Proposal>, signature: Signature, relay_role: Option<RelayRole> },
     /// Voter to collectors.
     Vote(SignedVote),
     /// Collector to all validators.
@@ -223,11 +232,11 @@ pub enum Message {
     Ping {
         nonce: u64,
     },
-    /// Answers a `Ping` with the sender's wall clock, and whether it could propose a block now.
+    /// Answers a `Ping` with the sender's wall clock, and with its head if it could propose now.
     Pong {
         nonce: u64,
         unix_ms: u64,
-        can_propose: bool,
+        ready_height: Option<Height>,
     },
     /// A step of the checks for rollbacks, duplicate processes and forks.
     Safety(SafetyMessage),

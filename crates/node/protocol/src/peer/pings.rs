@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use basalt_types::{ChainSpec, ValidatorId};
+use basalt_types::{ChainSpec, Height, ValidatorId};
 use rand::RngExt;
 
 use crate::{Message, context::Context};
@@ -14,7 +14,17 @@ use crate::{Message, context::Context};
 const INTERVAL_MS: u32 = 1000;
 /// Time from the start of a height to its pings, which then do not queue behind witness parts.
 const PHASE_MS: u32 = 700;
+/// The rate while replies confirm what the node knows, and that after one that did not.
+const STEADY_PINGS_PER_INTERVAL: usize = 1;
 const PINGS_PER_INTERVAL: usize = 8;
+/// A reply that moves a clock or lowers a latency by this much suggests that others have changed too.
+const CLOCK_CHANGE_MS: u64 = 20;
+const LATENCY_CHANGE_MS: u32 = 150;
+/// A peer whose head is further behind cannot propose.
+const MAX_READY_LAG_BLOCKS: u64 = 2;
+/// A responsive peer has replied this recently, and this quickly.
+const MAX_RESPONSIVE_AGE_MS: u32 = 2000;
+const MAX_RESPONSIVE_LATENCY_MS: u32 = 240;
 /// The rate until one rotation after a quorum's clocks have become known.
 const INITIAL_PINGS_PER_INTERVAL: usize = 64;
 /// The clock of a peer that has not replied for this long no longer counts.
@@ -68,6 +78,8 @@ pub(crate) struct Pings {
     /// Number of pings that the rotation has sent, and the count at which its initial rate ends.
     sent_count: usize,
     initial_rate_end: usize,
+    /// Whether a reply since the last interval differed from the peer's previous one.
+    has_seen_change: bool,
 }
 
 impl Pings {
@@ -77,6 +89,7 @@ impl Pings {
             next_send_time: Duration::ZERO,
             sent_count: 0,
             initial_rate_end: 0,
+            has_seen_change: false,
         }
     }
 
@@ -123,7 +136,11 @@ impl Context {
             self.peers.pings.initial_rate_end = self.peers.pings.sent_count + peer_count;
         }
         let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end;
-        let ping_count = if is_initial { INITIAL_PINGS_PER_INTERVAL } else { PINGS_PER_INTERVAL };
+        let ping_count = match (is_initial, std::mem::take(&mut self.peers.pings.has_seen_change)) {
+            (true, _) => INITIAL_PINGS_PER_INTERVAL,
+            (false, true) => PINGS_PER_INTERVAL,
+            (false, false) => STEADY_PINGS_PER_INTERVAL,
+        };
         for _ in 0..ping_count.min(peer_count) {
             let index = own_id.as_index() + 1 + self.peers.pings.sent_count % peer_count;
             self.send_ping(ValidatorId(
@@ -141,7 +158,17 @@ impl Context {
         self.send([peer], Message::Ping { nonce });
     }
 
-    pub fn handle_pong(&mut self, from: ValidatorId, nonce: u64, unix_ms: u64, can_propose: bool) {
+    pub fn handle_pong(
+        &mut self,
+        from: ValidatorId,
+        nonce: u64,
+        unix_ms: u64,
+        ready_height: Option<Height>,
+    ) {
+        let latency = self.peers.pings.get_latency(from, self.timers.now());
+        let can_propose = ready_height.is_some_and(|height| {
+            height.saturating_add(MAX_READY_LAG_BLOCKS) >= self.chain.head.height()
+        });
         let timing = &mut self.peers.pings.peers[from.as_index()];
         let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
             return;
@@ -149,9 +176,26 @@ impl Context {
         let round_trip = self.timers.now() - sent_at;
         let origin_ms = unix_ms.saturating_sub((sent_at + round_trip / 2).as_millis() as u64);
         let sample = Sample { sent_at, round_trip, origin_ms };
-        timing.sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).or(Some(sample));
+        let sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).unwrap_or(sample);
+        let previous = timing.sample.replace(sample);
         (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
         timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
+        self.peers.pings.has_seen_change |= latency
+            >= round_trip + self.timers.scale_ms(LATENCY_CHANGE_MS)
+            || previous.is_none_or(|previous| {
+                previous.origin_ms.abs_diff(sample.origin_ms) >= CLOCK_CHANGE_MS
+            });
+    }
+
+    /// Returns whether `peer` has just answered a ping quickly, as a voter that follows the chain.
+    pub fn is_responsive(&self, peer: ValidatorId) -> bool {
+        let (pings, timers) = (&self.peers.pings, &self.timers);
+        pings.get_latency(peer, timers.now()) < timers.scale_ms(MAX_RESPONSIVE_LATENCY_MS)
+            && pings.get_latest_reply(peer).is_some_and(|reply| {
+                reply.can_propose
+                    && !timers
+                        .has_passed(reply.received_at + timers.scale_ms(MAX_RESPONSIVE_AGE_MS))
+            })
     }
 
     /// Returns whether `peer` has answered none of the pings since one `timeout_ms` or more ago.

@@ -3,14 +3,14 @@
 //! A validator fetches when a peer appears to be ahead or the head stops advancing. An observer
 //! always has a request pending, which its peers answer when they finalize the next block.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
 use basalt_types::{FinalizedBlock, Height, ValidatorId};
 
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
-use crate::context::outbox::Outbox;
+use crate::context::{outbox::Outbox, timers::Timers};
 use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
 
 /// A peer's message for the next height often arrives just before the commit certificate.
@@ -20,6 +20,11 @@ const REQUEST_TIMEOUT_MS: u32 = 400;
 const OBSERVER_TIMEOUT_MS: u32 = 1200;
 /// Number of unanswered requests after which any checkpoint ahead of the head is accepted.
 const MAX_REPLAY_ATTEMPTS: u32 = 5;
+
+/// A node that fetches this many blocks at once has been stopped or cut off.
+const MIN_OUTAGE_BLOCKS: usize = 3;
+/// The time that such a node needs to reconnect to all validators.
+const RECONNECT_MS: u32 = 4000;
 
 /// Finalized blocks in ascending order, each with the head after it.
 pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
@@ -34,6 +39,7 @@ pub(crate) struct BlockSync {
     asked_peers: Vec<ValidatorId>,
     min_skipped_blocks: u64,
     is_verifying: bool,
+    reconnecting_until: Duration,
 }
 
 impl BlockSync {
@@ -46,6 +52,11 @@ impl BlockSync {
     /// Returns whether a peer has claimed a higher head.
     pub fn is_behind(&self) -> bool {
         !self.claimed_heights.is_empty()
+    }
+
+    /// Returns whether the node has returned from an outage so recently that it may lack connections.
+    pub fn has_just_caught_up(&self, timers: &Timers) -> bool {
+        !timers.has_passed(self.reconnecting_until)
     }
 
     pub fn observe_head(&mut self, chain: &HeightContext) {
@@ -169,6 +180,10 @@ impl BlockSync {
         result: Result<VerifiedBlocks, BlockError>,
     ) -> VerifiedBlocks {
         self.is_verifying = false;
-        result.inspect_err(|error| context.ban_peer(from, error)).unwrap_or_default()
+        let blocks = result.inspect_err(|error| context.ban_peer(from, error)).unwrap_or_default();
+        if blocks.len() >= MIN_OUTAGE_BLOCKS {
+            self.reconnecting_until = context.timers.compute_deadline(RECONNECT_MS);
+        }
+        blocks
     }
 }

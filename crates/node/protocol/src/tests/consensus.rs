@@ -100,7 +100,7 @@ fn receive_proposal(
     });
     let signature =
         derive_network_key(proposer).sign(&proposal.compute_digest(LEDGER.spec().chain_id()));
-    Receive(proposer, HeightMessage::Proposal { proposal, signature, should_relay: false })
+    Receive(proposer, HeightMessage::Proposal { proposal, signature, relay_role: None })
 }
 
 /// Returns the steps that deliver every validator's acknowledgement, without any output.
@@ -137,7 +137,8 @@ fn answer_ping(node: &mut TestNode, round: u32, can_propose: bool) {
         _ => None,
     });
     let unix_ms = node.node.context.timers.unix_ms();
-    node.receive_message(peer, Message::Pong { nonce: nonce.unwrap(), unix_ms, can_propose });
+    let ready_height = can_propose.then_some(Height(0));
+    node.receive_message(peer, Message::Pong { nonce: nonce.unwrap(), unix_ms, ready_height });
 }
 
 #[test]
@@ -214,12 +215,14 @@ fn timeout_of_an_early_round_counts_from_the_endorsement_deadline() {
 #[test]
 fn skips_a_silent_proposer_in_favor_of_one_that_answers() {
     let mut node = start_voter();
+    // After 80 ms without a reply, the voter pings the next proposer.
+    node.run_step(AdvanceMs(80));
     answer_ping(&mut node, 1, true);
     node.check_steps(
         describe_action,
         [
-            // The first check after the margin of 240 ms.
-            (AdvanceMs(249), vec![]),
+            // The margin is 240 ms.
+            (AdvanceMs(159), vec![]),
             (AdvanceMs(1), vec![TimedOut(0)]),
             (receive_proposal(0, build_block(0), None), vec![Prevoted(0)]),
         ],

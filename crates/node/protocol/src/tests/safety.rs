@@ -60,7 +60,7 @@ fn early_commit_does_not_make_a_validator_decline_its_proposal() {
     let mut voter = TestNode::start_voting(NODE);
     receive_head(&mut voter, 1000);
     let answers = list_answers(&mut voter, Message::Ping { nonce: 1 });
-    assert!(matches!(answers[..], [Message::Pong { can_propose: true, .. }]), "{answers:?}");
+    assert!(matches!(answers[..], [Message::Pong { ready_height: Some(_), .. }]), "{answers:?}");
 }
 
 /// An observer may reach only some of the restarted validators.

@@ -32,7 +32,7 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
         });
         let signature =
             derive_network_key(proposer).sign(&proposal.compute_digest(spec.chain_id()));
-        let message = HeightMessage::Proposal { proposal, signature, should_relay: false };
+        let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
         voter.receive_message(proposer, Message::AtHeight(HEIGHT, message));
         let mut messages = voter.actions.iter().filter_map(find_message);
         assert_eq!(

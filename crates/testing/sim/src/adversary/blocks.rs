@@ -177,7 +177,7 @@ impl Adversary {
         let signature =
             derive_network_key(proposer).sign(&proposal.compute_digest(self.spec.chain_id()));
         let (height, proposal) = (proposal.block.header.height, Arc::new(proposal));
-        let message = HeightMessage::Proposal { proposal, signature, should_relay: false };
+        let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
         self.send(proposer, recipients, Message::AtHeight(height, message));
     }
 

@@ -33,10 +33,9 @@ impl Adversary {
                 if self.perform_behavior(Behavior::ObstructRounds) {
                     self.time_out_honest_rounds(head, sender);
                 }
-                if sender == duties.get_proposer(Round(0))
-                    && self.perform_behavior(Behavior::RushProposal)
+                if self.owns_round(head, Round(0)) && self.perform_behavior(Behavior::RushProposal)
                 {
-                    self.propose_empty_block(head, sender);
+                    self.propose_empty_block(head, duties.get_proposer(Round(0)));
                 }
                 false
             }

@@ -56,14 +56,14 @@ fn oversized_proposal_is_not_relayed() -> TestResult {
     let chain_id = *simulation.head().spec().chain_id();
     simulation.set_interceptor(Some(Box::new(move |from, _, message| {
         let mut message = message.clone();
-        if let Message::AtHeight(_, HeightMessage::Proposal { proposal, signature, should_relay }) =
+        if let Message::AtHeight(_, HeightMessage::Proposal { proposal, signature, relay_role }) =
             &mut message
         {
             if ValidatorId(from.0) == proposer {
                 let chunks = &mut Arc::make_mut(&mut Arc::make_mut(proposal).block).body.chunks;
                 *chunks = chunks.iter().cycle().take(CHUNK_COUNT).cloned().collect();
                 *signature = derive_network_key(proposer).sign(&proposal.compute_digest(&chain_id));
-                *should_relay = true;
+                *relay_role = Some(basalt_protocol::RelayRole::Primary);
             } else if count_encoded_bytes(proposal) > 100 * CHUNK_COUNT {
                 shared_count.update(|count| count + 1);
             }

@@ -5,6 +5,7 @@ mod clocks;
 mod coalitions;
 mod committees;
 mod congestion;
+mod consensus_traffic;
 mod delivery;
 mod flooding;
 mod history;

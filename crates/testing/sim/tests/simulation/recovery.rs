@@ -312,7 +312,7 @@ fn proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent() -> TestR
         60 * SECOND,
     );
     simulation.set_interceptor(build_filter(|_, to, message| {
-        if let Message::AtHeight(height, HeightMessage::Proposal { should_relay: true, .. }) =
+        if let Message::AtHeight(height, HeightMessage::Proposal { relay_role: Some(_), .. }) =
             message
         {
             assert!(to.0 >= STOPPED_COUNT, "stopped relay {to} at height {height}");

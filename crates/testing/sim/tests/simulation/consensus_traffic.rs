@@ -1,0 +1,143 @@
+//! Consensus sends spare messages only while they are needed.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use basalt_protocol::{HeightMessage, Message, RelayRole};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, Round, VoteKind};
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: u16 = 64;
+const BLOCK_COUNT: u32 = 10;
+
+fn start_network(seed: u64) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(seed, VALIDATOR_COUNT.into(), 2);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 5)?;
+    Ok(simulation)
+}
+
+/// Returns the mean number of messages of each of `kinds` per validator and block.
+fn measure_messages<const N: usize>(
+    simulation: &mut Simulation,
+    kinds: [&str; N],
+) -> Result<[f64; N], Violation> {
+    simulation.take_traffic();
+    finalize_blocks(simulation, BLOCK_COUNT)?;
+    let traffic = simulation.take_traffic();
+    Ok(kinds.map(|kind| {
+        let entries = traffic.iter().filter(|((name, _), _)| *name == kind);
+        let count: u64 = entries.map(|(_, traffic)| traffic.message_count).sum();
+        count as f64 / f64::from(BLOCK_COUNT) / f64::from(VALIDATOR_COUNT)
+    }))
+}
+
+/// Checks that the next blocks are final in round 0, at most `max_latency` after their starts.
+fn check_latency(simulation: &mut Simulation, max_latency: Duration) -> TestResult {
+    for _ in 0..BLOCK_COUNT {
+        let height = simulation.head().height();
+        simulation
+            .run_until(SECOND, |state| state.get_status(PeerId(0)).unwrap().height == height)?;
+        let start = simulation.get_height_start(PeerId(0)).unwrap();
+        let record = &finalize_blocks(simulation, 1)?[0];
+        assert_eq!(record.finalized.commit.round, Round(0));
+        assert!(record.finalized_at - start < max_latency, "{:?}", record.finalized_at - start);
+    }
+    Ok(())
+}
+
+#[test]
+fn healthy_validator_gets_one_proposal_and_sends_few_pings() -> TestResult {
+    let kinds = ["proposal", "certificate", "acknowledgement", "ping"];
+    let counts = measure_messages(&mut start_network(1)?, kinds)?;
+    // Of the two certificates, only the commit has a spare copy, unless voting is slow.
+    let limits = [1.2, 3.8, 1.1, 3.0];
+    assert!(counts.iter().zip(limits).all(|(&count, limit)| count < limit), "{counts:?}");
+    Ok(())
+}
+
+#[test]
+fn backup_relays_replace_silent_primaries_before_the_proposer_repeats() -> TestResult {
+    let mut simulation = start_network(1)?;
+    simulation.set_interceptor(build_filter(|_, _, message| match message {
+        Message::AtHeight(
+            _,
+            HeightMessage::Proposal { relay_role: Some(RelayRole::Primary), .. },
+        ) => None,
+        _ => Some(Duration::ZERO),
+    }));
+    // The proposer's repetition names only primaries, and voters ask for a proposal after 780 ms.
+    check_latency(&mut simulation, SECOND * 3 / 4)
+}
+
+#[test]
+fn proposer_covers_collectors_that_answer_pings_and_withhold_prevotes() -> TestResult {
+    let mut simulation = start_network(1)?;
+    let mut proposers = BTreeMap::new();
+    simulation.set_interceptor(build_filter(move |from, _, message| match message {
+        Message::AtHeight(height, HeightMessage::Proposal { .. }) => {
+            proposers.entry(*height).or_insert(from);
+            Some(Duration::ZERO)
+        }
+        Message::AtHeight(height, HeightMessage::Certificate(certificate))
+            if matches!(certificate.vote.kind, VoteKind::Prevote(_)) =>
+        {
+            (proposers.get(height) == Some(&from)).then_some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    check_latency(&mut simulation, SECOND)
+}
+
+#[test]
+fn skipped_round_repeats_no_acknowledgement() -> TestResult {
+    let mut simulation = start_network(1)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..16).map(PeerId), 3600 * SECOND);
+    finalize_blocks(&mut simulation, 5)?;
+    let counts = Rc::new(RefCell::new(BTreeMap::<_, u32>::new()));
+    let shared_counts = counts.clone();
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        if let Message::AtHeight(height, HeightMessage::Acknowledgement { .. }) = message {
+            *shared_counts.borrow_mut().entry((*height, from, to)).or_default() += 1;
+        }
+        Some(Duration::ZERO)
+    }));
+    let first_index = simulation.blocks().len() + 1;
+    simulation.run_until(100 * SECOND, |state| {
+        state
+            .blocks()
+            .iter()
+            .skip(first_index)
+            .any(|record| record.finalized.commit.round > Round(0))
+    })?;
+    assert_eq!(counts.borrow().values().max(), Some(&1));
+    Ok(())
+}
+
+#[test]
+fn returning_validator_declines_to_propose_until_it_has_had_time_to_reconnect() -> TestResult {
+    let mut simulation = start_network(1)?;
+    simulation.inject_fault(ISOLATION, [PeerId(0)], 10 * SECOND);
+    simulation.run_for(10 * SECOND)?;
+    let height = simulation.head().height();
+    simulation
+        .run_until(10 * SECOND, |state| state.get_status(PeerId(0)).unwrap().height >= height)?;
+    for expected in [false, true] {
+        let replies = Rc::new(RefCell::new(Vec::new()));
+        let shared_replies = replies.clone();
+        simulation.set_interceptor(build_filter(move |from, _, message| {
+            if let (PeerId(0), Message::Pong { ready_height, .. }) = (from, message) {
+                shared_replies.borrow_mut().push(ready_height.is_some());
+            }
+            Some(Duration::ZERO)
+        }));
+        simulation.run_for(3 * SECOND)?;
+        let mut replies = replies.take();
+        replies.dedup();
+        assert_eq!(replies, [expected]);
+        simulation.run_for(2 * SECOND)?;
+    }
+    Ok(())
+}
