@@ -9,7 +9,7 @@ use basalt_types::{
     Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof,
     FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS,
     Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningPayload,
-    ValidatorId, ValidatorSet,
+    ValidatorId, ValidatorSet, VoteCertificate,
 };
 
 use crate::duties::DrawInput;
@@ -265,6 +265,15 @@ impl ChainHead {
             duties: [next_duties, draw_duties(&following, &state, 1)],
             state,
         })
+    }
+
+    /// Checks that more than two-thirds of the next height's stake signed the vote of `certificate`.
+    pub fn verify_certificate(
+        &self,
+        certificate: &VoteCertificate,
+    ) -> Result<(), CertificateError> {
+        let digest = SigningPayload::Vote(certificate.vote).compute_digest(self.spec().chain_id());
+        self.validators().verify_quorum(digest, &certificate.aggregate)
     }
 
     /// Verifies the commit of `finalized`, applies its block, and adds the epoch that it may start

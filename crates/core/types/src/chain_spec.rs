@@ -192,16 +192,6 @@ impl ChainSpec {
         Some(CurrencyId(index as u8))
     }
 
-    /// Checks that more than two-thirds of stake signed the vote of `certificate`.
-    pub fn verify_certificate(
-        &self,
-        certificate: &VoteCertificate,
-    ) -> Result<(), CertificateError> {
-        let VoteCertificate { vote, aggregate } = certificate;
-        let digest = SigningPayload::Vote(*vote).compute_digest(&self.chain_id);
-        self.get_validator_set(vote.height).verify_quorum(digest, aggregate)
-    }
-
     /// Checks that `commit` finalizes the block with `header`.
     pub fn verify_commit(
         &self,

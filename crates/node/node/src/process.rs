@@ -130,8 +130,8 @@ impl RunningNode {
         let registry = root_registry.sub_registry_with_prefix("basalt");
         network.register_metrics(registry);
         gateway.register_metrics(registry);
-        let metrics =
-            ProtocolMetrics::register(registry, spec.genesis_validators().validator_count());
+        let metrics = ProtocolMetrics::register(registry);
+        metrics.record_validators(node.head().validators());
         let traffic_metrics = TrafficMetrics::register(registry, spec.clone(), own_id);
         let job_metrics = Arc::new(JobMetrics::register(registry));
         backend.registry.get_or_init(|| root_registry);
@@ -257,6 +257,7 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         NodeRole::Observer => Role::Observer { shards: home.shards.clone() },
     };
     Ok(NodeSetup {
+        other_keys: Vec::new(),
         config: config.map_err(|error| NodeError::ProtocolConfig(Box::new(error)))?,
         spec: Arc::new(ChainSpec::new(home.genesis.clone())?),
         role,

@@ -117,6 +117,12 @@ fn log_event(event: &Event) {
                 "halted: two different blocks are finalized at one height"
             )
         }
+        Event::Halted(HaltCause::ConflictingEpoch { height }) => {
+            error!(height = height.0, "halted: an epoch proof contradicts a finalized block")
+        }
+        Event::EpochLearned { epoch, first_height } => {
+            info!(epoch, first_height = first_height.0, "validator set changed")
+        }
         Event::Halted(HaltCause::StoredConflict) => {
             error!("halted: data/conflicting-commits records a fork that an operator must resolve")
         }

@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::encoding::decode;
-use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId};
+use basalt_types::{
+    Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId,
+};
 use parking_lot::Mutex;
 
 use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
@@ -53,6 +55,7 @@ pub struct Store {
     votes: VoteLog,
     blocks: RecordLog<Height, FinalizedBlock>,
     checkpoints: RecordLog<Height, Vec<u8>>,
+    epoch_proofs: RecordLog<Height, EpochProof>,
     endorsed_chunks: RecordLog<(ShardId, ChunkPointer), Chunk>,
     slice_parts: RecordLog<(ShardId, Height, u32), Vec<u8>>,
     /// Indexed by shard. An open shard stays open, so references to it need no lock.
@@ -88,6 +91,7 @@ impl Store {
             votes: VoteLog::open(volume)?,
             blocks: RecordLog::open(volume, "blocks", history_limits)?,
             checkpoints: RecordLog::open(volume, "checkpoints", checkpoint_limits)?,
+            epoch_proofs: RecordLog::open(volume, "epoch-proofs", checkpoint_limits)?,
             endorsed_chunks: RecordLog::open(volume, "endorsed-chunks", endorsed_limits)?,
             slice_parts: RecordLog::open(volume, "slice-parts", endorsed_limits)?,
             shards: (0..MAX_SHARD_COUNT).map(|_| OnceLock::new()).collect(),
@@ -112,6 +116,11 @@ impl Store {
     /// Returns the encoded chain states, by the height of the block that commits to each.
     pub fn checkpoints(&self) -> &RecordLog<Height, Vec<u8>> {
         &self.checkpoints
+    }
+
+    /// Returns the proof of each epoch, by the height of its header. They are never pruned.
+    pub fn epoch_proofs(&self) -> &RecordLog<Height, EpochProof> {
+        &self.epoch_proofs
     }
 
     /// Returns the chunks that this validator has endorsed.

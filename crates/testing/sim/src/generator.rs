@@ -104,6 +104,9 @@ impl Scenario {
         if rng.random_bool(0.7) {
             scenario.draw_shard_loss(rng);
         }
+        if !is_large && rng.random_bool(0.25) {
+            scenario.draw_changes(rng);
+        }
         scenario
     }
 

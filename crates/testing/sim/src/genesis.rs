@@ -10,7 +10,7 @@ use basalt_runtime::{Account, ShardState};
 use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{
     AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId, Hash,
-    HashDomain, PeerId, PublicKey, SecretKey, ValidatorId,
+    HashDomain, PeerId, PublicKey, SecretKey, ValidatorId, ValidatorKeys,
 };
 
 use crate::Scenario;
@@ -37,6 +37,16 @@ pub fn derive_network_key(validator: ValidatorId) -> SecretKey {
     SecretKey::from_seed(&Hash::from_value(HashDomain::DerivedKey, &("network", validator)).0)
 }
 
+pub(crate) fn derive_public_keys(key_id: ValidatorId) -> ValidatorKeys {
+    let network_key = derive_network_key(key_id).get_public_key();
+    ValidatorKeys {
+        // The stand-in scheme only compares this key, and accepts only this proof.
+        consensus_key: BlsPublicKey(std::array::from_fn(|offset| network_key.0[offset % 32])),
+        possession_proof: BlsSignature([0; 48]),
+        network_key,
+    }
+}
+
 struct FundedAccounts {
     account_count: u64,
 }
@@ -58,12 +68,12 @@ impl UserAccounts for FundedAccounts {
 
 fn build_plan(scenario: &Scenario) -> GenesisPlan {
     let plan_validator = |(index, &stake): (u16, &u64)| {
-        let network_key = derive_network_key(ValidatorId(index)).get_public_key();
+        let ValidatorKeys { consensus_key, possession_proof, network_key } =
+            derive_public_keys(ValidatorId(index));
         let region = scenario.get_region_label(PeerId(index));
         ValidatorPlan {
-            // The stand-in scheme never reads these two fields, but keys must be distinct.
-            consensus_key: BlsPublicKey(std::array::from_fn(|offset| network_key.0[offset % 32])),
-            possession_proof: BlsSignature([0; 48]),
+            consensus_key,
+            possession_proof,
             network_key,
             stake,
             host: Host { region, name: index.to_string() },
@@ -85,7 +95,10 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         name: format!("simulation-{}", scenario.seed),
         parameters: scenario.parameters.clone(),
         committee,
-        validators: (0..).zip(&scenario.stakes).map(plan_validator).collect(),
+        validators: (0..)
+            .zip(&scenario.stakes[..scenario.stakes.len() - scenario.joiner_count])
+            .map(plan_validator)
+            .collect(),
         opening_state: opening_state.expect("the scenario's accounts are valid"),
     }
 }
@@ -99,15 +112,17 @@ impl TestChain {
     pub fn new(scenario: &Scenario) -> Self {
         let (genesis, opening_states) = build_plan(scenario).build().expect("the plan is valid");
         let scheme = Arc::new(LinearScheme::new(scenario.stakes.len()));
-        let spec = ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid");
+        let spec =
+            ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid").enable_changes();
         Self { spec: Arc::new(spec), opening_states }
     }
 
-    pub fn build_role(&self, scenario: &Scenario, node: PeerId) -> Role {
-        let Some(id) = self.spec.genesis_validators().find_validator(node) else {
+    pub fn build_role(scenario: &Scenario, node: PeerId) -> Role {
+        if node.as_index() >= scenario.stakes.len() {
             let shards = scenario.observers[node.as_index() - scenario.stakes.len()].clone();
             return Role::Observer { shards };
-        };
+        }
+        let id = ValidatorId(node.0);
         let consensus_key = Arc::new(LinearKey::new(id));
         Role::Validator { id, consensus_key, network_key: derive_network_key(id) }
     }

@@ -11,6 +11,7 @@
 //! ```
 
 mod adversary;
+mod changes;
 mod checker;
 mod counters;
 mod cpu;
@@ -30,6 +31,7 @@ mod workload;
 
 pub use adversary::{AdversaryPlan, Behavior};
 pub use basalt_attacks::Attack;
+pub use changes::{PlannedChange, build_rotation};
 pub use checker::BlockRecord;
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, Outage};

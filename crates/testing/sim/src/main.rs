@@ -30,6 +30,9 @@ struct Arguments {
     /// Runs only the seeds of the range that have this kind of faulty minority.
     #[arg(long)]
     only: Option<Minority>,
+    /// Runs only the seeds of the range that change the validator set.
+    #[arg(long)]
+    only_changes: bool,
     /// Sends forged chunks to the committee with the fewest members instead of the most.
     #[arg(long)]
     smallest_committee: bool,
@@ -90,8 +93,11 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
         return arguments.load.measure_case(case, seed).map(|()| ExitCode::SUCCESS);
     }
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
-    let is_selected =
-        |&seed: &u64| only.is_none_or(|only| only.occurs_in(&arguments.build_scenario(seed)));
+    let is_selected = |&seed: &u64| {
+        let scenario = arguments.build_scenario(seed);
+        only.is_none_or(|only| only.occurs_in(&scenario))
+            && !(arguments.only_changes && scenario.changes.is_empty())
+    };
     let seeds = (seed..seed.saturating_add(count)).par_bridge().filter(is_selected);
     let results = seeds.map(|seed| run_seed(&arguments, seed));
     let totals = results.reduce(Counters::default, |mut totals, counters| {

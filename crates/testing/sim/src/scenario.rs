@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use basalt_protocol::ProtocolConfig;
 use basalt_types::{Parameters, PeerId, ShardId};
 
-use crate::{AdversaryPlan, Fault, Hardware, Recipients, Workload};
+use crate::{AdversaryPlan, Fault, Hardware, PlannedChange, Recipients, Workload};
 
 /// Number of regions with known round-trip times.
 pub const MAX_REGION_COUNT: usize = 4;
@@ -17,6 +17,11 @@ pub struct Scenario {
     pub seed: u64,
     /// The stake of each validator.
     pub stakes: Vec<u64>,
+    /// The last this many validators of `stakes` are not in the genesis. Their machines run from the
+    /// start, and a change may add them.
+    pub joiner_count: usize,
+    /// Changes of the validator set, each submitted after the preceding one is active.
+    pub changes: Vec<PlannedChange>,
     /// The shards of each observer. Observers are numbered after the validators.
     pub observers: Vec<Vec<ShardId>>,
     /// Nodes are assigned to this many regions in rotation, at most [`MAX_REGION_COUNT`].
@@ -56,6 +61,8 @@ impl Scenario {
         Self {
             seed,
             stakes: vec![1000; validator_count],
+            joiner_count: 0,
+            changes: Vec::new(),
             observers: Vec::new(),
             region_count: MAX_REGION_COUNT,
             mislabeled_validators: Vec::new(),

@@ -8,6 +8,9 @@ use std::sync::Arc;
 use basalt_types::bls::{AggregateClaim, AggregateScheme, ShareSigner, ValidatorScheme};
 use basalt_types::{BlsPublicKey, BlsSignature, Hash, HashDomain, SignatureShare, ValidatorId};
 
+use crate::changes::get_rotated_key_id;
+use crate::genesis::derive_public_keys;
+
 /// The key of one validator.
 #[derive(Clone, Copy)]
 pub(crate) struct LinearKey(u128);
@@ -58,7 +61,15 @@ impl AggregateScheme for LinearScheme {
     type Signer = ValidatorId;
 
     fn replace_keys(&self, public_keys: &[BlsPublicKey]) -> Arc<ValidatorScheme> {
-        Arc::new(Self::new(public_keys.len()))
+        let find_key = |(index, key): (u16, &BlsPublicKey)| {
+            let id = ValidatorId(index);
+            LinearKey::new(if derive_public_keys(id).consensus_key == *key {
+                id
+            } else {
+                get_rotated_key_id(id)
+            })
+        };
+        Arc::new(Self { keys: (0..).zip(public_keys).map(find_key).collect() })
     }
 
     fn verify_possession(&self, _: &BlsPublicKey, proof: &BlsSignature) -> bool {

@@ -10,7 +10,7 @@ use prometheus_client::{
     metrics::{
         counter::Counter,
         family::Family,
-        gauge::{ConstGauge, Gauge},
+        gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
@@ -34,9 +34,7 @@ macro_rules! define_protocol_metrics {
         }
 
         impl ProtocolMetrics {
-            pub fn register(registry: &mut Registry, validator_count: usize) -> Self {
-                let validators = ConstGauge::new(validator_count as i64);
-                registry.register("validators", "Size of the validator set", validators);
+            pub fn register(registry: &mut Registry) -> Self {
                 $(let $name = define_protocol_metrics!(@value $($value)?);)*
                 Self { $($name: register_metric(registry, stringify!($name), $help, $name),)* }
             }
@@ -48,6 +46,8 @@ macro_rules! define_protocol_metrics {
 
 define_protocol_metrics! {
     height: Gauge, "Height of the latest finalized block";
+    validators: Gauge, "Size of the validator set";
+    epoch: Gauge, "Number of the validator set. The genesis set is 0";
     ready: Gauge, "1 if the node has caught up and, as a validator, votes";
     stalling: Gauge, "1 if the process is repeatedly suspended";
     clock_offset_seconds: Gauge<f64, AtomicU64>, "Local wall clock minus the validators' median";
@@ -97,11 +97,19 @@ define_protocol_metrics! {
 }
 
 impl ProtocolMetrics {
+    /// Sets the gauges that must be present before the first block.
+    pub fn record_validators(&self, validators: &basalt_types::ValidatorSet) {
+        self.validators.set(validators.iter_validators().count() as i64);
+        self.epoch.set(validators.epoch().into());
+    }
+
     pub fn record_event(&self, event: &Event) {
         let counter = match event {
             Event::BlockFinalized { block, head } => return self.record_block(block, head),
             Event::HistorySurveyed(status) => return self.record_history(status),
-            Event::HistoryUnavailable { .. } | Event::ShardOpened { .. } => return,
+            Event::HistoryUnavailable { .. }
+            | Event::EpochLearned { .. }
+            | Event::ShardOpened { .. } => return,
             Event::ShardClosed { shard } => return self.remove_shard(*shard),
             Event::Status(status) => return self.record_status(status),
             Event::StepReached { step, elapsed } => {
@@ -157,6 +165,7 @@ impl ProtocolMetrics {
     }
 
     fn record_block(&self, finalized: &FinalizedBlock, head: &ChainHead) {
+        self.record_validators(head.validators());
         let (chunks, ledger, spec) = (&finalized.block.body.chunks, head.ledger(), head.spec());
         self.block_timestamp_seconds.set(finalized.block.header.timestamp_ms as f64 / 1000.0);
         self.included_chunks.inc_by(chunks.len() as u64);
@@ -253,7 +262,7 @@ mod tests {
     fn records_steps_with_25_ms_resolution() {
         let mut registry = Registry::default();
         let elapsed = Duration::from_millis(1190);
-        ProtocolMetrics::register(&mut registry, 4)
+        ProtocolMetrics::register(&mut registry)
             .record_event(&Event::StepReached { step: HeightStep::Finalized, elapsed });
         let counts = ["1.175", "1.2"].map(|bound| {
             let series = format!(r#"height_step_seconds_bucket{{le="{bound}",step="finalized"}}"#);
@@ -266,7 +275,7 @@ mod tests {
     fn counts_refusals_by_cause() {
         let mut registry = Registry::default();
         let results = [Ok(()), Err(AdmissionError::Overloaded), Ok(())];
-        ProtocolMetrics::register(&mut registry, 4).record_admissions(&results);
+        ProtocolMetrics::register(&mut registry).record_admissions(&results);
         assert_eq!(find_sample(&registry, "accepted_transactions_total"), Some(2.0));
         assert_eq!(
             find_sample(&registry, r#"refused_transactions_total{cause="overloaded"}"#),

@@ -200,10 +200,10 @@ impl WitnessPart {
             && (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
             && spec
-                .genesis_validators()
-                .get_validator(producer)
-                .network_key
-                .verify(&digest, &self.signature)
+                .get_validator_set(self.manifest.height)
+                .members()
+                .get(producer.as_index())
+                .is_some_and(|member| member.network_key.verify(&digest, &self.signature))
     }
 
     /// Returns whether the bytes belong to the root. The manifest must be verified.

@@ -90,7 +90,8 @@ impl AcknowledgementPool {
         share: SignatureShare,
         is_stalling: bool,
     ) {
-        if !self.tally.add_share(
+        // A new validator acknowledges before it gets any stake.
+        if !self.tally.insert_share(
             from,
             share,
             context.chain.head.validators().get_validator(from).stake,

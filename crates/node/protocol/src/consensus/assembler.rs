@@ -89,11 +89,11 @@ impl Assembler {
                 return;
             }
             self.job_count += 1;
-            let spec = context.chain.spec.clone();
+            let validators = context.chain.head.validators().clone();
             let claims: Vec<_> = offers.iter().map(|offer| offer.claim.clone()).collect();
             let work = move || {
                 let invalid_indexes = find_invalid_indexes(&claims, &|subset| {
-                    spec.genesis_validators().scheme().verify_claims(subset)
+                    validators.scheme().verify_claims(subset)
                 });
                 HeightJobResult::CertificatesVerified { offers, invalid_indexes }
             };

@@ -229,7 +229,7 @@ impl Consensus {
         {
             return;
         }
-        match context.chain.spec.verify_certificate(&certificate) {
+        match context.chain.head.verify_certificate(&certificate) {
             Ok(()) => {
                 if certificate.vote.round < self.round() || self.count_timeout_votes() > 0 {
                     self.candidates.record_holder(&certificate, from);

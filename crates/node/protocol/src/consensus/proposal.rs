@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    Block, BlockBody, ChainSpec, IncludedChunk, ProtocolVersion, Signature, SigningPayload,
-    ValidatorId, VoteCertificate, VoteKind,
+    Block, BlockBody, IncludedChunk, ProtocolVersion, Signature, SigningPayload, ValidatorId,
+    VoteCertificate, VoteKind,
 };
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
@@ -44,8 +44,10 @@ impl Consensus {
             return;
         }
         // Relays multiply a proposal before they validate its block.
-        let (byte_count, limit) =
-            (count_encoded_bytes(&*proposal), compute_max_bytes(&context.chain.spec));
+        let (byte_count, limit) = (
+            count_encoded_bytes(&*proposal),
+            compute_max_bytes(&context.chain.head, proposal.block.body.change.is_some()),
+        );
         if byte_count > limit {
             return context
                 .ban_peer(from, format!("proposal of {byte_count} bytes, limit {limit}"));
@@ -225,7 +227,7 @@ impl Consensus {
 }
 
 /// Returns an upper bound on the encoded size of a valid proposal.
-fn compute_max_bytes(spec: &ChainSpec) -> usize {
+fn compute_max_bytes(head: &basalt_chain::ChainHead, has_change: bool) -> usize {
     /// Covers the fixed-size fields of a proposal, or those of one shard's chunk and slice
     /// certificate.
     const FIXED_BYTES: usize = 1024;
@@ -234,11 +236,15 @@ fn compute_max_bytes(spec: &ChainSpec) -> usize {
     /// Two for the certificates and two for the acknowledgements.
     const BITMAP_COUNT: usize = 4;
     let (shard_count, bitmap_bytes) =
-        (usize::from(spec.shard_count()), spec.genesis_validators().validator_count().div_ceil(8));
+        (usize::from(head.spec().shard_count()), head.validators().validator_count().div_ceil(8));
     let chunk_bytes = FIXED_BYTES + 2 * bitmap_bytes + shard_count * SHARD_PAIR_BYTES;
     let readiness_bytes =
         basalt_chain::MAX_LEARNERS_PER_SHARD * size_of::<basalt_types::Readiness>();
-    FIXED_BYTES + BITMAP_COUNT * bitmap_bytes + shard_count * (chunk_bytes + readiness_bytes)
+    let change_bytes = if has_change { basalt_types::MAX_CHANGE_BYTES } else { 0 };
+    change_bytes
+        + FIXED_BYTES
+        + BITMAP_COUNT * bitmap_bytes
+        + shard_count * (chunk_bytes + readiness_bytes)
 }
 
 /// Returns the lag that the height makes up for by closing early. Only a height whose parent lacks
@@ -284,6 +290,7 @@ fn build_block(
         acknowledgements: acknowledgements.get_latest(),
         readiness: acknowledgements.list_readiness(),
         slice_certificates: slices.list_certificates(&context.chain),
+        change: context.find_includable_change().map(|signed| Box::new((**signed).clone())),
         ..BlockBody::default()
     };
     if context.chain.head.duties().get_base_proposer() == identity.id {

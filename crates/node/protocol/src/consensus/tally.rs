@@ -71,9 +71,19 @@ impl Tally {
         self.shares.contains_key(&signer)
     }
 
-    /// Adds the first share of `signer`. Returns false for a later one.
+    /// Adds the first share of `signer`. Returns false for a later one, or one without weight.
     pub fn add_share(&mut self, signer: ValidatorId, share: SignatureShare, weight: u64) -> bool {
-        let is_new = weight > 0 && !self.has_share(signer);
+        weight > 0 && self.insert_share(signer, share, weight)
+    }
+
+    /// Like [`Self::add_share`], but also adds a share without weight.
+    pub fn insert_share(
+        &mut self,
+        signer: ValidatorId,
+        share: SignatureShare,
+        weight: u64,
+    ) -> bool {
+        let is_new = !self.has_share(signer);
         if is_new {
             self.shares.insert(signer, WeightedShare { signer, share, weight });
             self.weight = self.weight.strict_add(weight);

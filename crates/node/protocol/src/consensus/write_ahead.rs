@@ -8,7 +8,9 @@ use std::{sync::Arc, time::Duration};
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{Block, ChainSpec, FinalizedBlock, Height, ValidatorId, VoteCertificate};
+use basalt_types::{
+    Block, ChainSpec, EpochProof, FinalizedBlock, Height, ValidatorId, VoteCertificate,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::context::height_context::HeightContext;
@@ -52,6 +54,17 @@ pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError
     store.votes().write_synced(&encode(&VoteRecord { height, ..VoteRecord::default() }))
 }
 
+/// Adds the stored epochs to `spec`, up to the first unreadable proof. Returns their number.
+pub(crate) fn load_epochs(spec: &ChainSpec, store: &Store) -> Result<u32, StoreError> {
+    let mut stored_epoch = 0;
+    for height in store.epoch_proofs().list_keys(..) {
+        let proof = store.epoch_proofs().get(&height)?;
+        let next_proof = proof.filter(|proof| proof.change.epoch == stored_epoch + 1);
+        stored_epoch += u32::from(next_proof.is_some_and(|proof| spec.add_epoch(proof).is_ok()));
+    }
+    Ok(stored_epoch)
+}
+
 /// Returns the head of the stored chain, and its block unless it is the genesis.
 pub(crate) fn load_head(
     spec: &Arc<ChainSpec>,
@@ -61,8 +74,10 @@ pub(crate) fn load_head(
     for height in store.checkpoints().list_keys(..).into_iter().rev() {
         if let (Some(state), Some(finalized)) =
             (store.checkpoints().get(&height)?, store.blocks().get(&height)?)
+            && finalized.block.header.epoch <= spec.get_latest_validators().epoch()
             && let Ok(head) =
                 ChainHead::from_checkpoint(spec.clone(), &finalized.block.header, &state)
+            && head.record_epoch(&finalized).is_ok()
         {
             latest = (head, Some(finalized));
             break;
@@ -70,6 +85,7 @@ pub(crate) fn load_head(
     }
     while let Some(finalized) = store.blocks().get(&latest.0.height().next())?
         && let Ok(head) = latest.0.apply_block(&finalized.block)
+        && head.record_epoch(&finalized).is_ok()
     {
         latest = (head, Some(finalized));
     }
@@ -81,6 +97,7 @@ pub(crate) type DeferredMessages = Vec<(Vec<ValidatorId>, Message)>;
 
 #[derive(Default)]
 struct Batch {
+    epoch_proofs: Vec<EpochProof>,
     blocks: Vec<FinalizedBlock>,
     checkpoints: Vec<Arc<ChainHead>>,
     invalidates_log: bool,
@@ -96,6 +113,12 @@ impl Batch {
     fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
         if self.invalidates_log {
             store.votes().write_synced(OUTDATED_MARKER)?;
+        }
+        for proof in &self.epoch_proofs {
+            store.epoch_proofs().put(proof.last_header.header.height, proof)?;
+        }
+        if !self.epoch_proofs.is_empty() {
+            store.epoch_proofs().sync()?;
         }
         for finalized in &self.blocks {
             store.blocks().put(finalized.block.header.height, finalized)?;
@@ -114,6 +137,8 @@ impl Batch {
 pub(crate) struct WriteAhead {
     record: VoteRecord,
     pending: Batch,
+    /// The latest epoch whose proof is on disk or being written.
+    stored_epoch: u32,
     /// When the running write started.
     write_started_at: Option<Duration>,
     /// Durations of the last two writes.
@@ -121,9 +146,10 @@ pub(crate) struct WriteAhead {
 }
 
 impl WriteAhead {
-    pub fn new(record: VoteRecord) -> Self {
+    pub fn new(record: VoteRecord, stored_epoch: u32) -> Self {
         Self {
             record,
+            stored_epoch,
             pending: Batch::default(),
             write_started_at: None,
             write_times: Default::default(),
@@ -179,6 +205,9 @@ impl WriteAhead {
             return;
         }
         self.write_started_at = Some(context.timers.now());
+        self.pending.epoch_proofs =
+            context.chain.spec.list_epoch_proofs(self.stored_epoch, usize::MAX);
+        self.stored_epoch += self.pending.epoch_proofs.len() as u32;
         let batch = std::mem::take(&mut self.pending);
         context.outbox.spawn_job(Lane::ConsensusDisk, "write_votes", move |store| {
             batch.write_synced(store)?;

@@ -35,6 +35,8 @@ pub enum Event {
     ChunkOmitted { shard: ShardId, height: Height, cause: OmissionCause, is_producer: bool },
     /// This node's last attempt to build the chunk of `shard` at `height` failed.
     ChunkBuildFailed { shard: ShardId, height: Height, error: BuildError },
+    /// The latest epoch of the node's [`basalt_types::ChainSpec`] has changed. It may be above the head.
+    EpochLearned { epoch: u32, first_height: Height },
     /// Consensus left round 0.
     RoundEntered { height: Height, round: Round },
     /// `peer` sent something that no honest node sends, and is ignored for a while.

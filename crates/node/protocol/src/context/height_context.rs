@@ -6,7 +6,7 @@ use basalt_chain::{ChainHead, Duties};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
     ChainSpec, FinalizedBlock, Hash, Height, PeerId, SecretKey, ShardId, SignatureShare,
-    SigningPayload, ValidatorId,
+    SigningPayload, ValidatorId, ValidatorSet,
 };
 
 use crate::chunk::EndorsementHistory;
@@ -45,27 +45,47 @@ pub(crate) struct HeightContext {
     /// Consecutive blocks that end with the head.
     pub recent_blocks: VecDeque<RecentBlock>,
     pub endorsement_history: EndorsementHistory,
-    identity: Option<Arc<Identity>>,
+    /// One for each pair of keys, the one in use first. Empty for an observer.
+    identities: Vec<Arc<Identity>>,
+    /// Whether the validators of the current height include the first identity.
+    is_member: bool,
 }
 
 impl HeightContext {
     pub fn new(setup: NodeSetup, head: Arc<ChainHead>, height_start: Duration) -> Self {
         let chain_id = *setup.spec.chain_id();
-        let identity = match setup.role {
+        let identities = match setup.role {
             Role::Validator { id, consensus_key, network_key } => {
-                Some(Arc::new(Identity { id, network_key, consensus_key, chain_id }))
+                let keys = [(consensus_key, network_key)].into_iter().chain(setup.other_keys);
+                keys.map(|(consensus_key, network_key)| {
+                    Arc::new(Identity { id, network_key, consensus_key, chain_id })
+                })
+                .collect()
             }
-            Role::Observer { .. } => None,
+            Role::Observer { .. } => Vec::new(),
         };
-        Self {
+        let mut context = Self {
             endorsement_history: EndorsementHistory::default(),
             spec: setup.spec,
             config: setup.config,
             head,
             height_start,
             recent_blocks: VecDeque::new(),
-            identity,
-        }
+            identities,
+            is_member: false,
+        };
+        context.select_identity();
+        context
+    }
+
+    fn select_identity(&mut self) {
+        let validators = self.head.validators();
+        let index = self.identities.iter().position(|identity| {
+            validators.config().is_member(identity.id)
+                && validators.get_validator(identity.id).network_key
+                    == identity.network_key.get_public_key()
+        });
+        self.is_member = index.inspect(|&index| self.identities.swap(0, index)).is_some();
     }
 
     pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
@@ -79,7 +99,10 @@ impl HeightContext {
         } else {
             self.recent_blocks.clear();
         }
-        self.head = head;
+        let previous = std::mem::replace(&mut self.head, head);
+        if previous.validators().epoch() != self.head.validators().epoch() {
+            self.select_identity();
+        }
     }
 
     /// The height being decided.
@@ -87,13 +110,36 @@ impl HeightContext {
         self.head.height().next()
     }
 
-    /// This node's id, or `None` for an observer.
+    /// This node's id, or `None` unless it can sign as a validator of the current height.
     pub fn validator_id(&self) -> Option<ValidatorId> {
-        self.identity.as_ref().map(|identity| identity.id)
+        self.find_own_id().filter(|_| self.is_member)
+    }
+
+    /// Returns the id that this node has, had or will have as a validator.
+    pub fn find_own_id(&self) -> Option<ValidatorId> {
+        self.identities.first().map(|identity| identity.id)
+    }
+
+    /// The keys of this node in all epochs.
+    pub fn identities(&self) -> &[Arc<Identity>] {
+        &self.identities
+    }
+
+    /// Returns the latest validators that this node knows to sign a height.
+    pub fn get_latest_validators(&self) -> Arc<ValidatorSet> {
+        let (proven, following) =
+            (self.spec.get_latest_validators(), self.head.following_duties().validators());
+        if following.epoch() > proven.epoch() { following.clone() } else { proven }
+    }
+
+    /// Returns the id of `peer` if it is a validator of any known epoch.
+    pub fn find_any_validator(&self, peer: PeerId) -> Option<ValidatorId> {
+        (peer.as_index() < self.get_latest_validators().validator_count())
+            .then_some(ValidatorId(peer.0))
     }
 
     pub fn identity(&self) -> &Arc<Identity> {
-        self.identity.as_ref().expect("only validators take part in a height")
+        self.identities.first().expect("only validators take part in a height")
     }
 
     /// Returns when the first proposer stops waiting for certificates.

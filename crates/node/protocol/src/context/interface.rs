@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use basalt_mempool::AdmissionError;
 use basalt_runtime::ShardState;
 use basalt_types::bls::ShareSigner;
-use basalt_types::{ChainSpec, Height, PeerId, SecretKey, ShardId, SignedTransaction, ValidatorId};
+use basalt_types::{
+    ChainSpec, Height, PeerId, SecretKey, ShardId, SignedChange, SignedTransaction, ValidatorId,
+};
 use parking_lot::RwLock;
 
 use crate::{Completion, Event, Job, Message, ProtocolConfig};
@@ -23,7 +25,8 @@ pub struct Now {
 #[derive(Clone)]
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub enum Role {
-    /// A member of the validator set. It stores the shards that the placement assigns to it.
+    /// A validator. It stores the shards that the placement assigns to it. At heights whose set lacks
+    /// `id` or all of the node's keys, it follows the chain like an observer.
     Validator { id: ValidatorId, consensus_key: Arc<dyn ShareSigner>, network_key: SecretKey },
     /// A node without stake that follows finalized blocks and stores `shards`.
     Observer { shards: Vec<ShardId> },
@@ -33,7 +36,9 @@ impl Role {
     /// Returns the shards that the node stores at height 0.
     pub fn get_shards<'a>(&'a self, spec: &'a ChainSpec) -> &'a [ShardId] {
         match self {
-            Self::Validator { id, .. } => &spec.genesis_validators().get_validator(*id).shards,
+            Self::Validator { id, .. } => {
+                spec.genesis().validators.get(id.as_index()).map_or(&[], |entry| &entry.shards)
+            }
             Self::Observer { shards } => shards,
         }
     }
@@ -42,12 +47,14 @@ impl Role {
 /// The arguments of [`crate::Node::open`].
 #[derive(Clone)]
 pub struct NodeSetup {
-    /// The chain.
+    /// The chain. The node adds the epochs that it learns, so no two nodes may share it.
     pub spec: Arc<ChainSpec>,
     /// Local settings.
     pub config: ProtocolConfig,
     /// Keys and shards.
     pub role: Role,
+    /// The validator's consensus and network keys of other epochs, before or after a rotation.
+    pub other_keys: Vec<(Arc<dyn ShareSigner>, SecretKey)>,
     /// The observers that may connect to this node.
     pub observers: Vec<PeerId>,
     /// Must differ at every start: it makes replies to an earlier process recognizable.
@@ -71,6 +78,11 @@ pub enum Input {
     Submit { request: RequestId, shard: ShardId, transactions: Vec<SignedTransaction> },
     /// A client needs a height that is at least every height finalized before now.
     ReadBarrier { request: RequestId },
+    /// A client submitted a change. If it is valid, the node passes it to proposers until a block has
+    /// it or it expires. A node holds one change, so the client repeats the submission.
+    SubmitChange(Arc<SignedChange>),
+    /// The observers that may connect have changed.
+    SetObservers(Vec<PeerId>),
 }
 
 /// Something that the driver must do.

@@ -107,6 +107,8 @@ pub(crate) enum JobResult {
     Expired,
     Replica(ShardId, ReplicaJobResult),
     Slice(SliceId, SliceJobResult),
+    /// With the peer that supplied the input.
+    Epoch(Option<basalt_types::PeerId>, super::epochs::EpochJobResult),
     VotesWritten(DeferredMessages),
     EndorsedChunksWritten(DurableEndorsements),
     BlocksVerified {

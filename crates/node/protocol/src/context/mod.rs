@@ -1,6 +1,7 @@
 //! What the components share. A function that needs only one part takes that part.
 
 pub(crate) mod config;
+pub(crate) mod epochs;
 pub(crate) mod event;
 pub(crate) mod height_context;
 pub(crate) mod interface;
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub peers: PeerTable,
     pub time_guard: TimeGuard,
+    epochs: epochs::Epochs,
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
@@ -43,8 +45,9 @@ impl Context {
         let chain = HeightContext::new(setup, head, now.monotonic);
         Self {
             timers: Timers::new(now, chain.spec.parameters().block_interval_ms),
-            outbox: Outbox::new(chain.validator_id().map(PeerId::from), chain.height()),
-            peers: PeerTable::new(&chain.spec),
+            outbox: Outbox::new(chain.find_own_id().map(PeerId::from), chain.height()),
+            peers: PeerTable::new(&chain.head),
+            epochs: Default::default(),
             chain,
             time_guard: TimeGuard::default(),
             rng,
@@ -56,6 +59,9 @@ impl Context {
     pub fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         self.chain.advance_head(finalized, head);
         self.outbox.set_height(self.chain.height());
+        self.peers.pings.add_validators(&self.chain.head);
+        self.report_latest_epoch();
+        self.forward_change();
     }
 
     /// Returns zero before the height starts.

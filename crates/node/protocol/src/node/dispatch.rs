@@ -15,6 +15,8 @@ impl Node {
         match input {
             Input::Message { from, message } => self.dispatch_message(from, message),
             Input::Timeout => {}
+            Input::SubmitChange(signed) => context.handle_change(None, signed),
+            Input::SetObservers(observers) => context.observers = observers,
             Input::JobFinished(completion) => self.dispatch_job_result(*completion.0),
             Input::Submit { request, shard, transactions } => {
                 let is_ready = context.chain.validator_id().is_some()
@@ -38,7 +40,8 @@ impl Node {
             }
             Input::ReadBarrier { request } => {
                 let signed_height = context.chain.head.height().max(self.recovery.logged_height);
-                let is_voting = self.recovery.voting_state == VotingState::Voting;
+                let is_voting =
+                    self.recovery.get_voting_state(&context.chain) == VotingState::Voting;
                 self.read_barrier.add_read(context, request, is_voting.then_some(signed_height));
             }
         }
@@ -49,7 +52,13 @@ impl Node {
         if self.recovery.is_halted || context.peers.is_ignored(&context.timers, peer, &message) {
             return;
         }
-        match (message, context.chain.head.validators().find_validator(peer)) {
+        // A node that is behind syncs from later validators, and retired ones serve what they store.
+        let sender = context.chain.head.validators().find_validator(peer).or_else(|| {
+            context.chain.find_any_validator(peer).filter(|_| message.is_valid_across_epochs())
+        });
+        match (message, sender) {
+            (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
+            (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
@@ -106,7 +115,7 @@ impl Node {
                 context.peers.responders.insert(from);
                 self.block_sync.record_claim(&context.chain, from, reply.height);
                 self.recovery.handle_reply(context, self.write_ahead.record(), from, &reply);
-                self.read_barrier.handle_reply(&context.chain, from, &reply);
+                self.read_barrier.handle_reply(from, &reply);
             }
             (Message::Ping { nonce }, Some(from)) => {
                 let (unix_ms, head_height) =

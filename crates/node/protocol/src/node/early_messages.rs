@@ -35,6 +35,10 @@ impl EarlyMessages {
         }
     }
 
+    pub fn discard_messages(&mut self, from: PeerId) {
+        self.byte_count -= self.buffers.remove(&from).map_or(0, |buffer| buffer.byte_count);
+    }
+
     pub fn drain(&mut self) -> impl Iterator<Item = (PeerId, Message)> + use<> {
         let buffers = std::mem::take(self).buffers.into_iter();
         buffers.flat_map(|(from, buffer)| {

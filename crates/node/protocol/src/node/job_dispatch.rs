@@ -22,6 +22,7 @@ impl Node {
             JobResult::Slice(slice, result) => {
                 self.slices.handle_job_result(context, slice, result)
             }
+            JobResult::Epoch(from, result) => context.finish_epoch_job(from, result),
             JobResult::VotesWritten(messages) => self.write_ahead.finish_write(context, messages),
             JobResult::EndorsedChunksWritten(endorsements) => {
                 self.chunks.finish_write(context, endorsements)

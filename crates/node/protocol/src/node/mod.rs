@@ -13,7 +13,7 @@ use basalt_store::{Store, StoreError};
 use basalt_types::{FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
 
 use crate::chunk::{ChunkPipelines, ProposalState};
-use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_head};
+use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_epochs, load_head};
 use crate::consensus::{
     AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
 };
@@ -85,6 +85,7 @@ pub struct Node {
 impl Node {
     /// Loads the node from `store`, in which it opens its shards. This blocks.
     pub fn open(setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
+        let stored_epoch = load_epochs(&setup.spec, store)?;
         let (head, head_block) = load_head(&setup.spec, store)?;
         let shards = match &setup.role {
             Role::Validator { id, .. } => {
@@ -97,6 +98,7 @@ impl Node {
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
         context.accept_head_time();
+        context.report_latest_epoch();
         if let Some(block) = head_block.clone() {
             context
                 .outbox
@@ -113,7 +115,7 @@ impl Node {
         if store.has_conflicting_commits()? {
             recovery.halt_node(&mut context, HaltCause::StoredConflict);
         }
-        let write_ahead = WriteAhead::new(record.unwrap_or_default());
+        let write_ahead = WriteAhead::new(record.unwrap_or_default(), stored_epoch);
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
             early_messages: EarlyMessages::default(),
@@ -146,8 +148,11 @@ impl Node {
             return;
         }
         loop {
-            if let Some((finalized, head)) =
-                self.current.consensus.get_decision().filter(|_| !self.write_ahead.is_full())
+            if let Some((finalized, head)) = self
+                .current
+                .consensus
+                .get_decision()
+                .filter(|_| !self.write_ahead.is_full() && !self.recovery.is_halted)
             {
                 self.context.report_step(HeightStep::Finalized);
                 self.chunks.report_omissions(&mut self.context.outbox, &finalized.block);
@@ -243,6 +248,18 @@ impl Node {
         if head.height() < context.chain.height() {
             return;
         }
+        if head.record_epoch(&finalized).is_err() {
+            // A peer has supplied the proof of another end of this epoch.
+            return self
+                .recovery
+                .halt_node(context, HaltCause::ConflictingEpoch { height: head.height() });
+        }
+        for validator in crate::context::epochs::list_rekeyed_validators(&context.chain.head, &head)
+        {
+            context.peers.lift_ban(validator);
+            self.recovery.forget_validator(validator);
+            self.early_messages.discard_messages(validator.into());
+        }
         let is_checkpoint = head.height() > context.chain.height()
             || head.height().0 % context.chain.config.snapshot_interval_blocks == 0;
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
@@ -296,7 +313,8 @@ impl Node {
             self.block_sync.poll(context);
         }
         context.poll_delayed_messages();
-        self.read_barrier.poll(context, self.recovery.voting_state == VotingState::Voting);
+        let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;
+        self.read_barrier.poll(context, is_voting);
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
         context.poll_time_guard(is_caught_up);
         self.backfill.poll(context, &self.replicas, is_caught_up);
@@ -391,7 +409,8 @@ impl Node {
     }
 
     fn report_status(&mut self) {
-        let (height, voting_state) = (self.context.chain.head.height(), self.recovery.voting_state);
+        let (height, voting_state) =
+            (self.context.chain.head.height(), self.recovery.get_voting_state(&self.context.chain));
         let is_caught_up = self.recovery.is_caught_up(&self.context.chain);
         let view_heights =
             self.replicas.values().filter_map(|replica| replica.follower.get_view_height());

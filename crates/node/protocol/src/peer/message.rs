@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use basalt_types::{
-    BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, HashDomain,
-    Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
-    SignatureShare, SignedTransaction, SliceCertificate, SliceId, Vote, VoteCertificate,
+    BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, EpochProof, FinalizedBlock, Hash,
+    HashDomain, Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
+    SignatureShare, SignedChange, SignedTransaction, SliceCertificate, SliceId, Vote,
+    VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -145,6 +146,8 @@ pub enum Request {
     Inventory { shard: ShardId, first_height: Height },
     /// Past records, for a backfill. An empty answer lets the requester move on to another peer.
     History(HistoryRequest),
+    /// The proofs of the epochs after `known_epoch`.
+    EpochProofs { known_epoch: u32 },
 }
 
 /// A validator's answer to [`Message::HeadQuery`].
@@ -240,6 +243,10 @@ pub enum Message {
     },
     /// A step of the checks for rollbacks, duplicate processes and forks.
     Safety(SafetyMessage),
+    /// Any node to a proposer: a change of the validator set.
+    Change(Arc<SignedChange>),
+    /// Answers a [`Request::EpochProofs`].
+    EpochProofs(Vec<EpochProof>),
 }
 
 impl Message {
@@ -252,6 +259,18 @@ impl Message {
             ) => Some(part),
             _ => None,
         }
+    }
+
+    /// Returns whether a validator of any epoch may send the message, and not only a current one.
+    pub(crate) fn is_valid_across_epochs(&self) -> bool {
+        matches!(
+            self,
+            Self::HeadReply(_)
+                | Self::Head(_)
+                | Self::Blocks(_)
+                | Self::Checkpoint { .. }
+                | Self::Inventory { .. }
+        )
     }
 
     /// Returns the name of the variant, for metrics.
@@ -284,10 +303,12 @@ impl Message {
             | Self::Chunks(_)
             | Self::SliceShare { .. }
             | Self::SliceCertificate(_)
+            | Self::Change(_)
             | Self::Multicast { .. } => Priority::Transactions,
             Self::Blocks(_)
             | Self::Checkpoint { .. }
             | Self::ChunkHeaders(_)
+            | Self::EpochProofs(_)
             | Self::History { .. }
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, time::Duration};
 
-use basalt_types::{ChainSpec, Height, PeerId, ShardId, ValidatorId, iter_inclusion_heights};
+use basalt_chain::ChainHead;
+use basalt_types::{Height, PeerId, ShardId, ValidatorId, iter_inclusion_heights};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{pings::Pings, quota::Quotas};
@@ -26,14 +27,22 @@ pub(crate) struct PeerTable {
 }
 
 impl PeerTable {
-    pub fn new(spec: &ChainSpec) -> Self {
+    pub fn new(head: &ChainHead) -> Self {
+        let mut pings = Pings::default();
+        pings.add_validators(head);
         Self {
-            pings: Pings::new(spec),
+            pings,
             quotas: Quotas::default(),
             banned_until: BTreeMap::new(),
             invalid_signers: BTreeSet::new(),
             responders: BTreeSet::new(),
         }
+    }
+
+    /// Forgets the misbehavior of `validator`, whose previous key may have been stolen.
+    pub fn lift_ban(&mut self, validator: ValidatorId) {
+        self.banned_until.remove(&validator.into());
+        self.invalid_signers.remove(&validator.into());
     }
 
     pub fn is_banned(&self, timers: &Timers, peer: PeerId) -> bool {
@@ -102,7 +111,7 @@ impl Context {
     ) -> Option<ValidatorId> {
         let own_id = self.chain.validator_id();
         let is_usable = |&id: &ValidatorId| {
-            Some(id) != own_id && !self.peers.is_banned(&self.timers, id.into())
+            Some(id) != self.chain.find_own_id() && !self.peers.is_banned(&self.timers, id.into())
         };
         let mut candidates: Vec<_> = candidates.into_iter().filter(is_usable).collect();
         if attempt_index % 8 != 7 {

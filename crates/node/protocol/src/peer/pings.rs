@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use basalt_types::{ChainSpec, Height, ValidatorId};
+use basalt_chain::ChainHead;
+use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
 
 use crate::{Message, context::Context};
@@ -71,6 +72,7 @@ struct PeerTiming {
     unanswered_since: Option<Duration>,
 }
 
+#[derive(Default)]
 pub(crate) struct Pings {
     /// Indexed by validator id.
     peers: Vec<PeerTiming>,
@@ -83,14 +85,10 @@ pub(crate) struct Pings {
 }
 
 impl Pings {
-    pub fn new(spec: &ChainSpec) -> Self {
-        Self {
-            peers: vec![PeerTiming::default(); spec.genesis_validators().validator_count()],
-            next_send_time: Duration::ZERO,
-            sent_count: 0,
-            initial_rate_end: 0,
-            has_seen_change: false,
-        }
+    /// Adds entries for the new ids of the heights after `head`.
+    pub fn add_validators(&mut self, head: &ChainHead) {
+        self.peers
+            .resize(head.following_duties().validators().validator_count(), PeerTiming::default());
     }
 
     pub fn get_latest_reply(&self, peer: ValidatorId) -> Option<Reply> {
@@ -127,8 +125,12 @@ impl Context {
             + interval.mul_f64(elapsed.div_duration_f64(interval).ceil());
         self.timers.arm_timer(self.peers.pings.next_send_time);
 
-        let (own_id, peer_count) =
-            (self.chain.identity().id, self.chain.head.validators().validator_count() - 1);
+        let (own_id, ids) =
+            (self.chain.identity().id, self.chain.head.validators().iter_validators());
+        let rotation = Vec::from_iter(
+            ids.clone().filter(|&id| id > own_id).chain(ids.filter(|&id| id < own_id)),
+        );
+        let peer_count = rotation.len();
         let known = self.iter_peer_clocks().map(|(peer, _)| peer).chain([own_id]);
         if self.chain.head.validators().sum_stake(known)
             < self.chain.head.validators().quorum_stake()
@@ -142,10 +144,7 @@ impl Context {
             (false, false) => STEADY_PINGS_PER_INTERVAL,
         };
         for _ in 0..ping_count.min(peer_count) {
-            let index = own_id.as_index() + 1 + self.peers.pings.sent_count % peer_count;
-            self.send_ping(ValidatorId(
-                (index % self.chain.head.validators().validator_count()) as u16,
-            ));
+            self.send_ping(rotation[self.peers.pings.sent_count % peer_count]);
             self.peers.pings.sent_count += 1;
         }
     }
@@ -223,13 +222,12 @@ impl Context {
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.
     pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
-        self.chain.head.validators().iter_validators().zip(&self.peers.pings.peers).filter_map(
-            move |(peer, timing)| {
-                let sample =
-                    timing.sample.filter(|_| !self.has_unanswered_ping(peer, REPLY_TIMEOUT_MS))?;
-                Some((peer, sample.origin_ms.saturating_add(self.timers.now().as_millis() as u64)))
-            },
-        )
+        self.chain.head.validators().iter_validators().filter_map(move |peer| {
+            let timing = &self.peers.pings.peers[peer.as_index()];
+            let sample =
+                timing.sample.filter(|_| !self.has_unanswered_ping(peer, REPLY_TIMEOUT_MS))?;
+            Some((peer, sample.origin_ms.saturating_add(self.timers.now().as_millis() as u64)))
+        })
     }
 }
 

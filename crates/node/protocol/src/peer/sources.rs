@@ -34,7 +34,7 @@ impl Context {
 
     fn list_other_sources(&self, shard: ShardId) -> Vec<PeerId> {
         let former_replicas = self.chain.head.state().get_former_replicas(shard).iter().copied();
-        let others = former_replicas.filter(|&id| Some(id) != self.chain.validator_id());
+        let others = former_replicas.filter(|&id| Some(id) != self.chain.find_own_id());
         let sources = others.map(PeerId::from).chain(self.observers.iter().copied());
         sources.filter(|&peer| !self.peers.is_banned(&self.timers, peer)).collect()
     }

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use basalt_types::{Height, ValidatorId};
 
 use super::probe::Probe;
-use crate::context::height_context::HeightContext;
+
 use crate::{Action, HeadReply, RequestId, context::Context};
 
 /// Further reads are answered with `None` at once.
@@ -71,9 +71,9 @@ impl ReadBarrier {
         });
     }
 
-    pub fn handle_reply(&mut self, chain: &HeightContext, from: ValidatorId, reply: &HeadReply) {
+    pub fn handle_reply(&mut self, from: ValidatorId, reply: &HeadReply) {
         if let Some(probe) = &mut self.probe {
-            probe.handle_reply(chain, from, reply);
+            probe.handle_reply(from, reply);
         }
     }
 

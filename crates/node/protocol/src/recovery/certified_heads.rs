@@ -122,6 +122,9 @@ impl CertifiedHeads {
                 self.higher_head = Some((from, *head));
             }
             HeadComparison::Consistent | HeadComparison::Higher(_) => {}
+            HeadComparison::Invalid(CertificateError::UnknownEpoch { .. }) => {
+                context.request_epoch_proofs(from)
+            }
             HeadComparison::Invalid(error) => context.ban_peer(from, error),
             HeadComparison::Conflicting(heads) => {
                 let cause = record_conflict(context, from, &heads);
@@ -142,6 +145,13 @@ impl CertifiedHeads {
         from: PeerId,
         heads: &[FinalizedHeader; 2],
     ) -> Option<HaltCause> {
+        if !heads.iter().all(|head| is_comparable(context, head))
+            || heads
+                .iter()
+                .any(|head| head.header.epoch > context.chain.spec.get_latest_validators().epoch())
+        {
+            return None;
+        }
         let is_certified = |head: &FinalizedHeader| {
             context.chain.spec.verify_commit(&head.header, &head.commit).is_ok()
         };
@@ -158,6 +168,9 @@ impl CertifiedHeads {
     }
 
     fn start_comparison(&mut self, context: &mut Context, from: PeerId, head: FinalizedHeader) {
+        if !is_comparable(context, &head) {
+            return;
+        }
         let height = head.header.height;
         let own_header = if height >= context.chain.head.height() {
             self.own_head.clone()
@@ -187,6 +200,12 @@ fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader
         store.write_conflicting_commits(&proof).map(|()| JobResult::ConflictWritten)
     });
     HaltCause::ConflictingCommits { height: heads[0].header.height, peer }
+}
+
+/// Returns whether `head` is of the current epoch, the one before it, or a later one. The keys of
+/// older epochs may have leaked, and must not be able to halt the network.
+fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
+    head.header.epoch.saturating_add(1) >= context.chain.head.validators().epoch()
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -45,6 +45,9 @@ pub enum HaltCause {
     DuplicateProcess,
     /// `peer` revealed a second finalized block at `height`.
     ConflictingCommits { height: Height, peer: PeerId },
+    /// A peer supplied the proof of an epoch that contradicts the finalized block at `height`.
+    #[strum(serialize = "conflicting_commits")]
+    ConflictingEpoch { height: Height },
     /// An earlier process stored such a pair of commits.
     #[strum(serialize = "conflicting_commits")]
     StoredConflict,

@@ -84,6 +84,10 @@ impl DuplicateDetector {
         }
     }
 
+    pub fn forget_validator(&mut self, validator: ValidatorId) {
+        self.peers.remove(&validator);
+    }
+
     pub fn store_objection(&mut self, from: ValidatorId, objection: Objection) {
         self.peers.entry(from).or_default().objection = Some(objection);
     }
@@ -98,9 +102,10 @@ impl DuplicateDetector {
         if objection.process != self.own_process {
             return false;
         }
-        let own_key = context.chain.identity().network_key.get_public_key();
-        let is_valid =
-            own_key.verify(&compute_digest(context, self.own_process), &objection.signature);
+        let digest = compute_digest(context, self.own_process);
+        let mut own_keys =
+            context.chain.identities().iter().map(|one| one.network_key.get_public_key());
+        let is_valid = own_keys.any(|key| key.verify(&digest, &objection.signature));
         if !is_valid {
             context.ban_peer(from, "objection with an invalid signature");
         }

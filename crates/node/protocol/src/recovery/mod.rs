@@ -18,6 +18,7 @@ mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use basalt_chain::ACTIVATION_DELAY_BLOCKS;
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{FinalizedBlock, Height, PeerId, SigningPayload, ValidatorId, VoteKind};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -63,7 +64,7 @@ const MAX_SILENT_BLOCKS: u64 = 8;
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum VotingState {
-    /// The node has no stake.
+    /// The node is not a validator of its current height.
     Observing,
     /// The vote log is missing, corrupt or outdated. The node votes only after others have
     /// finalized every height at which it could have voted.
@@ -103,7 +104,7 @@ impl Recovery {
         record: Option<&VoteRecord>,
         head_block: Option<&FinalizedBlock>,
     ) -> Self {
-        let voting_state = match context.chain.validator_id() {
+        let voting_state = match context.chain.find_own_id() {
             None => VotingState::Observing,
             Some(_) if record.is_some() => VotingState::Resumable,
             Some(_) => VotingState::Rejoining,
@@ -133,6 +134,17 @@ impl Recovery {
             probe.find_voting_height(chain).is_some_and(|height| height <= chain.head.height())
         };
         !self.is_halted && self.probe.as_ref().is_none_or(has_reached)
+    }
+
+    /// Returns the state that the node shows to its operator and its own components.
+    pub fn get_voting_state(&self, chain: &HeightContext) -> VotingState {
+        chain.validator_id().map_or(VotingState::Observing, |_| self.voting_state)
+    }
+
+    /// Forgets what the holders of the previous key of `validator` have sent.
+    pub fn forget_validator(&mut self, validator: ValidatorId) {
+        self.latest_votes.remove(&validator);
+        self.duplicates.forget_validator(validator);
     }
 
     /// Returns whether the node may propose, vote and acknowledge at the current height.
@@ -200,7 +212,7 @@ impl Recovery {
         from: ValidatorId,
         reply: &HeadReply,
     ) {
-        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(&context.chain, from, reply))
+        if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(from, reply))
             && let Some(signed) = reply.latest_vote
         {
             self.check_own_vote(context, record, from, signed);
@@ -228,7 +240,7 @@ impl Recovery {
         }
         if is_own_vote(context, signed) {
             self.report_rollback(context);
-        } else {
+        } else if is_epoch_known(&context.chain, vote.height) {
             context.ban_peer(from, "returned a vote that this validator did not sign");
         }
     }
@@ -300,14 +312,12 @@ impl Recovery {
             }
             return;
         }
-        let is_proven =
-            context.chain.head.validators().total_stake().strict_sub(probe.recovering_stake)
-                < context.chain.head.validators().quorum_stake();
+        let is_proven = probe.is_halt_proven();
         if context
             .timers
             .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
             .is_ready()
-            && ((is_new_network && probe.excludes_earlier_blocks(&context.chain))
+            && ((is_new_network && probe.excludes_earlier_blocks())
                 || context.timers.poll_deadline(self.earliest_resume_time).is_ready())
         {
             if !is_new_network {
@@ -332,8 +342,18 @@ impl Recovery {
     }
 }
 
+/// Returns whether `height` belongs to the epoch of the current height, whatever blocks follow.
+fn is_epoch_known(chain: &HeightContext, height: Height) -> bool {
+    let first_unknown = chain.head.height().saturating_add(ACTIVATION_DELAY_BLOCKS);
+    let pending = chain.head.state().epochs().pending().map(|pending| pending.config.first_height);
+    let end = pending.map_or(first_unknown, |first_height| first_height.min(first_unknown));
+    chain.validator_id().is_some()
+        && (chain.head.validators().first_height()..end).contains(&height)
+}
+
 fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
-    let scheme = context.chain.head.validators().scheme();
+    let validators = context.chain.spec.get_validator_set(vote.height);
+    let scheme = validators.scheme();
     let digest = SigningPayload::Vote(vote).compute_digest(context.chain.spec.chain_id());
     let signers = vec![context.chain.identity().id];
     scheme.aggregate_shares(&[share]).is_some_and(|signature| {

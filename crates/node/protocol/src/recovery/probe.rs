@@ -4,10 +4,14 @@
 //! most `h`. Any commit shares an honest validator with them, which had finalized the parent of
 //! that commit's block. So no block above `h + 1` was final when the query started, and no honest
 //! validator had voted above `h + 2`. Faulty replies can raise `h`, but never lower it.
+//!
+//! The quorum must be one of the set that signs `h + 2`. A query therefore belongs to the latest known
+//! set, raises `h` to two below that set's first height, and starts again when a later set becomes
+//! known. Its result holds once the head has reached `h`, which shows that no other set signs `h + 2`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use basalt_types::{Height, ValidatorId};
+use basalt_types::{Height, ValidatorId, ValidatorSet};
 use rand::RngExt;
 
 use super::broadcast::{sample_recipients, send_first_copy};
@@ -22,16 +26,25 @@ struct HeightStakes(BTreeMap<Height, u64>);
 
 impl HeightStakes {
     /// Returns the lowest height that bounds the reports of a quorum.
-    fn find_quorum_height(&self, chain: &HeightContext) -> Option<Height> {
+    fn find_quorum_height(
+        &self,
+        chain: &HeightContext,
+        validators: &ValidatorSet,
+    ) -> Option<Height> {
+        if chain.get_latest_validators().epoch() != validators.epoch() {
+            return None;
+        }
         let mut stake = 0_u64;
         self.0.iter().find_map(|(&height, &height_stake)| {
             stake = stake.strict_add(height_stake);
-            (stake >= chain.head.validators().quorum_stake()).then_some(height)
+            (stake >= validators.quorum_stake())
+                .then_some(height.max(validators.first_height().saturating_sub(2)))
         })
     }
 }
 
 pub(super) struct Probe {
+    validators: Arc<ValidatorSet>,
     nonce: u64,
     pub started_at: Duration,
     retry: Retry,
@@ -40,7 +53,7 @@ pub(super) struct Probe {
     voting: HeightStakes,
     voting_or_resumable: HeightStakes,
     /// Stake that was not voting when it first replied.
-    pub recovering_stake: u64,
+    recovering_stake: u64,
     /// Number of validators whose first reply showed no block and no allowed observer.
     new_validator_count: usize,
 }
@@ -48,6 +61,7 @@ pub(super) struct Probe {
 impl Probe {
     pub fn new(context: &mut Context) -> Self {
         Self {
+            validators: context.chain.get_latest_validators(),
             nonce: context.rng.random(),
             started_at: context.timers.now(),
             retry: Retry::default(),
@@ -60,18 +74,16 @@ impl Probe {
     }
 
     /// Returns whether the reply is fresh and the first with its voting state from `from`.
-    pub fn handle_reply(
-        &mut self,
-        chain: &HeightContext,
-        from: ValidatorId,
-        reply: &HeadReply,
-    ) -> bool {
+    pub fn handle_reply(&mut self, from: ValidatorId, reply: &HeadReply) -> bool {
         let previous = self.voting_states.get(&from).copied();
-        if reply.nonce != self.nonce || previous >= Some(reply.voting_state) {
+        if reply.nonce != self.nonce
+            || previous >= Some(reply.voting_state)
+            || !self.validators.config().is_member(from)
+        {
             return false;
         }
         self.voting_states.insert(from, reply.voting_state);
-        let stake = chain.head.validators().get_validator(from).stake;
+        let stake = self.validators.get_validator(from).stake;
         for (minimum, stakes) in [
             (VotingState::Voting, &mut self.voting),
             (VotingState::Resumable, &mut self.voting_or_resumable),
@@ -91,26 +103,35 @@ impl Probe {
     }
 
     /// Returns whether no node, whether validator or observer, can hold a block from before the query.
-    pub fn excludes_earlier_blocks(&self, chain: &HeightContext) -> bool {
-        self.new_validator_count == chain.head.validators().validator_count()
+    pub fn excludes_earlier_blocks(&self) -> bool {
+        self.new_validator_count == self.validators.validator_count()
+    }
+
+    /// Returns whether the first replies show that no quorum can have been voting.
+    pub fn is_halt_proven(&self) -> bool {
+        self.validators.total_stake().strict_sub(self.recovering_stake)
+            < self.validators.quorum_stake()
     }
 
     /// Returns the bound `h` of the module documentation. It can only fall with further replies.
     pub fn find_voting_height(&self, chain: &HeightContext) -> Option<Height> {
-        self.voting.find_quorum_height(chain)
+        self.voting.find_quorum_height(chain, &self.validators)
     }
 
     /// Like [`Self::find_voting_height`], but also trusts the logs of recovering validators.
     pub fn find_resumable_height(&self, chain: &HeightContext) -> Option<Height> {
-        self.voting_or_resumable.find_quorum_height(chain)
+        self.voting_or_resumable.find_quorum_height(chain, &self.validators)
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        if context.chain.get_latest_validators().epoch() != self.validators.epoch() {
+            *self = Self::new(context);
+        }
         let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS) else {
             return;
         };
         let query = Message::HeadQuery { nonce: self.nonce };
-        let validators = context.chain.head.validators().iter_validators();
+        let validators = self.validators.iter_validators();
         if attempt_index == 0 {
             let recipients = validators.collect();
             return send_first_copy(context, recipients, query);

@@ -45,6 +45,7 @@ impl Fixture {
         )
         .unwrap();
         let setup = NodeSetup {
+            other_keys: Vec::new(),
             spec,
             config: Default::default(),
             role,

@@ -82,7 +82,9 @@ impl ChunkSearch {
         let retry = &mut self.inventory_retry;
         if retry.poll(&mut context.timers, first_delay_ms, INVENTORY_TIMEOUT_MS).is_some() {
             let (shard, first_height) = (self.shard, self.first_height);
-            let validators = context.chain.head.validators().iter_validators();
+            // Retired validators serve the chunks that they endorsed.
+            let validators =
+                (0..context.chain.head.validators().validator_count() as u16).map(ValidatorId);
             context.send(validators, Message::Request(Request::Inventory { shard, first_height }));
         }
         // A scan compares each missing chunk with every inventory, which is too slow for each poll.

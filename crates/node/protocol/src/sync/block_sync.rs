@@ -84,8 +84,10 @@ impl BlockSync {
             self.stalled_retry.poll(&mut context.timers, first_delay_ms, timeout_ms)
         {
             for _ in 0..peer_count {
-                let peer = context
-                    .choose_peer(context.chain.head.validators().iter_validators(), attempt_index);
+                let peer = context.choose_peer(
+                    context.chain.get_latest_validators().iter_validators(),
+                    attempt_index,
+                );
                 self.send_request(context, peer);
             }
         }
@@ -105,8 +107,7 @@ impl BlockSync {
         let mut head = context.chain.head.clone();
         self.start_verification(&mut context.outbox, from, move || {
             let verify_block = |finalized: FinalizedBlock| {
-                head.spec().verify_commit(&finalized.block.header, &finalized.commit)?;
-                head = Arc::new(head.apply_block(&finalized.block)?);
+                head = Arc::new(head.apply_finalized_block(&finalized)?);
                 Ok((finalized, head.clone()))
             };
             blocks.into_iter().map(verify_block).collect()
@@ -126,6 +127,12 @@ impl BlockSync {
             return;
         }
         let spec = context.chain.spec.clone();
+        if finalized.block.header.epoch > spec.get_latest_validators().epoch() {
+            if self.asked_peers.contains(&from) {
+                context.request_epoch_proofs(from.into());
+            }
+            return;
+        }
         self.start_verification(&mut context.outbox, from, move || {
             let header = &finalized.block.header;
             spec.verify_commit(header, &finalized.commit)?;
@@ -134,6 +141,7 @@ impl BlockSync {
                 return Err(BlockError::HashMismatch { field: "body_hash", actual, expected });
             }
             let head = Arc::new(ChainHead::from_checkpoint(spec, header, &state)?);
+            head.record_epoch(&finalized)?;
             Ok(vec![(finalized, head)])
         });
     }

@@ -52,6 +52,7 @@ impl Server {
                 newest.height.count_blocks_since(*floor).min(MAX_REQUEST_ITEMS as u64) as usize
             }
             Request::History(_) => MAX_HISTORY_RECORDS,
+            Request::EpochProofs { .. } => crate::context::epochs::MAX_EPOCH_PROOFS,
             _ => 1,
         };
         if item_count > MAX_REQUEST_ITEMS
@@ -142,6 +143,11 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             let lists =
                 heights.into_iter().map(|height| read_applied_receipts(store, shard, height));
             collect_answer(lists, |lists| Message::Receipts(lists.concat()))
+        }
+        Request::EpochProofs { known_epoch } => {
+            let proofs =
+                spec.list_epoch_proofs(known_epoch, crate::context::epochs::MAX_EPOCH_PROOFS);
+            Ok((!proofs.is_empty()).then_some(Message::EpochProofs(proofs)))
         }
         Request::Inventory { shard, first_height } => {
             Ok(read_inventory(store, shard, first_height))

@@ -84,6 +84,7 @@ impl TestNode {
     /// Starts validator `id` on an existing `store`.
     pub fn open_with_store(id: ValidatorId, spec: Arc<ChainSpec>, store: Store) -> Self {
         let setup = NodeSetup {
+            other_keys: Vec::new(),
             spec,
             config: ProtocolConfig::default(),
             role: build_role(id),

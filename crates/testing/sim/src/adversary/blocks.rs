@@ -46,7 +46,7 @@ impl Adversary {
             return false;
         }
         self.performed.push(behavior);
-        let mut recipients: Vec<_> = self.spec.genesis_validators().iter_validators().collect();
+        let mut recipients: Vec<_> = self.validators.iter_validators().collect();
         if behavior == Behavior::Equivocate {
             recipients.shuffle(&mut self.rng);
             let others = recipients.split_off(self.rng.random_range(1..recipients.len()));
@@ -67,9 +67,7 @@ impl Adversary {
         let (mut body, mut timestamp_ms) = (original.block.body.clone(), header.timestamp_ms);
         match behavior {
             Behavior::Equivocate => drop(body.chunks.pop()),
-            Behavior::FalseAbsence => {
-                self.mark_late(&mut body, self.spec.genesis_validators().iter_validators())
-            }
+            Behavior::FalseAbsence => self.mark_late(&mut body, self.validators.iter_validators()),
             Behavior::OmitChunks => body.chunks.clear(),
             Behavior::SteerProposers => {
                 body.chunks.clear();
@@ -105,13 +103,11 @@ impl Adversary {
             None => (Height(0), Round(original.round.0.saturating_sub(1))),
         };
         let vote = Vote { height, round, kind: VoteKind::Prevote(block.header.compute_hash()) };
-        let validator_count = self.spec.genesis_validators().validator_count();
+        let validator_count = self.validators.validator_count();
         let aggregate = AggregateSignature {
             signers: Bitmap::from_indexes(validator_count, 0..validator_count),
-            signature: self.sign_jointly(
-                self.spec.genesis_validators().iter_validators(),
-                SigningPayload::Vote(vote),
-            ),
+            signature: self
+                .sign_jointly(self.validators.iter_validators(), SigningPayload::Vote(vote)),
         };
         VoteCertificate { vote, aggregate }
     }
@@ -149,8 +145,7 @@ impl Adversary {
         let is_claimed = |&id: &ValidatorId| {
             behavior == Behavior::ForgedCertificate || self.controls_node(id.into())
         };
-        let claimed: Vec<_> =
-            self.spec.genesis_validators().iter_validators().filter(is_claimed).collect();
+        let claimed: Vec<_> = self.validators.iter_validators().filter(is_claimed).collect();
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
         chunk.endorsements = AggregateSignature {
             signers: committee.build_bitmap(&claimed),
@@ -165,7 +160,7 @@ impl Adversary {
         candidates: impl Iterator<Item = ValidatorId>,
     ) {
         let honest = candidates.filter(|&id| !self.controls_node(id.into()));
-        basalt_attacks::mark_late(self.spec.genesis_validators(), body, honest);
+        basalt_attacks::mark_late(&self.validators, body, honest);
     }
 
     pub(super) fn send_proposal(
@@ -196,28 +191,20 @@ impl Adversary {
         }
         let shares = self.vote_shares.entry(vote).or_default().take_if(|shares| {
             shares.insert(ValidatorId(from.0), share);
-            self.spec.genesis_validators().sum_stake(shares.keys().copied())
-                >= self.spec.genesis_validators().quorum_stake()
+            self.validators.sum_stake(shares.keys().copied()) >= self.validators.quorum_stake()
         });
         let Some(shares) = shares else { return };
         let signers = Bitmap::from_indexes(
-            self.spec.genesis_validators().validator_count(),
+            self.validators.validator_count(),
             shares.keys().map(|id| id.as_index()),
         );
-        let signature = self
-            .spec
-            .genesis_validators()
-            .scheme()
-            .aggregate_shares(&Vec::from_iter(shares.into_values()));
+        let signature =
+            self.validators.scheme().aggregate_shares(&Vec::from_iter(shares.into_values()));
         let aggregate =
             AggregateSignature { signers, signature: signature.expect("the shares are valid") };
         let message = HeightMessage::Certificate(VoteCertificate { vote, aggregate });
-        let recipients: Vec<_> = self
-            .spec
-            .genesis_validators()
-            .iter_validators()
-            .filter(|_| self.rng.random())
-            .collect();
+        let recipients: Vec<_> =
+            self.validators.iter_validators().filter(|_| self.rng.random()).collect();
         self.send(self.plan.validators[0], recipients, Message::AtHeight(height, message));
     }
 

@@ -72,7 +72,7 @@ impl Adversary {
         body.slice_certificates.clear();
         // Every copy of a proposal must get the same absences.
         let mut rng = ChaCha8Rng::from_seed(head.hash().0);
-        let mut candidates = Vec::from_iter(self.spec.genesis_validators().iter_validators());
+        let mut candidates = Vec::from_iter(self.validators.iter_validators());
         let (mut best_body, mut base_proposers) = (body.clone(), Vec::new());
         for _ in 0..SEARCH_TRIAL_COUNT {
             candidates.shuffle(&mut rng);
@@ -137,10 +137,6 @@ impl Adversary {
         let block = Arc::new(self.build_block(head, proposer, timestamp_ms, BlockBody::default()));
         let proposal =
             Proposal { round: Round(0), block, entry_certificate: None, earlier_prevotes: None };
-        self.send_proposal(
-            proposer,
-            self.spec.genesis_validators().iter_validators().collect(),
-            proposal,
-        );
+        self.send_proposal(proposer, self.validators.iter_validators().collect(), proposal);
     }
 }

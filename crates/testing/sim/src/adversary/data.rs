@@ -94,8 +94,8 @@ impl Adversary {
                         .filter(|_| self.rng.random())
                         .unwrap_or(kinds[self.rng.random_range(0..2)]);
                     let payload = SigningPayload::Vote(certificate.vote);
-                    certificate.aggregate.signature = self
-                        .sign_jointly(self.spec.genesis_validators().iter_validators(), payload);
+                    certificate.aggregate.signature =
+                        self.sign_jointly(self.validators.iter_validators(), payload);
                 }
                 HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. } => {
                     mutate_value(&mut self.rng, Arc::make_mut(part))

@@ -137,6 +137,8 @@ impl Envelope {
 pub(crate) struct Adversary {
     plan: AdversaryPlan,
     spec: Arc<ChainSpec>,
+    /// The validators of the height after the highest finalized block.
+    validators: Arc<basalt_types::ValidatorSet>,
     nodes: Vec<PeerId>,
     rng: ChaCha8Rng,
     /// The behavior of each turn as a chunk producer, which spans several messages.
@@ -156,6 +158,7 @@ impl Adversary {
         Self {
             plan: scenario.adversary.clone(),
             spec: chain.spec.clone(),
+            validators: chain.spec.genesis_validators().clone(),
             nodes: scenario.iter_nodes().collect(),
             rng,
             chunk_behaviors: BTreeMap::new(),
@@ -168,6 +171,10 @@ impl Adversary {
 
     pub fn add_validator(&mut self, validator: ValidatorId) {
         self.plan.validators.push(validator);
+    }
+
+    pub fn set_validators(&mut self, validators: &Arc<basalt_types::ValidatorSet>) {
+        self.validators = validators.clone();
     }
 
     pub fn controls_node(&self, node: PeerId) -> bool {
@@ -226,10 +233,6 @@ impl Adversary {
     ) -> BlsSignature {
         let signers = signers.filter(|&signer| self.controls_node(signer.into()));
         let shares: Vec<_> = signers.map(|signer| self.sign_payload(signer, payload)).collect();
-        self.spec
-            .genesis_validators()
-            .scheme()
-            .aggregate_shares(&shares)
-            .unwrap_or(BlsSignature([0; 48]))
+        self.validators.scheme().aggregate_shares(&shares).unwrap_or(BlsSignature([0; 48]))
     }
 }

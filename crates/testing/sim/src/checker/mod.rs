@@ -57,7 +57,7 @@ impl Checker {
             view_heights: BTreeMap::new(),
             capture_risk: CaptureRisk::default(),
             model: Model::new(chain),
-            signatures: SignatureLog::new(&chain.spec),
+            signatures: SignatureLog::new(*chain.spec.chain_id()),
         }
     }
 
@@ -126,14 +126,14 @@ impl Checker {
         if header.parent_hash != self.head().hash() {
             return Err(Violation::ConflictingBlock { node, height, hash });
         }
-        let spec = self.head().spec();
+        let validators = self.head().validators();
         let signers = finalized.commit.precommits.signers.iter();
-        let signed_stake = signers.map(|index| spec.genesis().validators[index].stake).sum();
-        if 3 * signed_stake <= 2 * spec.genesis_validators().total_stake() {
+        let signed_stake = signers.map(|index| validators.members()[index].stake).sum();
+        if 3 * signed_stake <= 2 * validators.total_stake() {
             return Err(Violation::MissingPrecommits {
                 height,
                 signed_stake,
-                total_stake: spec.genesis_validators().total_stake(),
+                total_stake: validators.total_stake(),
             });
         }
         let shards: Vec<_> = included.iter().map(|chunk| chunk.header.shard.0).collect();
@@ -169,15 +169,15 @@ impl Checker {
         let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
         let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
-        let is_signed = spec.genesis_validators().scheme().verify_claims(&[AggregateClaim {
+        let validators = self.head().validators();
+        let is_signed = validators.scheme().verify_claims(&[AggregateClaim {
             digest: payload.compute_digest(spec.chain_id()),
             signers: signers.clone().map(|(_, member)| member.validator).collect(),
             signature: chunk.endorsements.signature,
         }]);
-        let endorsed_stake = spec
-            .genesis_validators()
-            .sum_stake(signers.clone().map(|(_, member)| member.validator));
-        let (height, total_stake) = (chunk.header.height, spec.genesis_validators().total_stake());
+        let endorsed_stake =
+            validators.sum_stake(signers.clone().map(|(_, member)| member.validator));
+        let (height, total_stake) = (chunk.header.height, validators.total_stake());
         let endorsed_seats =
             signers.filter(|_| is_signed).map(|(_, member)| member.seat_count).sum();
         if 3 * endorsed_seats <= 2 * seat_count {

@@ -3,22 +3,20 @@
 use std::collections::BTreeMap;
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_types::{Hash, Height, PeerId, PublicKey, Round, VoteKind};
+use basalt_types::{Hash, Height, PeerId, Round, ValidatorId, VoteKind};
 
-use crate::Violation;
+use crate::{Violation, changes::get_rotated_key_id, derive_network_key};
 
 pub(crate) struct SignatureLog {
     chain_id: Hash,
-    network_keys: Vec<PublicKey>,
+
     /// Outlives restarts of the signers.
     signed_hashes: BTreeMap<(PeerId, Height, Round, &'static str), Hash>,
 }
 
 impl SignatureLog {
-    pub fn new(spec: &basalt_types::ChainSpec) -> Self {
-        let network_keys =
-            spec.genesis().validators.iter().map(|entry| entry.network_key).collect();
-        Self { chain_id: *spec.chain_id(), network_keys, signed_hashes: BTreeMap::new() }
+    pub fn new(chain_id: Hash) -> Self {
+        Self { chain_id, signed_hashes: BTreeMap::new() }
     }
 
     /// Exempts the earlier signatures of `node`, whose rollback counts as faulty stake.
@@ -36,8 +34,10 @@ impl SignatureLog {
             },
             HeightMessage::Proposal { proposal, signature, .. } => {
                 let digest = proposal.compute_digest(&self.chain_id);
-                let is_relayed = !self.network_keys[node.as_index()].verify(&digest, signature);
-                if is_relayed {
+                let key_ids = [ValidatorId(node.0), get_rotated_key_id(ValidatorId(node.0))];
+                let is_signer =
+                    |id| derive_network_key(id).get_public_key().verify(&digest, signature);
+                if !key_ids.into_iter().any(is_signer) {
                     return Ok(());
                 }
                 (proposal.round, "proposal", digest)

@@ -179,9 +179,11 @@ impl Simulation {
                 || self.find_duplicate(peer).is_some()
         };
         let is_minority = |is_member: &dyn Fn(ValidatorId) -> bool| {
-            let validators = spec.genesis_validators();
-            3 * validators.sum_stake(validators.iter_validators().filter(|&id| is_member(id)))
-                < validators.total_stake()
+            let epochs = self.head().state().epochs();
+            [epochs.get_config(spec), epochs.get_upcoming_config(spec)].iter().all(|config| {
+                let members = config.iter_validators().filter(|&id| is_member(id));
+                3 * members.map(|id| config.get_stake(id)).sum::<u64>() < config.sum_total_stake()
+            })
         };
         // A lost disk counts until the recovery no longer needs what it held.
         let is_recoverable = |shard| {

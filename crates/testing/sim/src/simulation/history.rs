@@ -36,20 +36,24 @@ impl Simulation {
 
     /// Returns whether `node` is a replica of `shard` or an observer.
     pub(super) fn has_shard_duties(&self, node: PeerId, shard: ShardId) -> bool {
-        let validator = self.head().validators().find_validator(node);
-        validator.is_none_or(|id| self.head().placement().get_replicas(shard).contains(&id))
+        node.as_index() >= self.scenario.stakes.len()
+            || self
+                .head()
+                .placement()
+                .get_replicas(shard)
+                .contains(&basalt_types::ValidatorId(node.0))
     }
 
     /// Checks that each honest node has every record and the first state of its retention window
     /// that any honest validator has, and that those records are the finalized ones.
     pub fn check_history(&self) -> Result<(), String> {
-        let nodes = self.scenario.iter_nodes().filter(|&node| self.is_honest(node));
+        let nodes = self.iter_checked_nodes();
         let stores: Vec<_> = nodes.map(|node| (node, self.copy_store(node))).collect();
         // `has_record` returns `None` for a store without the record's shard.
         let check_record =
             |name: String, shard: Option<ShardId>, has_record: &dyn Fn(&Store) -> Option<bool>| {
                 let is_source = |(node, store): &(PeerId, Store)| {
-                    self.chain.spec.genesis_validators().find_validator(*node).is_some()
+                    self.head().validators().find_validator(*node).is_some()
                         && has_record(store) == Some(true)
                 };
                 match stores.iter().find(|(node, store)| {

@@ -73,7 +73,7 @@ pub(super) struct Machine {
 
 impl Machine {
     pub fn new(scenario: &Scenario, chain: &TestChain, node: PeerId) -> Self {
-        let role = chain.build_role(scenario, node);
+        let role = TestChain::build_role(scenario, node);
         Self {
             disk: chain.create_disk(&role),
             role,
@@ -108,7 +108,8 @@ impl Simulation {
     pub(super) fn start_process(&mut self, id: PeerId) -> Result<(), StoreError> {
         let machine = &mut self.machines[id.as_index()];
         let setup = NodeSetup {
-            spec: self.chain.spec.clone(),
+            spec: self.chain.spec.clone_without_epochs().into(),
+            other_keys: self.scenario.list_rotated_keys(machine.identity),
             config: self.scenario.config.clone(),
             role: machine.role.clone(),
             observers: self.scenario.list_observers(id),
@@ -148,8 +149,9 @@ impl Simulation {
         }
         let input = match event {
             ProcessEvent::Message { from, message } => {
-                let is_admitted = (machine.attacker.as_mut())
-                    .is_none_or(|attacker| attacker.admit_message(&process.node, &message));
+                let is_admitted = self.scenario.is_known_peer(process.node.head().spec(), from)
+                    && (machine.attacker.as_mut())
+                        .is_none_or(|attacker| attacker.admit_message(&process.node, &message));
                 is_admitted.then(|| Input::Message { from, message: Rc::unwrap_or_clone(message) })
             }
             ProcessEvent::ClientRequest(input) => Some(*input),
@@ -303,7 +305,9 @@ impl Simulation {
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
         if let Event::BlockFinalized { block, head } = event {
             self.machines[node.as_index()].last_endorsement = None;
-            return self.checker.check_block(node, self.now, block, head);
+            self.checker.check_block(node, self.now, block, head)?;
+            self.adversary.set_validators(self.checker.head().validators());
+            return Ok(());
         }
         if let Event::StepReached { step, elapsed } = event {
             let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
@@ -365,6 +369,7 @@ impl Simulation {
             Event::SliceStored(_) => self.counters.add("node.slice_stored", 1),
             Event::HistoryUnavailable { .. } => self.counters.add("node.history_unavailable", 1),
             Event::ChainTimeDiverged { .. } => self.counters.add("node.chain_time_diverged", 1),
+            Event::EpochLearned { .. } => self.counters.add("node.epoch_learned", 1),
             Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
             _ => {}
         }

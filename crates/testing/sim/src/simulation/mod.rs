@@ -1,6 +1,7 @@
 //! The event loop that drives every node in virtual time.
 
 mod attackers;
+mod changes;
 mod clients;
 mod duplicates;
 mod faults;
@@ -59,6 +60,7 @@ enum Task {
         fault_id: u64,
     },
     SendClientRequest,
+    SubmitChange,
 }
 
 /// A network of production nodes with its clients, faults, adversary and checks.
@@ -119,6 +121,9 @@ impl Simulation {
             simulation.schedule_task(fault.start, Task::StartFault(fault));
         }
         simulation.schedule_task(Duration::ZERO, Task::SendClientRequest);
+        if !scenario.changes.is_empty() {
+            simulation.schedule_task(Duration::ZERO, Task::SubmitChange);
+        }
         simulation
     }
 
@@ -247,6 +252,7 @@ impl Simulation {
             Task::StartFault(fault) => self.start_fault(task_id, fault)?,
             Task::EndFault { fault_id } => self.end_fault(fault_id)?,
             Task::SendClientRequest => self.send_client_request(),
+            Task::SubmitChange => self.submit_planned_change(),
         }
         Ok(true)
     }

@@ -46,6 +46,7 @@ impl Simulation {
     /// honest node, every shard and every accepted transaction recovers.
     pub fn run_until_recovered(&mut self) -> Result<(), Violation> {
         self.run_for(self.faults_end.saturating_sub(self.now))?;
+        self.finish_changes()?;
         let fault_height = self.head().height();
         self.run_for(FINALITY_TIMEOUT)?;
         self.scenario.workload.requests_per_second = 0;
@@ -116,7 +117,7 @@ impl Simulation {
             let height = summary.last_chunk.height;
             require!(height >= min_height, "shard {shard} has no chunk above height {height}");
         }
-        for node in self.scenario.iter_nodes().filter(|&node| self.is_honest(node)) {
+        for node in self.iter_checked_nodes() {
             self.check_node(node, min_height).map_err(|reason| format!("node {node} {reason}"))?;
         }
         let batch = self.checker.model.find_pending_batch();
@@ -136,7 +137,7 @@ impl Simulation {
             && status.height >= min_height
             && status.shards.iter().all(|shard| shard.height >= Some(min_height));
         require!(is_current, "has {status:?}, expected height {min_height}");
-        let validator = self.chain.spec.genesis_validators().find_validator(node);
+        let validator = self.head().validators().find_validator(node);
         require!(validator.is_none_or(|id| self.head().duties().is_present(id)), "has no duties");
         self.check_pruning(&process.store)?;
         let shards = process.store.iter_shards();

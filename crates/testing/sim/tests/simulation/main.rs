@@ -7,6 +7,7 @@ mod committees;
 mod congestion;
 mod consensus_traffic;
 mod delivery;
+mod epochs;
 mod flooding;
 mod history;
 mod load;

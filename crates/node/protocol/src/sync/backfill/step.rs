@@ -112,15 +112,30 @@ impl Verifier<'_> {
     fn store_answer(&self, stored: Option<&ShardStore>, records: HistoryRecords) -> Result<usize> {
         let (store, spec) = (self.store, self.head.spec());
         match (records, stored) {
-            (HistoryRecords::Blocks(records), None) => self.store_records(
-                store.blocks(),
-                records,
-                |height, FinalizedBlock { block, commit }| {
-                    Ok(block.header.height == height
-                        && block.header.body_hash == block.body.compute_hash()
-                        && spec.verify_commit(&block.header, commit).is_ok())
-                },
-            ),
+            (HistoryRecords::Blocks(records), None) => {
+                let mut parent_hash = self.head.hash();
+                self.store_records(
+                    store.blocks(),
+                    records,
+                    |height, FinalizedBlock { block, commit }| {
+                        let (header, hash) = (&block.header, block.header.compute_hash());
+                        // The keys of an ended epoch may have leaked, so its blocks need a successor.
+                        let is_authentic = (header.height, header.body_hash)
+                            == (height, block.body.compute_hash())
+                            && spec.verify_commit(header, commit).is_ok()
+                            && (header.epoch == self.head.validators().epoch()
+                                || hash == parent_hash
+                                || store
+                                    .blocks()
+                                    .get(&height.next())?
+                                    .is_some_and(|next| next.block.header.parent_hash == hash));
+                        if is_authentic {
+                            parent_hash = header.parent_hash;
+                        }
+                        Ok(is_authentic)
+                    },
+                )
+            }
             (HistoryRecords::Checkpoints(records), None) => {
                 self.store_records(store.checkpoints(), records, |height, state| {
                     Ok(store.blocks().get(&height)?.is_some_and(|finalized| {

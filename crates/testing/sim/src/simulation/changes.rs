@@ -1,0 +1,88 @@
+//! The operator that submits a scenario's changes of the validator set.
+
+use std::time::Duration;
+
+use basalt_protocol::Input;
+use basalt_types::bls::ShareSigner;
+use basalt_types::{
+    AggregateSignature, Bitmap, Change, ChangeError, Edit, PeerId, SignedChange, ValidatorId,
+};
+use rand::seq::IteratorRandom;
+
+use super::machine::ProcessEvent;
+use super::{Simulation, Task};
+use crate::Violation;
+use crate::changes::get_rotated_key_id;
+use crate::genesis::derive_public_keys;
+use crate::signatures::LinearKey;
+
+const SUBMISSION_INTERVAL: Duration = Duration::from_secs(2);
+const EXPIRY_BLOCKS: u64 = 20;
+/// Covers a reveal wait in which nearly a third of stake withholds, and failed rounds.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+impl Simulation {
+    /// Returns `edits` as the next change, or the reason for which the chain refuses it.
+    pub fn approve_change(&self, edits: Vec<Edit>) -> Result<SignedChange, ChangeError> {
+        let (head, validators) = (self.head(), self.head().validators());
+        let expiry_height = head.height().saturating_add(EXPIRY_BLOCKS);
+        let change = Change { epoch: validators.epoch() + 1, expiry_height, edits };
+        head.state().validate_change(head.spec(), &change)?;
+        let digest = change.to_payload().compute_digest(head.spec().chain_id());
+        let sign_share = |id: ValidatorId| {
+            let is_rotated =
+                validators.get_validator(id).network_key != derive_public_keys(id).network_key;
+            LinearKey::new(if is_rotated { get_rotated_key_id(id) } else { id }).sign_share(&digest)
+        };
+        let shares = Vec::from_iter(validators.iter_validators().map(sign_share));
+        let signature =
+            validators.scheme().aggregate_shares(&shares).expect("the shares are valid");
+        let indexes = validators.iter_validators().map(ValidatorId::as_index);
+        let signers = Bitmap::from_indexes(validators.validator_count(), indexes);
+        Ok(SignedChange { change, approvals: AggregateSignature { signers, signature } })
+    }
+
+    pub(super) fn submit_planned_change(&mut self) {
+        let Some(planned) = self.scenario.changes.get(self.head().validators().epoch() as usize)
+        else {
+            return;
+        };
+        if planned.start <= self.now
+            && let Ok(signed) = self.approve_change(planned.edits.clone())
+        {
+            let node = self.scenario.iter_nodes().choose(&mut self.rng).expect("there is a node");
+            let event = ProcessEvent::ClientRequest(Box::new(Input::SubmitChange(signed.into())));
+            self.schedule_event(self.now, node, event);
+        }
+        self.schedule_task(self.now + SUBMISSION_INTERVAL, Task::SubmitChange);
+    }
+
+    /// Runs until every planned change is active.
+    pub fn finish_changes(&mut self) -> Result<(), Violation> {
+        while let epoch = self.head().validators().epoch()
+            && let Some(planned) = self.scenario.changes.get(epoch as usize).cloned()
+        {
+            let timeout = planned.start.saturating_sub(self.now) + CHANGE_TIMEOUT;
+            if let Err(mut violation) =
+                self.run_until(timeout, |state| state.head().validators().epoch() > epoch)
+            {
+                if let Violation::NoProgress { reason, .. } = &mut violation {
+                    *reason += &format!(
+                        "; change {epoch}: {:?}",
+                        self.approve_change(planned.edits).map(drop)
+                    );
+                }
+                return Err(violation);
+            }
+        }
+        Ok(())
+    }
+
+    /// Iterates over the nodes that must recover: the honest ones, without retired validators.
+    pub(super) fn iter_checked_nodes(&self) -> impl Iterator<Item = PeerId> {
+        let retired = &self.head().validators().config().retired;
+        self.scenario
+            .iter_nodes()
+            .filter(|&node| self.is_honest(node) && !retired.contains(&ValidatorId(node.0)))
+    }
+}

@@ -1,0 +1,143 @@
+//! Changes of the validator set.
+
+use basalt_chain::ACTIVATION_DELAY_BLOCKS;
+use basalt_protocol::VotingState;
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, build_rotation};
+use basalt_types::{ChangeError, Edit, Height, PeerId, Round, ShardId, ValidatorId};
+
+use crate::support::*;
+
+const LEAVING: ValidatorId = ValidatorId(1);
+const POWER_LOSS: FaultKind = FaultKind::Outage(Outage::PowerLoss);
+
+/// Runs until the head is `block_count` blocks below the first height of `epoch`.
+fn approach_epoch(simulation: &mut Simulation, epoch: u32, block_count: u64) -> TestResult {
+    assert!((2..ACTIVATION_DELAY_BLOCKS).contains(&block_count));
+    simulation.run_until(600 * SECOND, |state| {
+        let pending =
+            state.head().state().epochs().pending().filter(|one| one.change.epoch == epoch);
+        let first_height = pending.and_then(|pending| pending.find_first_height());
+        first_height
+            .is_some_and(|height| height.count_blocks_since(state.head().height()) <= block_count)
+    })
+}
+
+fn get_voting_state(simulation: &Simulation, node: impl Into<PeerId>) -> Option<VotingState> {
+    simulation.get_status(node.into()).map(|status| status.voting_state)
+}
+
+#[test]
+fn replaces_a_validator_under_load_without_a_late_block_or_a_missing_chunk() -> TestResult {
+    let mut scenario = Scenario::new(1, 8, 4);
+    scenario.workload.requests_per_second = 10;
+    scenario.observers = vec![vec![ShardId(0)]];
+    let joiner = scenario.plan_replacement(LEAVING);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    finalize_blocks(&mut simulation, 10)?;
+
+    let blocks = &simulation.blocks()[3..];
+    assert!(blocks.iter().all(|record| record.finalized.commit.round == Round(0)));
+    assert!(blocks.windows(2).all(|pair| pair[1].finalized_at - pair[0].finalized_at < 2 * SECOND));
+    assert_eq!(find_longest_gap(blocks), 0);
+    let placement = simulation.head().placement();
+    assert_eq!(placement.iter_followed_shards(LEAVING).count(), 0);
+    assert!(
+        simulation.head().spec().iter_shards().all(|shard| placement.get_replicas(shard).len()
+            == simulation.head().spec().genesis_placement().get_replicas(shard).len())
+    );
+    assert_eq!(get_voting_state(&simulation, joiner), Some(VotingState::Voting));
+    let retired = simulation.get_status(LEAVING.into()).unwrap();
+    assert!(
+        retired.voting_state == VotingState::Observing
+            && retired.height.next() >= simulation.head().height()
+    );
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn survives_a_loss_of_all_power_at_each_height_around_an_activation() -> TestResult {
+    let mut scenario = Scenario::new(2, 5, 2);
+    scenario.plan_replacement(LEAVING);
+    scenario.changes[1]
+        .edits
+        .push(Edit::SetRegion { validator: ValidatorId(2), region: "moved".into() });
+    let mut simulation = start_simulation(scenario)?;
+    for epoch in [1, 2] {
+        approach_epoch(&mut simulation, epoch, 4)?;
+        for _ in 0..7 {
+            simulation.inject_fault(POWER_LOSS, simulation.scenario().iter_nodes(), SECOND);
+            finalize_blocks(&mut simulation, 1)?;
+        }
+        assert_eq!(simulation.head().validators().epoch(), epoch);
+    }
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn validator_that_restarts_during_its_rotation_votes_with_the_new_key() -> TestResult {
+    let mut scenario = Scenario::new(3, 4, 2);
+    scenario.plan_change(vec![build_rotation(LEAVING)]);
+    let mut simulation = start_simulation(scenario)?;
+    approach_epoch(&mut simulation, 1, 2)?;
+    simulation.inject_fault(POWER_LOSS, [LEAVING], SECOND);
+    finalize_blocks(&mut simulation, 12)?;
+    // No quorum exists without the rotated validator.
+    simulation.inject_fault(POWER_LOSS, [ValidatorId(0)], 60 * SECOND);
+    let stopped_at = simulation.now();
+    finalize_blocks(&mut simulation, 5)?;
+    assert!(simulation.now() < stopped_at + 60 * SECOND);
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn validator_and_observer_with_empty_disks_cross_several_epochs_by_proofs() -> TestResult {
+    let mut scenario = Scenario::new(4, 6, 2);
+    scenario.config.retention_blocks = Some(8);
+    scenario.observers = vec![vec![ShardId(1)]];
+    let joiner = scenario.plan_replacement(LEAVING);
+    scenario.plan_change(vec![build_rotation(ValidatorId(0))]);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    finalize_blocks(&mut simulation, 40)?;
+    for node in [PeerId(0), joiner.into(), PeerId(7)] {
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], SECOND);
+        finalize_blocks(&mut simulation, 20)?;
+        let store = simulation.copy_store(node);
+        assert_eq!(store.epoch_proofs().list_keys(..).len(), 3);
+        assert!(!store.blocks().contains(&Height(1)), "node {node} did not replay the chain");
+    }
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn offline_joiner_gets_no_stake() -> TestResult {
+    let mut scenario = Scenario::new(5, 4, 2);
+    let joiner = scenario.plan_replacement(LEAVING);
+    let swap = scenario.changes[1].edits.clone();
+    let mut simulation = start_simulation(scenario)?;
+    simulation.inject_fault(POWER_LOSS, [joiner], 60 * SECOND);
+    finalize_blocks(&mut simulation, 50)?;
+    assert_eq!(
+        simulation.approve_change(swap),
+        Err(ChangeError::OfflineValidator { validator: joiner })
+    );
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn shard_recovers_from_the_holders_of_an_earlier_epoch() -> TestResult {
+    let mut scenario = Scenario::new(6, 16, 4);
+    scenario.plan_change(vec![Edit::RemoveValidator { validator: LEAVING }]);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    let shard = ShardId(3);
+    let certified = simulation.head().state().snapshot_cycles().find_certified(shard).unwrap();
+    assert!(certified.start_height < simulation.head().validators().first_height());
+    let replicas = list_replicas(&simulation, shard);
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), replicas.clone(), SECOND);
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.counters().get("fault.empty_disk"), replicas.len() as u64);
+    assert!(simulation.counters().get("node.recovery_started") > 0);
+    Ok(())
+}
