@@ -217,15 +217,17 @@ impl<'a> Selector<'a> {
             0 => max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), previous_window),
             _ => selected_count * max_bytes / self.size.byte_count(),
         };
+        // A chunk that fills its budget is usually late, and so carries the credits of two blocks.
+        let credits_per_block = fitting_count / 2;
         let sources = spec.iter_shards().filter(|&source| source != shard);
         let demand: usize =
             sources.map(|source| usize::from(ledger.get_demand(source, shard))).sum();
         let is_overloaded =
             inbox_count > fitting_count && ledger.count_mandatory_credits(spec, shard) > 0;
         let window = if is_overloaded {
-            fitting_count / 2
-        } else if previous_window < default_window && demand > fitting_count / 2 {
-            fitting_count
+            credits_per_block / 2
+        } else if previous_window < default_window && demand > credits_per_block / 2 {
+            credits_per_block
         } else {
             default_window
                 .max(max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), max_window))

@@ -161,10 +161,15 @@ impl ChunkPipelines {
     ) -> Option<CertificateTime> {
         let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
         let progress = pipeline.progress.get(&chunk.header.shard);
-        let received_at = progress
-            .and_then(|progress| progress.find_certificate_time(chunk.compute_endorsed_hash()));
+        let [first_third_at, received_at] = progress
+            .map(|progress| progress.find_arrival_times(chunk.compute_endorsed_hash()))
+            .unwrap_or_default();
         let earliest = received_at.into_iter().chain(proposal_received_at).min()?;
-        Some(CertificateTime { height_start: pipeline.height.start, received_at: earliest })
+        Some(CertificateTime {
+            height_start: pipeline.height.start,
+            received_at: earliest,
+            first_third_at,
+        })
     }
 
     /// Pings the suspects one height before this node's turn, so that the pings can time out,

@@ -40,7 +40,6 @@ pub(super) enum Decision {
 struct Evidence {
     chunk: IncludedChunk,
     sender: ValidatorId,
-    received_at: Duration,
     is_certificate: bool,
     /// `None` once its verification has started.
     claim: Option<AggregateClaim>,
@@ -51,6 +50,8 @@ struct Evidence {
 #[derive(Default)]
 pub(super) struct Progress {
     evidence: Option<Evidence>,
+    /// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
+    arrivals: [Option<(Hash, Duration)>; 2],
 }
 
 impl Progress {
@@ -75,27 +76,23 @@ impl Progress {
         {
             return;
         }
-        let payload = SigningPayload::Endorsement { chunk_hash: chunk.header.compute_hash() };
+        let chunk_hash = chunk.header.compute_hash();
+        let payload = SigningPayload::Endorsement { chunk_hash };
         let claim = Some(AggregateClaim {
             digest: payload.compute_digest(context.chain.spec.chain_id()),
             signers: signers.iter().map(|member| member.validator).collect(),
             signature: chunk.endorsements.signature,
         });
-        let received_at = context.timers.now();
-        self.evidence = Some(Evidence {
-            chunk,
-            sender,
-            received_at,
-            is_certificate,
-            claim,
-            is_verified: false,
-        });
+        self.arrivals[usize::from(is_certificate)]
+            .get_or_insert((chunk_hash, context.timers.now()));
+        self.evidence = Some(Evidence { chunk, sender, is_certificate, claim, is_verified: false });
     }
 
-    /// Returns when a certificate of the chunk with `endorsed_hash` arrived.
-    pub fn find_certificate_time(&self, endorsed_hash: Hash) -> Option<Duration> {
-        let evidence = self.evidence.as_ref().filter(|evidence| evidence.is_certificate)?;
-        (evidence.chunk.header.compute_hash() == endorsed_hash).then_some(evidence.received_at)
+    /// Returns when a partial aggregate and when a certificate arrived for the finalized chunk with
+    /// `endorsed_hash`. A producer that sends false ones achieves no more than with a small chunk.
+    pub fn find_arrival_times(&self, endorsed_hash: Hash) -> [Option<Duration>; 2] {
+        self.arrivals
+            .map(|arrival| arrival.filter(|(hash, _)| *hash == endorsed_hash).map(|(_, time)| time))
     }
 
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.

@@ -9,7 +9,7 @@ use basalt_types::{ShardId, ValidatorId};
 use crate::context::Context;
 
 /// The time from the start of the previous height to the ping.
-const PING_DELAY_MS: u32 = 400;
+const PING_DELAY_MS: u32 = 300;
 /// Exceeds the longest round trip of a loaded network.
 const PING_TIMEOUT_MS: u32 = 450;
 

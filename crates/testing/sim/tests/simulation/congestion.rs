@@ -75,7 +75,7 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 8)?;
     let blocks = finalize_blocks(&mut simulation, 12)?;
-    check_throttled_rate(blocks, 40);
+    check_throttled_rate(blocks, 33);
     let chunks = list_chunks(blocks, SHARD);
     assert!(chunks.iter().all(|chunk| chunk.header.transaction_count > 0));
 

@@ -10,6 +10,7 @@ mod delivery;
 mod epochs;
 mod flooding;
 mod history;
+mod late_chunks;
 mod load;
 mod mutation;
 mod outages;

@@ -19,11 +19,18 @@ use crate::ProtocolConfig;
 use crate::context::{Context, timers::Timers};
 
 /// A full chunk should be certified this long after the start of its height.
-const CERTIFICATE_TARGET_MS: u32 = 1100;
+const CERTIFICATE_TARGET_MS: u32 = 1250;
+/// A certificate's time counts as at least this multiple of the time of its first third of
+/// endorsements, which must reach the next producer well before that stops waiting.
+const MIN_LOAD_SPREAD: f64 = 1.25;
+/// It counts as at most this multiple. Any longer time was spent on missing members, not on load.
+const MAX_LOAD_SPREAD: f64 = 1.6;
 /// The bounds on the change of a budget after one chunk. It rises slowly because a certificate's time
 /// also depends on what the other shards sent meanwhile.
 const MIN_BUDGET_FACTOR: f64 = 0.7;
 const MAX_BUDGET_FACTOR: f64 = 1.25;
+/// A budget that chunks do not use rises by this factor.
+const MIN_INCREASE_FACTOR: f64 = 1.02;
 /// The bound on the recovery from a backoff after one chunk.
 const MAX_RECOVERY_FACTOR: f64 = 4.0;
 /// A decrease starts from the largest of this many chunks.
@@ -35,12 +42,13 @@ const INITIAL_OPERATION_BYTES: f64 = 300.0;
 const MIN_SAMPLE_OPERATIONS: usize = 16;
 const EMPTY_WITNESS_BYTES: usize = 512;
 
-/// The lead grows if a proposal arrives later than this after the start of its height.
-const PROPOSAL_TARGET_MS: u32 = 520;
-/// It falls if a proposal arrives earlier than this, because no block precedes its height.
-const EARLY_PROPOSAL_MS: u32 = 200;
-/// Removes a lead that is no longer needed, and the differences between the leads of nodes.
+/// The lead of a network without late chunks. It costs no latency if all shards have the same.
+const BASE_LEAD_MS: u32 = 200;
+/// The share by which a longer lead falls in each block without a late chunk.
 const LEAD_DECREASE_GAIN: f64 = 0.1;
+/// A lead that makes proposals arrive earlier than this after the start of their height only adds
+/// latency, because no block precedes its height.
+const PROPOSAL_TARGET_MS: u32 = 120;
 /// A shard with this multiple of the mean number of operations is hot.
 const HOT_FACTOR: usize = 3;
 /// It sends early enough for a certificate at this time after the start of its height.
@@ -68,6 +76,8 @@ pub(crate) struct Plan {
 pub(super) struct CertificateTime {
     pub height_start: Duration,
     pub received_at: Duration,
+    /// When the endorsements of a third of the seats arrived, if the producer sent those first.
+    pub first_third_at: Option<Duration>,
 }
 
 /// What one block showed to a replica.
@@ -135,9 +145,11 @@ pub(crate) struct Planner {
     /// The operations of the shard's latest chunks, newest first.
     recent_sizes: VecDeque<usize>,
     operation_bytes: f64,
-    /// The lead of all shards that are neither hot nor omitted. It follows from the proposals alone,
+    /// The lead of all shards that are neither hot nor omitted. It should be the same on all nodes,
     /// because the exchange of batches makes every shard wait for the last one.
     common_lead_time: Duration,
+    /// Its upper bound, which follows from the blocks alone and so is the same on all nodes.
+    lead_limit: Duration,
     /// The lead of the shard's chunks of the latest heights, newest first.
     recent_lead_times: VecDeque<Duration>,
     /// The time from sending to the certificate of the shard's latest chunk.
@@ -153,6 +165,7 @@ impl Planner {
             recent_sizes: VecDeque::new(),
             operation_bytes: INITIAL_OPERATION_BYTES,
             common_lead_time: Duration::ZERO,
+            lead_limit: Duration::ZERO,
             recent_lead_times: VecDeque::new(),
             latency: Duration::ZERO,
             plan: Plan {
@@ -232,22 +245,29 @@ impl Planner {
         // Chunks below the lowest budget cannot have been late because of their size.
         let peak_size = self.recent_sizes.iter().max().map(|&size| budget.min(size as f64));
         let peak_size = peak_size.filter(|&size| size >= min_budget);
-        if observation.operation_count.is_none() {
+        let Some(size) = observation.operation_count else {
             // Every block that could have included a chunk lacks it.
             if observation.age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into() {
                 let limit = self.backoff_limit.min(budget) / 2.0;
                 self.backoff_limit = limit.min(peak_size.unwrap_or(limit)).max(min_budget);
             }
             return;
-        }
+        };
         let Some(time) = observation.certificate_time else { return };
         let lead_time = self.recent_lead_times.get(observation.age_blocks as usize);
         let lead_time = lead_time.copied().unwrap_or_default();
         self.latency = (time.received_at + lead_time).saturating_sub(time.height_start);
-        let factor =
-            (lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS)).div_duration_f64(self.latency);
+        let first_third_at = time.first_third_at.unwrap_or(time.received_at);
+        let first_third_time = first_third_at.saturating_sub(time.height_start);
+        let [min_latency, max_latency] = [MIN_LOAD_SPREAD, MAX_LOAD_SPREAD]
+            .map(|spread| lead_time + first_third_time.mul_f64(spread));
+        let latency = self.latency.clamp(min_latency, max_latency);
+        let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
+        let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
         if factor >= 1.0 {
-            self.operation_budget = budget * factor.min(MAX_BUDGET_FACTOR);
+            let proven = (size as f64 * factor)
+                .clamp(budget * MIN_INCREASE_FACTOR, budget * MAX_BUDGET_FACTOR);
+            self.operation_budget = proven;
             self.backoff_limit *= factor.min(MAX_RECOVERY_FACTOR);
         } else if let Some(peak_size) = peak_size {
             self.operation_budget =
@@ -262,12 +282,13 @@ impl Planner {
         max_lead_time: Duration,
     ) -> Duration {
         if observation.has_late_chunk {
-            self.common_lead_time = max_lead_time;
-        } else if let Some(delay) = observation.proposal_delay {
-            let target = delay
-                .clamp(timers.scale_ms(EARLY_PROPOSAL_MS), timers.scale_ms(PROPOSAL_TARGET_MS));
-            let lead_time = self.common_lead_time.mul_f64(1.0 - LEAD_DECREASE_GAIN) + delay;
-            self.common_lead_time = lead_time.saturating_sub(target).min(max_lead_time);
+            (self.lead_limit, self.common_lead_time) = (max_lead_time, max_lead_time);
+        } else {
+            let decayed = self.lead_limit.mul_f64(1.0 - LEAD_DECREASE_GAIN);
+            self.lead_limit = decayed.max(timers.scale_ms(BASE_LEAD_MS)).min(max_lead_time);
+            let target = timers.scale_ms(PROPOSAL_TARGET_MS);
+            let lead_time = self.common_lead_time + observation.proposal_delay.unwrap_or(target);
+            self.common_lead_time = lead_time.saturating_sub(target).min(self.lead_limit);
         }
         let hot_size = HOT_FACTOR * observation.mean_operation_count;
         match observation.operation_count {

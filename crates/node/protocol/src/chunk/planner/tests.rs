@@ -20,7 +20,11 @@ fn build_block(size: usize, delay_ms: u64) -> Observation {
     Observation {
         operation_count: Some(size),
         mean_operation_count: size,
-        certificate_time: Some(CertificateTime { height_start: HEIGHT_START, received_at }),
+        certificate_time: Some(CertificateTime {
+            height_start: HEIGHT_START,
+            received_at,
+            first_third_at: None,
+        }),
         ..Observation::default()
     }
 }
@@ -73,13 +77,13 @@ impl TestPlanner {
 #[test]
 fn budget_starts_at_the_maximum_and_stays_there_until_a_chunk_misses_its_target() {
     assert_eq!(TestPlanner::new().planner.plan().byte_budget, 4 << 20);
-    TestPlanner::new().check_budgets(&[(build_block(1000, 1100), MAX_OPERATIONS)]);
+    TestPlanner::new().check_budgets(&[(build_block(1000, 1000), MAX_OPERATIONS)]);
 }
 
 #[test]
 fn late_certificate_lowers_the_budget_in_proportion_but_by_a_bounded_factor() {
     TestPlanner::new()
-        .check_budgets(&[(build_block(1000, 1375), 800), (build_block(800, 2500), 560)]);
+        .check_budgets(&[(build_block(1000, 1250), 800), (build_block(800, 2500), 560)]);
 }
 
 #[test]
@@ -96,8 +100,8 @@ fn late_certificates_of_an_idle_shard_do_not_lower_the_budget() {
 #[test]
 fn early_certificate_raises_the_budget_in_proportion_but_by_a_bounded_factor() {
     TestPlanner::new().check_budgets(&[
-        (build_block(1000, 1375), 800),
-        (build_block(800, 1000), 880),
+        (build_block(1000, 1250), 800),
+        (build_block(800, 909), 880),
         (build_block(880, 0), 1100),
     ]);
 }
@@ -113,7 +117,7 @@ fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
         (build_omission(6), 125),
         (build_omission(7), MIN_OPERATIONS),
         (build_block(109, 100), 437),
-        (build_block(437, 550), 874),
+        (build_block(437, 500), 874),
     ]);
 }
 
@@ -122,31 +126,52 @@ fn own_chunk_converts_the_budget_to_bytes() {
     let mut test = TestPlanner::new();
     test.planner.record_own_chunk(MIN_SAMPLE_OPERATIONS, 100 * MIN_SAMPLE_OPERATIONS);
     test.planner.record_own_chunk(1, 5000);
-    assert_eq!(test.observe_block(build_block(1000, 1375)).byte_budget, 80_000);
+    assert_eq!(test.observe_block(build_block(1000, 2500)).byte_budget, 70_000);
 }
 
 #[test]
-fn lead_grows_with_late_proposals_and_otherwise_decays() {
-    TestPlanner::with_idle_time().check_leads(&[
-        (build_proposal(520), 0),
-        (build_proposal(620), 100),
-        (build_proposal(400), 90),
+fn unused_budget_rises_slowly() {
+    TestPlanner::new().check_budgets(&[
+        (build_block(1000, 2500), 700),
+        (build_block(100, 500), 714),
+        (build_block(0, 0), 728),
     ]);
 }
 
 #[test]
-fn late_chunk_of_any_shard_gives_the_whole_lead_and_early_proposals_remove_it() {
+fn certificate_long_after_the_first_third_does_not_lower_the_budget() {
+    let build_grown_block = |third_ms| {
+        let (mut block, third_at) =
+            (build_block(1000, 2500), HEIGHT_START + Duration::from_millis(third_ms));
+        block.certificate_time.as_mut().unwrap().first_third_at = Some(third_at);
+        block
+    };
+    TestPlanner::new()
+        .check_budgets(&[(build_grown_block(781), MAX_OPERATIONS), (build_grown_block(977), 800)]);
+}
+
+#[test]
+fn lead_grows_to_its_base_value_unless_proposals_arrive_early() {
+    TestPlanner::with_idle_time().check_leads(&[
+        (build_proposal(120), 0),
+        (build_proposal(220), 100),
+        (build_proposal(600), 200),
+        (build_proposal(20), 100),
+    ]);
+}
+
+#[test]
+fn late_chunk_of_any_shard_gives_the_whole_lead_which_then_decays() {
     TestPlanner::with_idle_time().check_leads(&[
         (Observation { has_late_chunk: true, ..build_proposal(0) }, 500),
-        (build_proposal(0), 250),
-        (build_proposal(0), 25),
+        (build_proposal(300), 450),
+        (build_proposal(300), 405),
     ]);
 }
 
 #[test]
 fn omitted_shard_takes_the_whole_lead() {
-    TestPlanner::with_idle_time()
-        .check_leads(&[(build_omission(1), 500), (build_proposal(300), 0)]);
+    TestPlanner::with_idle_time().check_leads(&[(build_omission(1), 500), (build_proposal(0), 0)]);
 }
 
 #[test]

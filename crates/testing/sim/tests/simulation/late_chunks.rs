@@ -1,0 +1,299 @@
+//! Late inclusion, committees that grow, and backup producers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use basalt_chain::Duties;
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::{
+    BlockRecord, FaultKind, Interceptor, LoadGenerator, Outage, Scenario, Simulation, Violation,
+};
+use basalt_types::{Hash, Height, PeerId, ShardId};
+
+use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
+const SHARD_COUNT: u16 = 4;
+
+fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_simulation(Scenario::new(1, validator_count, SHARD_COUNT))?;
+    finalize_blocks(&mut simulation, 5)?;
+    Ok(simulation)
+}
+
+/// Returns the first height whose chunks nobody has started to build.
+fn get_unbuilt_height(simulation: &Simulation) -> Height {
+    simulation.head().following_duties().height()
+}
+
+/// Returns for the blocks from `height` on the execution height of their chunk of [`SHARD`], counted
+/// from `height`.
+fn list_execution_offsets(
+    simulation: &mut Simulation,
+    height: Height,
+) -> Result<[Option<u64>; 4], Violation> {
+    finalize_blocks(simulation, 5)?;
+    Ok(std::array::from_fn(|index| {
+        let body = &simulation.blocks()[height.0 as usize - 1 + index].finalized.block.body;
+        Some(body.find_chunk(SHARD)?.header.get_execution_height().count_blocks_since(height))
+    }))
+}
+
+/// Returns the execution height and the shard of an endorsement.
+fn find_endorsed(message: &Message) -> Option<(Height, ShardId)> {
+    match message {
+        Message::AtHeight(height, HeightMessage::Endorsement { shard, .. }) => {
+            Some((*height, *shard))
+        }
+        _ => None,
+    }
+}
+
+#[test]
+fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
+    let mut simulation = start_network(16)?;
+    let height = get_unbuilt_height(&simulation);
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
+        assert_ne!(manifest.as_ref().map(|manifest| manifest.height), Some(height.next()));
+        Some(SECOND * 7 / 10 * manifest.is_some_and(|manifest| manifest.height == height).into())
+    }));
+    assert_eq!(list_execution_offsets(&mut simulation, height)?, [None, Some(0), Some(2), Some(3)]);
+    Ok(())
+}
+
+#[test]
+fn chunk_that_two_proposers_lack_is_included_by_the_third() -> TestResult {
+    let mut simulation = start_network(16)?;
+    let height = get_unbuilt_height(&simulation);
+    simulation.set_interceptor(build_filter(move |_, _, message| match message {
+        Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
+            if chunk.header.shard == SHARD =>
+        {
+            (!(height..=height.next()).contains(block_height)).then_some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    // A proposer that aggregates the chunk itself includes it sooner.
+    let offsets = list_execution_offsets(&mut simulation, height)?;
+    assert_eq!(offsets.into_iter().flatten().next(), Some(0), "{offsets:?}");
+    assert!(offsets[..3].iter().any(Option::is_some) && offsets[3] == Some(3), "{offsets:?}");
+    Ok(())
+}
+
+/// How far a faulty producer lets its chunk get.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Deception {
+    /// It sends no part and announces nothing.
+    Silence,
+    /// It sends no part.
+    Announcement,
+    /// It shows endorsements with a false signature.
+    FalseEvidence,
+    /// It shows valid endorsements of a third of the seats.
+    Evidence,
+    /// It shows its certificate only to the replicas.
+    Certificate,
+    /// It shows that to the proposer of the last block that may include it, and to nobody else.
+    WithheldCertificate,
+}
+
+/// Changes the messages about the chunk of [`SHARD`] with `duties`. Both its aggregators are faulty.
+fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
+    use Deception::*;
+    let (height, aggregators) = (duties.height(), duties.get_aggregators(SHARD).map(PeerId::from));
+    let mut endorsement_counts = BTreeMap::<PeerId, u32>::new();
+    Some(Box::new(move |from, to, message| {
+        let (mut message, mut delay) = (message.clone(), Duration::ZERO);
+        let has_no_parts = matches!(deception, Silence | Announcement);
+        let mut is_dropped = has_no_parts
+            && find_manifest(&message)
+                .is_some_and(|manifest| (manifest.height, manifest.shard) == (height, SHARD));
+        if find_endorsed(&message) == Some((height, SHARD)) {
+            // The producer has a third of the seats at its deadline, and a quorum only later.
+            let count = endorsement_counts.entry(to).or_default();
+            *count += 1;
+            delay = SECOND * 7 / 10 * (*count > 12).into();
+        }
+        match &mut message {
+            Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
+                if (chunk.header.height, chunk.header.shard) == (height, SHARD)
+                    && aggregators.contains(&from) =>
+            {
+                is_dropped = deception != WithheldCertificate || *block_height <= height.next();
+            }
+            Message::AtHeight(chunk_height, HeightMessage::ChunkProgress { shard, evidence })
+                if (*chunk_height, *shard) == (height, SHARD) =>
+            {
+                is_dropped = deception == Silence;
+                if let Some(chunk) = evidence {
+                    let committee = duties.draw_committee(SHARD, chunk.seat_count);
+                    let seat_count: u16 = committee
+                        .iter_signers(&chunk.endorsements.signers)
+                        .map(|member| member.seat_count)
+                        .sum();
+                    is_dropped = seat_count >= committee.size.quorum && deception != Certificate;
+                    chunk.endorsements.signature.0[0] ^= 2 * u8::from(deception == FalseEvidence);
+                }
+            }
+            _ => {}
+        }
+        Vec::from_iter((!is_dropped).then_some((delay, message)))
+    }))
+}
+
+#[test]
+fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() -> TestResult {
+    for (deception, expected) in [
+        (Deception::Silence, [None, Some(1), Some(2), Some(3)]),
+        (Deception::Announcement, [None, Some(1), Some(2), Some(3)]),
+        (Deception::FalseEvidence, [None, Some(1), Some(2), Some(3)]),
+        (Deception::Evidence, [None, None, Some(2), Some(3)]),
+        (Deception::Certificate, [None, Some(0), Some(2), Some(3)]),
+        (Deception::WithheldCertificate, [None, None, Some(2), Some(3)]),
+    ] {
+        let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 48, SHARD_COUNT) };
+        // The checker lets honest validators ban only faulty ones.
+        let genesis_head = Simulation::new(scenario.clone()).head().clone();
+        scenario.adversary.validators =
+            vec![genesis_head.predict_chunk_producer(SHARD, Height(10))];
+        let mut simulation = start_simulation(scenario)?;
+        finalize_blocks(&mut simulation, 5)?;
+        let duties = simulation.head().following_duties().clone();
+        let (height, aggregators) = (duties.height(), duties.get_aggregators(SHARD));
+        simulation.set_interceptor(deceive(deception, duties));
+        let offsets = list_execution_offsets(&mut simulation, height)?;
+        // A faulty aggregator that is also a proposer includes the chunk.
+        let is_proposer =
+            |record: &BlockRecord| aggregators.contains(&record.finalized.block.header.proposer);
+        let is_included = simulation.blocks()[height.0 as usize - 1..][..3].iter().any(is_proposer)
+            && offsets.contains(&Some(0));
+        assert!(
+            offsets == expected || is_included,
+            "{deception:?}: {offsets:?}, expected {expected:?}"
+        );
+    }
+    Ok(())
+}
+
+/// How a quarter of the stake makes its endorsements useless.
+#[derive(Clone, Copy, Debug)]
+enum Attack {
+    OtherHash,
+    Delay,
+    /// It endorses only if the witness has gone to a long prefix.
+    LongPrefixesOnly,
+}
+
+/// Networks above 320 validators use only independent seats, as the reference network does.
+#[test]
+fn useless_endorsements_of_a_quarter_of_stake_stall_no_shard() -> TestResult {
+    const VALIDATOR_COUNT: u16 = 330;
+    const BLOCK_COUNT: usize = 12;
+    for attack in [Attack::OtherHash, Attack::Delay, Attack::LongPrefixesOnly] {
+        let mut simulation =
+            start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+        let mut long_prefixes = BTreeSet::new();
+        simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+            let (mut message, mut delay) = (message.clone(), Duration::ZERO);
+            if let Some(manifest) =
+                find_manifest(&message).filter(|manifest| manifest.seat_count >= 110)
+            {
+                long_prefixes.insert((manifest.height, manifest.shard));
+            }
+            if let Message::AtHeight(height, HeightMessage::Endorsement { shard, chunk_hash, .. }) =
+                &mut message
+                && from.0 < VALIDATOR_COUNT / 4
+            {
+                match attack {
+                    Attack::OtherHash => *chunk_hash = Hash([7; 32]),
+                    Attack::Delay => delay = 2 * SECOND,
+                    Attack::LongPrefixesOnly if long_prefixes.contains(&(*height, *shard)) => {}
+                    Attack::LongPrefixesOnly => return Vec::new(),
+                }
+            }
+            vec![(delay, message)]
+        })));
+        let blocks = finalize_blocks(&mut simulation, BLOCK_COUNT as u32)?;
+        let (chunk_count, gap) = (count_chunks(blocks), find_longest_gap(blocks));
+        println!("{attack:?}: {chunk_count} chunks, longest gap {gap}");
+        assert!(gap <= 1 && 6 * chunk_count >= 5 * BLOCK_COUNT * usize::from(SHARD_COUNT));
+        assert!(simulation.counters().get("node.committee_grown") > 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn backups_take_the_turns_of_stopped_producers() -> TestResult {
+    let mut simulation = start_network(48)?;
+    // Each has a turn in one of the heights whose duties cannot know of the fault.
+    let stopped = (0..SHARD_COUNT).map(|index| {
+        let height = get_unbuilt_height(&simulation).saturating_add(u64::from(index % 2));
+        simulation.head().predict_chunk_producer(ShardId(index), height).into()
+    });
+    let stopped = Vec::<PeerId>::from_iter(stopped);
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), stopped, 60 * SECOND);
+    finalize_blocks(&mut simulation, 1)?;
+    assert_eq!(count_chunks(finalize_blocks(&mut simulation, 6)?), 6 * usize::from(SHARD_COUNT));
+    Ok(())
+}
+
+/// The producers' replies to pings are lost, so every backup builds a chunk, and is faster.
+#[test]
+fn backup_does_not_replace_a_running_producer() -> TestResult {
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 48, SHARD_COUNT) })?;
+    let backup_chunks = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_chunks = backup_chunks.clone();
+    let mut backup_heights = BTreeSet::new();
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
+        backup_heights.extend(
+            manifest
+                .iter()
+                .filter(|manifest| manifest.is_backup)
+                .map(|manifest| (manifest.height, from)),
+        );
+        if let Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk)) = message
+            && backup_heights.contains(&(*height, from))
+            && chunk.header.shard == SHARD
+        {
+            recorded_chunks.borrow_mut().insert(chunk.header.compute_hash());
+        }
+        let is_lost = matches!(message, Message::Pong { .. })
+            && replicas.contains(&from)
+            && replicas.contains(&to);
+        let is_slow = manifest.is_some_and(|manifest| !manifest.is_backup);
+        (!is_lost).then_some(SECOND / 5 * is_slow.into())
+    }));
+    finalize_blocks(&mut simulation, 3)?;
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 10)?, SHARD);
+    assert!(backup_chunks.borrow().len() >= 8);
+
+    assert_eq!(chunks.len(), 10);
+    assert!(
+        chunks.iter().all(|chunk| !backup_chunks.borrow().contains(&chunk.compute_endorsed_hash()))
+    );
+    Ok(())
+}
+
+#[test]
+fn shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog() -> TestResult {
+    let mut generator = LoadGenerator::start(Scenario::from_reference_hosts(1, 12), 80_000.0)?;
+    assert!(generator.run_for(6)?.compute_included_share() < 0.75);
+    generator.transfers_per_second = 25_000.0;
+    // Without a backlog, a transfer waits for at most one chunk of two blocks and its inclusion.
+    for second_count in 0.. {
+        assert!(second_count < 15, "the backlog remains");
+        if generator.run_for(1)?.get_debit_latency(100) < 4 * SECOND {
+            break;
+        }
+    }
+    generator.run_for(5)?;
+    let blocks = generator.run_for(3)?.blocks;
+    let chunks = blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
+    assert_eq!(find_longest_gap(&blocks), 0);
+    assert!(chunks.into_iter().all(|chunk| chunk.header.delay_blocks == 0));
+    Ok(())
+}
