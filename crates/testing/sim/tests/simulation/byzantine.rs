@@ -13,7 +13,7 @@ const CAPTURE_BLOCKS: u32 = 8000;
 
 /// Validators 0 and 1 hold 33.3% of the stake.
 fn build_scenario(behavior: Behavior) -> Scenario {
-    let mut scenario = Scenario::new(1, 6, 4);
+    let mut scenario = Scenario::new(get_seed(), 6, 4);
     scenario.stakes[0] -= 1;
     scenario.adversary = AdversaryPlan {
         validators: vec![ValidatorId(0), ValidatorId(1)],

@@ -17,7 +17,7 @@ const WHOLE_RUN: Duration = Duration::from_secs(3600);
 
 /// Gives each validator a clock error of up to `max_offset_ms` in either direction.
 fn build_skewed_scenario(validator_count: usize, max_offset_ms: i64) -> Scenario {
-    let mut scenario = Scenario::new(1, validator_count, 2);
+    let mut scenario = Scenario::new(get_seed(), validator_count, 2);
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     for node in scenario.iter_nodes() {
         let kind =
@@ -63,7 +63,7 @@ fn get_chain_lead_ms(simulation: &Simulation) -> i64 {
 
 /// Returns a network whose clocks were a day ahead at the genesis, 5 s after their correction.
 fn start_a_day_ahead() -> Result<Simulation, Violation> {
-    let mut scenario = Scenario::new(1, 7, 2);
+    let mut scenario = Scenario::new(get_seed(), 7, 2);
     let (kind, nodes) =
         (FaultKind::ClockSkew { offset_ms: DAY_MS }, scenario.iter_nodes().collect());
     scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
@@ -89,7 +89,7 @@ fn step_of_all_clocks_is_reported_and_moves_neither_the_chain_time_nor_the_block
 {
     let cases = [(7_200_000, 5), (7_200_350, 120), (71_000, 30), (3650 * DAY_MS, 30)];
     cases.into_par_iter().try_for_each(|(offset_ms, seconds)| {
-        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
         let first_height = simulation.head().height();
         inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms }, seconds * SECOND);
         simulation.run_for(seconds * SECOND)?;
@@ -105,7 +105,7 @@ fn step_of_all_clocks_is_reported_and_moves_neither_the_chain_time_nor_the_block
 
 #[test]
 fn correction_of_slow_clocks_is_no_step() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
     inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -DAY_MS }, 20 * SECOND);
     simulation.run_for(30 * SECOND)?;
     simulation.set_interceptor(build_filter(|_, _, _| None));
@@ -118,7 +118,7 @@ fn correction_of_slow_clocks_is_no_step() -> TestResult {
 
 #[test]
 fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
     let first_height = simulation.head().height();
     inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), SECOND);
     inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 7_200_000 }, 14 * SECOND);
@@ -131,7 +131,7 @@ fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResul
 
 #[test]
 fn restarted_validators_accept_the_step_of_those_that_measured_the_halt() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
     let kind = FaultKind::Outage(Outage::PowerLoss);
     simulation.inject_fault(kind, (0..3).map(PeerId), 120 * SECOND);
     simulation.run_for(120 * SECOND)?;
@@ -147,7 +147,7 @@ fn chain_time_follows_a_halt_of_weeks() -> TestResult {
     let halt = 21 * 86_400 * SECOND;
     let cases = [(FaultKind::Pause, 5), (FaultKind::Outage(Outage::PowerLoss), 20)];
     cases.into_par_iter().try_for_each(|(kind, block_count)| {
-        let mut scenario = Scenario::new(1, 7, 2);
+        let mut scenario = Scenario::new(get_seed(), 7, 2);
         scenario.workload.requests_per_second = 0;
         let mut simulation = start_simulation(scenario)?;
         inject_everywhere(&mut simulation, kind, halt);
@@ -209,7 +209,7 @@ fn false_clocks_of_a_third_of_stake_leave_network_time_in_the_honest_range() -> 
 #[test]
 fn clock_jump_of_one_validator_is_reported_and_costs_no_round() -> TestResult {
     for offset_ms in [-DAY_MS, -250, 250, DAY_MS] {
-        let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
         finalize_blocks(&mut simulation, 5)?;
         simulation.inject_fault(FaultKind::ClockSkew { offset_ms }, [PeerId(0)], WHOLE_RUN);
         check_schedule(&mut simulation, 20)?;
@@ -230,7 +230,7 @@ fn heights_start_together_while_timestamps_are_a_day_ahead() -> TestResult {
 #[test]
 fn blocks_stay_on_schedule_when_the_clocks_catch_up_with_the_timestamps() -> TestResult {
     for offset_ms in [1500, 1800, 2100] {
-        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
         simulation.inject_fault(
             FaultKind::ClockSkew { offset_ms },
             (0..7).map(PeerId),
@@ -261,7 +261,7 @@ fn paused_validator_rejoins_the_schedule_while_timestamps_are_ahead() -> TestRes
 #[test]
 fn false_certificate_times_do_not_raise_the_block_rate() -> TestResult {
     [1, 4].into_par_iter().try_for_each(|region_count| {
-        let mut scenario = Scenario::new(1, 13, 2);
+        let mut scenario = Scenario::new(get_seed(), 13, 2);
         scenario.region_count = region_count;
         scenario.adversary.validators = (0..4).map(ValidatorId).collect();
         scenario.adversary.behaviors = vec![Behavior::FalseAbsence];

@@ -18,7 +18,7 @@ fn build_scenario(
     stake_percent: u64,
     behaviors: &[Behavior],
 ) -> Scenario {
-    let mut scenario = Scenario::new(1, validator_count.into(), 2);
+    let mut scenario = Scenario::new(get_seed(), validator_count.into(), 2);
     let (faulty_stakes, honest_stakes) = scenario.stakes.split_at_mut(faulty_count.into());
     faulty_stakes.fill(stake_percent * honest_stakes.len() as u64);
     honest_stakes.fill((100 - stake_percent) * u64::from(faulty_count));
@@ -82,6 +82,7 @@ fn check_block_share(
         submit_transfers(&mut simulation, &mut unaccepted);
         finalize_blocks(&mut simulation, 1)?;
     }
+    simulation.run_until_recovered()?;
     let expected_balance = OPENING_BALANCE.0 + u64::from(block_count / BLOCKS_PER_TRANSFER);
     assert_eq!(simulation.get_balance(AccountId(1), USD).0, expected_balance);
     Ok(())

@@ -50,7 +50,7 @@ fn compute_mean_count(recipients: &[BTreeSet<PeerId>]) -> usize {
 
 #[test]
 fn loss_of_a_tenth_of_stake_adds_few_copies_and_sends_it_none() -> TestResult {
-    let mut scenario = Scenario::new(1, 330, 4);
+    let mut scenario = Scenario::new(get_seed(), 330, 4);
     scenario.config.max_direct_bytes = 0;
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 2)?;
@@ -76,7 +76,7 @@ fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_n
         }
         from.0 < 12 && matches!(message, HeightMessage::Acknowledgement { .. })
     };
-    let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 48, 4))?;
     let healthy_count = compute_mean_count(&list_recipients(&mut simulation, 5, |_, _| false)?);
     drop_messages(&mut simulation, is_dropped);
     finalize_blocks(&mut simulation, 5)?;
@@ -92,7 +92,7 @@ fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_n
 
 #[test]
 fn quarter_of_stake_that_withholds_only_endorsements_stalls_no_shard() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 48, 4))?;
     drop_messages(&mut simulation, |from, message| {
         from.0 < 12 && matches!(message, HeightMessage::Endorsement { .. })
     });
@@ -109,7 +109,7 @@ fn quarter_of_stake_that_withholds_only_endorsements_stalls_no_shard() -> TestRe
 
 #[test]
 fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult {
-    let mut scenario = Scenario::new(1, 100, 2);
+    let mut scenario = Scenario::new(get_seed(), 100, 2);
     scenario.config.fixed_seat_count = Some(200);
     let mut simulation = start_simulation(scenario)?;
     let [shortest, announced] = [0, 200]
@@ -130,7 +130,7 @@ fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult 
 #[test]
 fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
     let has_reveal: fn(PeerId, &HeightMessage) -> bool = |_, message| matches!(message, HeightMessage::Proposal { proposal, .. } if proposal.block.body.seed_reveal.is_some());
-    let mut simulation = start_simulation(Scenario::new(1, 16, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 16, 2))?;
     // With a quarter of stake stopped, producers use independent seats, whose quorums rise.
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..4).map(PeerId), 3600 * SECOND);
     drop_messages(&mut simulation, has_reveal);

@@ -12,7 +12,7 @@ const BYTES_PER_SECOND: u32 = 120_000;
 fn build_loaded_scenario(validator_count: usize) -> Scenario {
     let workload =
         Workload { requests_per_second: 20, max_batch_length: 80, recipients: Recipients::Uniform };
-    Scenario { account_count: 20_000, workload, ..Scenario::new(1, validator_count, 2) }
+    Scenario { account_count: 20_000, workload, ..Scenario::new(get_seed(), validator_count, 2) }
 }
 
 fn find_max_witness_bytes(blocks: &[BlockRecord]) -> u32 {
@@ -89,8 +89,11 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
 fn payout_drains_into_a_throttled_shard() -> TestResult {
     const LEAF_COUNT: u64 = 50_000;
     const SENDER_COUNT: u64 = 64;
-    let mut scenario =
-        Scenario { account_count: 2 * LEAF_COUNT, region_count: 1, ..Scenario::new(1, 4, 2) };
+    let mut scenario = Scenario {
+        account_count: 2 * LEAF_COUNT,
+        region_count: 1,
+        ..Scenario::new(get_seed(), 4, 2)
+    };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     throttle_shard(&mut simulation);
@@ -118,7 +121,7 @@ fn stalled_merchant_shard_refuses_senders_before_the_debit() -> TestResult {
         max_batch_length: 2,
         recipients: Recipients::Shard(SHARD),
     };
-    let mut scenario = Scenario { workload, ..Scenario::new(1, 5, 64) };
+    let mut scenario = Scenario { workload, ..Scenario::new(get_seed(), 5, 64) };
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (128, 16);
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
@@ -161,8 +164,11 @@ fn witnesses_at_the_size_limit_meet_the_window_on_slow_links() -> TestResult {
 #[test]
 fn snapshot_downloads_do_not_delay_endorsements() -> TestResult {
     let observers = vec![vec![ShardId(0), ShardId(1)]; 4];
-    let mut simulation =
-        start_simulation(Scenario { account_count: 60_000, observers, ..Scenario::new(1, 8, 2) })?;
+    let mut simulation = start_simulation(Scenario {
+        account_count: 60_000,
+        observers,
+        ..Scenario::new(get_seed(), 8, 2)
+    })?;
     simulation.inject_fault(
         FaultKind::SlowLink { bytes_per_second: 500_000 },
         (0..8).map(PeerId),
@@ -176,7 +182,7 @@ fn snapshot_downloads_do_not_delay_endorsements() -> TestResult {
 
 #[test]
 fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
-    let mut scenario = Scenario::new(1, 8, 2);
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     simulation.inject_fault(ISOLATION, (0..4).map(PeerId), 120 * SECOND);
@@ -201,7 +207,7 @@ fn saturated_ring_of_shards_drains() -> TestResult {
 fn check_saturated_ring(requests_per_second: u32, uses_payment_ids: bool) -> TestResult {
     let workload =
         Workload { requests_per_second, max_batch_length: 10, recipients: Recipients::NextShard };
-    let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(1, 6, 4) };
+    let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(get_seed(), 6, 4) };
     scenario.uses_payment_ids = uses_payment_ids;
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (8, 8);
     let mut simulation = start_simulation(scenario)?;
@@ -246,7 +252,7 @@ fn starved_validators_cause_bounded_retry_traffic() -> TestResult {
 
 #[test]
 fn randomly_omitted_chunks_conserve_the_supply() -> TestResult {
-    let mut scenario = Scenario::new(1, 6, 4);
+    let mut scenario = Scenario::new(get_seed(), 6, 4);
     scenario.workload.requests_per_second = 12;
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(drop_witnesses(|manifest| {
@@ -262,7 +268,8 @@ fn randomly_omitted_chunks_conserve_the_supply() -> TestResult {
 #[test]
 fn snapshot_download_finishes_although_every_part_exceeds_its_timeout() -> TestResult {
     let observers = vec![vec![ShardId(0)]];
-    let mut scenario = Scenario { account_count: 160_000, observers, ..Scenario::new(1, 8, 2) };
+    let mut scenario =
+        Scenario { account_count: 160_000, observers, ..Scenario::new(get_seed(), 8, 2) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     let slow_link = FaultKind::SlowLink { bytes_per_second: 100_000 };

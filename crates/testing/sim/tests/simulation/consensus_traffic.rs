@@ -11,8 +11,8 @@ use crate::support::*;
 const VALIDATOR_COUNT: u16 = 64;
 const BLOCK_COUNT: u32 = 10;
 
-fn start_network(seed: u64) -> Result<Simulation, Violation> {
-    let mut scenario = Scenario::new(seed, VALIDATOR_COUNT.into(), 2);
+fn start_network() -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 2);
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 5)?;
@@ -51,7 +51,7 @@ fn check_latency(simulation: &mut Simulation, max_latency: Duration) -> TestResu
 #[test]
 fn healthy_validator_gets_one_proposal_and_sends_few_pings() -> TestResult {
     let kinds = ["proposal", "certificate", "acknowledgement", "ping"];
-    let counts = measure_messages(&mut start_network(1)?, kinds)?;
+    let counts = measure_messages(&mut start_network()?, kinds)?;
     // Of the two certificates, only the commit has a spare copy, unless voting is slow.
     let limits = [1.2, 3.8, 1.1, 3.0];
     assert!(counts.iter().zip(limits).all(|(&count, limit)| count < limit), "{counts:?}");
@@ -60,7 +60,7 @@ fn healthy_validator_gets_one_proposal_and_sends_few_pings() -> TestResult {
 
 #[test]
 fn backup_relays_replace_silent_primaries_before_the_proposer_repeats() -> TestResult {
-    let mut simulation = start_network(1)?;
+    let mut simulation = start_network()?;
     simulation.set_interceptor(build_filter(|_, _, message| match message {
         Message::AtHeight(
             _,
@@ -74,7 +74,7 @@ fn backup_relays_replace_silent_primaries_before_the_proposer_repeats() -> TestR
 
 #[test]
 fn proposer_covers_collectors_that_answer_pings_and_withhold_prevotes() -> TestResult {
-    let mut simulation = start_network(1)?;
+    let mut simulation = start_network()?;
     let mut proposers = BTreeMap::new();
     simulation.set_interceptor(build_filter(move |from, _, message| match message {
         Message::AtHeight(height, HeightMessage::Proposal { .. }) => {
@@ -93,7 +93,7 @@ fn proposer_covers_collectors_that_answer_pings_and_withhold_prevotes() -> TestR
 
 #[test]
 fn skipped_round_repeats_no_acknowledgement() -> TestResult {
-    let mut simulation = start_network(1)?;
+    let mut simulation = start_network()?;
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..16).map(PeerId), 3600 * SECOND);
     finalize_blocks(&mut simulation, 5)?;
     let counts = Rc::new(RefCell::new(BTreeMap::<_, u32>::new()));
@@ -118,7 +118,7 @@ fn skipped_round_repeats_no_acknowledgement() -> TestResult {
 
 #[test]
 fn returning_validator_declines_to_propose_until_it_has_had_time_to_reconnect() -> TestResult {
-    let mut simulation = start_network(1)?;
+    let mut simulation = start_network()?;
     simulation.inject_fault(ISOLATION, [PeerId(0)], 10 * SECOND);
     simulation.run_for(10 * SECOND)?;
     let height = simulation.head().height();

@@ -34,7 +34,8 @@ fn classify_message(message: &Message) -> Option<u32> {
 
 #[test]
 fn no_chunk_is_lost_in_any_order_of_parent_header_witness_and_endorsements() -> TestResult {
-    let mut simulation = start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 7, 2) })?;
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
     simulation.set_interceptor(build_filter(|_, to, message| {
         let Message::AtHeight(height, step) = message else { return Some(Duration::ZERO) };
         // Slow voting makes each height start as soon as its parent is final, so that a witness
@@ -53,7 +54,7 @@ fn no_chunk_is_lost_in_any_order_of_parent_header_witness_and_endorsements() -> 
 
 #[test]
 fn every_part_count_encodes_and_decodes_from_recovery_parts() {
-    let simulation = Simulation::new(Scenario::new(1, 4, 2));
+    let simulation = Simulation::new(Scenario::new(get_seed(), 4, 2));
     let key = derive_network_key(ValidatorId(0));
     for requested_count in [1, 127, 128, 129, 255, 256, 257, 800] {
         let witness: Vec<u8> =
@@ -73,7 +74,7 @@ fn every_part_count_encodes_and_decodes_from_recovery_parts() {
 #[test]
 fn relays_reach_every_validator_at_255_256_257_and_800() -> TestResult {
     [255, 256, 257, 800].into_par_iter().try_for_each(|validator_count| {
-        let mut scenario = Scenario::new(1, validator_count, 2);
+        let mut scenario = Scenario::new(get_seed(), validator_count, 2);
         scenario.config.max_direct_bytes = 0;
         let mut nodes = scenario.iter_nodes();
         let mut simulation = start_simulation(scenario)?;
@@ -106,7 +107,7 @@ fn build_false_parts(
 fn false_parts_ahead_of_good_ones_do_not_displace_honest_chunks() -> TestResult {
     const FORGER: ValidatorId = ValidatorId(0);
     (0..3_usize).into_par_iter().try_for_each(|false_part_index| {
-        let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 10, 64) };
+        let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 10, 64) };
         scenario.config.max_direct_bytes = 0;
         scenario.adversary.validators = vec![FORGER];
         let mut simulation = start_simulation(scenario)?;
@@ -149,7 +150,7 @@ fn false_parts_ahead_of_good_ones_do_not_displace_honest_chunks() -> TestResult 
 
 #[test]
 fn conflicting_and_unordered_nonces_resolve_after_the_next_producer_dies() -> TestResult {
-    for seed in 0..8 {
+    for seed in list_seeds(8) {
         let mut simulation = start_simulation(build_idle_scenario(seed))?;
         let producer = PeerId::from(simulation.head().duties().get_chunk_producer(ShardId(0)));
         let mut replicas = list_replicas(&simulation, ShardId(0));
@@ -176,7 +177,7 @@ fn conflicting_and_unordered_nonces_resolve_after_the_next_producer_dies() -> Te
 
 #[test]
 fn transfer_whose_first_copies_and_broadcast_are_lost_executes_within_four_blocks() -> TestResult {
-    let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 12, 2) };
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 12, 2) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     let height = simulation.head().height().next();
@@ -208,7 +209,7 @@ fn transfer_whose_first_copies_and_broadcast_are_lost_executes_within_four_block
 
 #[test]
 fn endorsers_supply_bodies_and_receipts_that_no_source_replica_sends() -> TestResult {
-    let mut simulation = start_simulation(build_idle_scenario(1))?;
+    let mut simulation = start_simulation(build_idle_scenario(get_seed()))?;
     let replicas = list_replicas(&simulation, ShardId(0));
     let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 5);
     simulation.submit_transaction(replicas[0], transfer);

@@ -14,7 +14,7 @@ fn request_flood_is_answered_only_within_the_quota() -> TestResult {
     const FLOODER: PeerId = PeerId(0);
     const SERVER: PeerId = PeerId(1);
     for is_candidate_request in [false, true] {
-        let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
         let (height, block_hash) = (simulation.head().height(), simulation.head().hash());
         let request = if is_candidate_request {
             Message::AtHeight(height, HeightMessage::CandidateRequest { block_hash })
@@ -47,7 +47,7 @@ fn request_flood_is_answered_only_within_the_quota() -> TestResult {
 #[test]
 fn oversized_proposal_is_not_relayed() -> TestResult {
     const CHUNK_COUNT: usize = 2000;
-    let mut scenario = Scenario::new(1, 6, 2);
+    let mut scenario = Scenario::new(get_seed(), 6, 2);
     let proposer = start_simulation(scenario.clone())?.head().duties().get_proposer(Round(0));
     scenario.adversary.validators = vec![proposer];
     let mut simulation = start_simulation(scenario)?;
@@ -79,7 +79,7 @@ fn oversized_proposal_is_not_relayed() -> TestResult {
 #[test]
 fn forwarder_is_banned_for_an_invalid_signature_but_not_for_another_key() -> TestResult {
     for (has_rotated_key, expects_ban) in [(true, false), (false, true)] {
-        let mut scenario = Scenario::new(1, 6, 2);
+        let mut scenario = Scenario::new(get_seed(), 6, 2);
         let forwarder = ValidatorId(0);
         scenario.adversary.validators = vec![forwarder];
         let mut simulation = start_simulation(scenario)?;

@@ -11,7 +11,8 @@ const OBSERVER: PeerId = PeerId(12);
 
 /// Returns a network with 30 blocks, whose nodes retain all history of a test.
 fn start_network(is_archive: bool) -> Result<Simulation, Violation> {
-    let mut scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(1, 12, 3) };
+    let mut scenario =
+        Scenario { observers: vec![vec![SHARD]], ..Scenario::new(get_seed(), 12, 3) };
     (scenario.config.retention_blocks, scenario.config.archive) = (None, is_archive);
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 27)?;
@@ -151,7 +152,7 @@ fn backfill_stores_no_falsified_record_and_limits_its_request_rate() -> TestResu
 #[test]
 fn former_archive_prunes_nothing_after_a_start_without_the_setting() -> TestResult {
     let mut simulation = start_network(true)?;
-    simulation.set_config(Scenario::new(1, 12, 3).config);
+    simulation.set_config(Scenario::new(get_seed(), 12, 3).config);
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [OBSERVER], SECOND);
     finalize_blocks(&mut simulation, 50)?;
     assert_early_history(&simulation, OBSERVER);
@@ -182,7 +183,7 @@ fn backfill_stays_near_the_retention_window_although_peers_have_everything() -> 
         }
         Some(Duration::ZERO)
     }));
-    let config = Scenario::new(1, 12, 3).config;
+    let config = Scenario::new(get_seed(), 12, 3).config;
     let retention_blocks = config.retention_blocks.unwrap();
     simulation.set_config(config);
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);

@@ -12,7 +12,7 @@ fn measure_case(
     rate: f64,
     fixed_seat_count: Option<u16>,
 ) -> Result<LoadReport, Violation> {
-    let mut scenario = Scenario::from_reference_hosts(1, HOST_COUNT);
+    let mut scenario = Scenario::from_reference_hosts(get_seed(), HOST_COUNT);
     scenario.config.fixed_seat_count = fixed_seat_count;
     case.limit_links(&mut scenario);
     let mut generator = LoadGenerator::start(scenario, rate)?;

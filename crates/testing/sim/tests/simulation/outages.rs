@@ -20,7 +20,7 @@ fn delay_endorsements(silent_count: u16, delay_ms: u64) -> Option<Interceptor> {
 
 #[test]
 fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
-    let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 48, 4) };
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, 4) };
     // A chain behind its schedule has no lead either.
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
@@ -35,7 +35,7 @@ fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
 fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult {
     for (delay_ms, expected) in [(0, true), (450, false)] {
         let mut simulation =
-            start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 7, 2) })?;
+            start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
         simulation.set_interceptor(delay_endorsements(0, delay_ms));
         let start_ms = simulation.head().get_next_timestamp_ms();
         simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 2 * SECOND);

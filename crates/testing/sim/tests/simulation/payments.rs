@@ -7,7 +7,7 @@ const SHARD: ShardId = ShardId(0);
 const WINDOW_SECONDS: u32 = 10;
 
 fn build_scenario() -> Scenario {
-    let mut scenario = Scenario::new(1, 7, 2);
+    let mut scenario = Scenario::new(get_seed(), 7, 2);
     scenario.workload.requests_per_second = 0;
     scenario.parameters.max_expiry_blocks = 8;
     scenario

@@ -17,7 +17,7 @@ fn check_draws_without_replacement(simulation: &mut Simulation) -> TestResult {
 
 #[test]
 fn small_network_draws_without_replacement_only_while_participation_is_high() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 48, 4))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 48, 4))?;
     check_draws_without_replacement(&mut simulation)?;
 
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..9).map(PeerId), 25 * SECOND);
@@ -43,7 +43,7 @@ fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResul
         |simulation: &Simulation| simulation.get_status(PeerId(0)).unwrap().shards[0].lead_time;
     // Without a lead, each chunk is a block late.
     for (max_lead_ms, expected_count) in [(400, 2 * 20), (0, 20)] {
-        let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 8, 2) };
+        let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 8, 2) };
         scenario.config.max_lead_ms = max_lead_ms;
         let mut simulation = start_simulation(scenario)?;
         simulation.set_interceptor(build_filter(|_, _, message| {
@@ -67,8 +67,11 @@ fn producers_send_before_the_height_only_while_witnesses_are_slow() -> TestResul
 fn loss_of_a_region_leaves_budgets_that_hold_the_load() -> TestResult {
     let workload =
         Workload { requests_per_second: 40, max_batch_length: 80, recipients: Recipients::Uniform };
-    let mut simulation =
-        start_simulation(Scenario { account_count: 40_000, workload, ..Scenario::new(1, 48, 4) })?;
+    let mut simulation = start_simulation(Scenario {
+        account_count: 40_000,
+        workload,
+        ..Scenario::new(get_seed(), 48, 4)
+    })?;
     let blocks = finalize_blocks(&mut simulation, 5)?;
     let chunks = &blocks[4].finalized.block.body.chunks;
     let witness_bytes = chunks.iter().map(|chunk| chunk.witness_bytes).min().unwrap() as usize;

@@ -17,7 +17,8 @@ const WHOLE_RUN: Duration = Duration::from_secs(3600);
 /// Checks that, some blocks after `inject_fault`, each height starts on schedule and is final
 /// before the next one starts, although some need a later round.
 fn check_schedule(inject_fault: impl FnOnce(&mut Simulation)) -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    let mut simulation =
+        start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT))?;
     inject_fault(&mut simulation);
     finalize_blocks(&mut simulation, 15)?;
     let (mut starts, mut max_latency, mut last_round) = (Vec::new(), Duration::ZERO, Round(0));
@@ -70,7 +71,8 @@ fn proposers_behind_slow_links_cost_no_time() -> TestResult {
 /// The asymmetric delay also moves their network time, and so their deadline, forward by 150 ms.
 #[test]
 fn proposers_whose_messages_leave_300_ms_late_are_skipped() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    let mut simulation =
+        start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT))?;
     simulation.set_interceptor(build_filter(|from, _, _| {
         Some(Duration::from_millis(if from.0 < 8 { 300 } else { 0 }))
     }));
@@ -94,7 +96,8 @@ fn proposers_with_slow_disks_cost_no_time() -> TestResult {
 
 #[test]
 fn proposer_that_missed_the_certificates_gets_them_again_before_its_deadline() -> TestResult {
-    let mut simulation = start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 13, 4) })?;
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 13, 4) })?;
     let mut sent = BTreeSet::new();
     simulation.set_interceptor(build_filter(move |from, to, message| match message {
         Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk))
@@ -110,7 +113,7 @@ fn proposer_that_missed_the_certificates_gets_them_again_before_its_deadline() -
 
 #[test]
 fn uniformly_slow_network_skips_no_proposer() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 13, 2))?;
     simulation.set_interceptor(build_filter(|_, _, _| Some(SECOND / 5)));
     finalize_blocks(&mut simulation, 5)?;
     for record in finalize_blocks(&mut simulation, 30)? {
@@ -121,7 +124,8 @@ fn uniformly_slow_network_skips_no_proposer() -> TestResult {
 
 #[test]
 fn three_stopped_proposers_in_a_row_are_skipped_together() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    let mut simulation =
+        start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT))?;
     finalize_blocks(&mut simulation, 8)?;
     let duties = simulation.head().following_duties().clone();
     let [stopped @ .., proposer] = [0, 1, 2, 3].map(|round| duties.get_proposer(Round(round)));

@@ -12,8 +12,11 @@ use crate::support::*;
 /// form a quorum that reports the parent to the observer.
 #[test]
 fn barrier_covers_a_block_that_only_its_collectors_have_finalized() -> TestResult {
-    let mut scenario =
-        Scenario { region_count: 1, observers: vec![Vec::new()], ..Scenario::new(1, 16, 2) };
+    let mut scenario = Scenario {
+        region_count: 1,
+        observers: vec![Vec::new()],
+        ..Scenario::new(get_seed(), 16, 2)
+    };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(build_filter(|_, _, message| match message {

@@ -12,7 +12,7 @@ const NODE: PeerId = PeerId(0);
 #[test]
 fn finality_returns_after_a_total_power_loss_at_any_point_of_a_height() -> TestResult {
     (0..20).into_par_iter().try_for_each(|step: u32| {
-        let mut simulation = start_simulation(Scenario::new(step.into(), 5, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed() + u64::from(step), 5, 2))?;
         simulation.run_for(SECOND * step / 20)?;
         let height = simulation.head().height();
         simulation.inject_fault(
@@ -29,7 +29,7 @@ fn finality_returns_after_a_total_power_loss_at_any_point_of_a_height() -> TestR
 #[test]
 fn validator_with_an_old_or_empty_disk_does_not_vote_during_a_halt() -> TestResult {
     for outage in [Outage::OldDisk, Outage::EmptyDisk] {
-        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
         finalize_blocks(&mut simulation, 5)?;
         simulation.inject_fault(FaultKind::Outage(outage), [NODE], SECOND);
         simulation.inject_fault(FaultKind::Pause, [1, 2].map(PeerId), 30 * SECOND);
@@ -43,7 +43,7 @@ fn validator_with_an_old_or_empty_disk_does_not_vote_during_a_halt() -> TestResu
 
 #[test]
 fn full_disk_stops_the_node_and_it_recovers() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 5, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 5, 2))?;
     simulation.inject_fault(FaultKind::FullDisk, [NODE], 10 * SECOND);
     simulation.run_for(5 * SECOND)?;
     assert_eq!(simulation.get_status(NODE), None);
@@ -52,7 +52,7 @@ fn full_disk_stops_the_node_and_it_recovers() -> TestResult {
 
 #[test]
 fn absent_validator_loses_its_duties_and_regains_them() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 8, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 8, 2))?;
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), [NODE], 200 * SECOND);
     finalize_blocks(&mut simulation, 8)?;
     let blocks = finalize_blocks(&mut simulation, 150)?;
@@ -66,8 +66,8 @@ fn absent_validator_loses_its_duties_and_regains_them() -> TestResult {
 
 #[test]
 fn disk_use_is_bounded_by_retention() -> TestResult {
-    check_disk_use(Scenario { uses_payment_ids: false, ..Scenario::new(1, 4, 2) })?;
-    let mut scenario = Scenario::new(1, 4, 2);
+    check_disk_use(Scenario { uses_payment_ids: false, ..Scenario::new(get_seed(), 4, 2) })?;
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
     // Like the history, the payment set must be full before the first measurement.
     (scenario.parameters.payment_id_window_ms, scenario.parameters.max_expiry_blocks) =
         (Some(32_000), 8);
@@ -86,7 +86,8 @@ fn check_disk_use(scenario: Scenario) -> TestResult {
 
 #[test]
 fn lagging_nodes_never_serve_a_read_below_a_finalized_height() -> TestResult {
-    let mut scenario = Scenario { observers: vec![vec![ShardId(0)]], ..Scenario::new(1, 5, 2) };
+    let mut scenario =
+        Scenario { observers: vec![vec![ShardId(0)]], ..Scenario::new(get_seed(), 5, 2) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     let lagging_nodes = [NODE, PeerId(5)];
@@ -109,7 +110,7 @@ fn sync_survives_power_loss_at_each_stage_a_second_sync_and_a_stalled_source() -
     (0..24).into_par_iter().try_for_each(|step: u32| {
         let mut simulation = start_simulation(Scenario {
             account_count: 40_000,
-            ..Scenario::new(step.into(), 7, 2)
+            ..Scenario::new(get_seed() + u64::from(step), 7, 2)
         })?;
         finalize_blocks(&mut simulation, 10)?;
         let replicas = list_replicas(&simulation, ShardId(0));
@@ -132,7 +133,7 @@ fn sync_survives_power_loss_at_each_stage_a_second_sync_and_a_stalled_source() -
 
 #[test]
 fn shard_recovers_from_one_replica_whose_only_snapshot_was_downloaded() -> TestResult {
-    let mut scenario = Scenario::new(1, 12, 3);
+    let mut scenario = Scenario::new(get_seed(), 12, 3);
     scenario.config = basalt_protocol::ProtocolConfig {
         retention_blocks: Some(32),
         signature_hints: false,
@@ -156,7 +157,7 @@ fn shard_recovers_from_one_replica_whose_only_snapshot_was_downloaded() -> TestR
 
 #[test]
 fn validator_resumes_after_its_peers_lost_the_head_that_they_reported() -> TestResult {
-    (0..8).try_for_each(restart_after_head_reports)
+    list_seeds(8).try_for_each(restart_after_head_reports)
 }
 
 fn restart_after_head_reports(seed: u64) -> TestResult {
@@ -185,7 +186,7 @@ fn restart_after_head_reports(seed: u64) -> TestResult {
 #[test]
 fn proposer_that_loses_its_disk_does_not_sign_its_round_again() -> TestResult {
     for outage in [Outage::OldDisk, Outage::EmptyDisk] {
-        let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
         let proposer = PeerId::from(simulation.head().duties().get_proposer(Round(0)));
         simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
         simulation.set_interceptor(drop_votes_except_from(proposer));
@@ -202,7 +203,7 @@ fn proposer_that_loses_its_disk_does_not_sign_its_round_again() -> TestResult {
 
 #[test]
 fn false_head_replies_cannot_exclude_a_restarted_validator() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
     simulation.set_interceptor(Some(Box::new(|from, _, message| {
         let mut message = message.clone();
         if let (PeerId(1), Message::HeadReply(reply)) = (from, &mut message) {
@@ -221,7 +222,7 @@ fn false_head_replies_cannot_exclude_a_restarted_validator() -> TestResult {
 
 #[test]
 fn detected_rollback_is_remembered_after_every_node_restarts() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
     let proposer = PeerId::from(simulation.head().duties().get_proposer(Round(0)));
     simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
     simulation.set_interceptor(drop_votes_except_from(proposer));
@@ -248,7 +249,7 @@ pub fn drop_votes_except_from(voter: PeerId) -> Option<Interceptor> {
 
 #[test]
 fn rounds_without_a_proposal_are_short_and_the_next_block_has_acknowledgements() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 13, 2))?;
     simulation.set_interceptor(build_filter(|_, _, message| match message {
         Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) if proposal.round.0 < 4 => {
             None
@@ -265,7 +266,7 @@ fn rounds_without_a_proposal_are_short_and_the_next_block_has_acknowledgements()
 
 #[test]
 fn blocks_continue_while_every_disk_is_slower_than_the_proposal_timeout() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 7, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
     simulation.inject_fault(
         FaultKind::SlowDisk { latency: SECOND },
         (0..7).map(PeerId),
@@ -277,7 +278,7 @@ fn blocks_continue_while_every_disk_is_slower_than_the_proposal_timeout() -> Tes
 
 #[test]
 fn archive_replays_all_history_from_other_archives() -> TestResult {
-    let mut scenario = Scenario::new(1, 4, 2);
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
     scenario.config.archive = true;
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 300)?;
@@ -292,7 +293,7 @@ fn archive_replays_all_history_from_other_archives() -> TestResult {
 
 #[test]
 fn consecutive_stopped_proposers_are_skipped_without_their_timeouts() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 13, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 13, 2))?;
     let stopped = [0, 1, 2, 3].map(|round| simulation.head().duties().get_proposer(Round(round)));
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), stopped, 60 * SECOND);
     let start = simulation.now();
@@ -305,7 +306,7 @@ fn consecutive_stopped_proposers_are_skipped_without_their_timeouts() -> TestRes
 #[test]
 fn proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent() -> TestResult {
     const STOPPED_COUNT: u16 = 13;
-    let mut simulation = start_simulation(Scenario::new(1, 40, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 40, 2))?;
     simulation.inject_fault(
         FaultKind::Outage(Outage::Kill),
         (0..STOPPED_COUNT).map(PeerId),

@@ -19,7 +19,7 @@ fn build_scenario(max_upload_bytes: usize) -> Scenario {
     let workload =
         Workload { requests_per_second: 20, max_batch_length: 8, recipients: Recipients::Uniform };
     let mut scenario =
-        Scenario { account_count: 1000, workload, ..Scenario::new(1, 48, SHARD_COUNT) };
+        Scenario { account_count: 1000, workload, ..Scenario::new(get_seed(), 48, SHARD_COUNT) };
     let config = &mut scenario.config;
     (config.max_direct_bytes, config.part_bytes) = (0, 4000);
     (config.max_upload_bytes, config.fixed_seat_count) = (max_upload_bytes, Some(100));
@@ -139,7 +139,7 @@ fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
 
 #[test]
 fn replica_that_changes_a_relayed_body_cannot_get_its_producer_banned() -> TestResult {
-    let mut scenario = Scenario::new(1, 16, SHARD_COUNT);
+    let mut scenario = Scenario::new(get_seed(), 16, SHARD_COUNT);
     scenario.adversary.validators = (0..4).map(ValidatorId).collect();
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(Some(Box::new(|from, _, message| {

@@ -20,7 +20,7 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
     const MAX_BYTES_PER_TURN: usize = 2 * (2 << 20) * 64 / 4 * 11 / 10;
     let behaviors = [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::RivalLayouts];
     behaviors.into_par_iter().try_for_each(|behavior| {
-        let mut scenario = Scenario::new(1, 64, 4);
+        let mut scenario = Scenario::new(get_seed(), 64, 4);
         scenario.config.max_direct_bytes = 0;
         scenario.adversary.validators = (0..FAULTY_COUNT).map(ValidatorId).collect();
         (scenario.adversary.behaviors, scenario.adversary.probability) = (vec![behavior], 1.0);
@@ -59,7 +59,7 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
 #[test]
 fn manifest_with_a_padded_bitmap_is_not_relayed() -> TestResult {
     const PRODUCER: ValidatorId = ValidatorId(0);
-    let mut scenario = Scenario::new(1, 6, 2);
+    let mut scenario = Scenario::new(get_seed(), 6, 2);
     scenario.config.max_direct_bytes = 0;
     scenario.adversary.validators = vec![PRODUCER];
     let mut simulation = start_simulation(scenario)?;
@@ -92,7 +92,7 @@ fn shard_that_turns_hot_grows_past_its_base_allowance_without_an_omission() -> T
     const SHARD_COUNT: u64 = 16;
     const TRANSFER_COUNT: u64 = 6000;
     const BASE_WITNESS_BYTES: u32 = (2 << 20) / SHARD_COUNT as u32;
-    let mut scenario = Scenario::new(1, 4, SHARD_COUNT as u16);
+    let mut scenario = Scenario::new(get_seed(), 4, SHARD_COUNT as u16);
     (scenario.account_count, scenario.region_count) = (1000 * SHARD_COUNT, 1);
     (scenario.config.max_direct_bytes, scenario.workload.requests_per_second) = (0, 0);
     let mut simulation = start_simulation(scenario)?;

@@ -17,36 +17,29 @@ const REPAIR_AFTER_BLOCKS: u32 = 10;
 
 #[test]
 fn shard_recovers_from_an_observer_after_all_replicas_lose_their_disks() -> TestResult {
-    for seed in 1..=3 {
-        let mut scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(seed, 16, 4) };
-        scenario.config.retention_blocks = Some(1000);
-        let mut simulation = start_simulation(scenario)?;
-        finalize_blocks(&mut simulation, 12)?;
-        let replicas = list_replicas(&simulation, SHARD);
-        simulation.inject_fault(FaultKind::Outage(Outage::Kill), replicas.clone(), 5 * SECOND);
-        simulation.run_for(SECOND)?;
-        replicas.iter().for_each(|&node| simulation.erase_disk(node));
-        simulation.run_until_recovered()?;
-        for node in replicas {
-            let store = simulation.copy_store(node);
-            let stored = store.get_shard(SHARD).unwrap();
-            assert!(stored.load_state(simulation.head().spec(), Height(5)).unwrap().is_some());
-        }
+    let mut scenario =
+        Scenario { observers: vec![vec![SHARD]], ..Scenario::new(get_seed(), 16, 4) };
+    scenario.config.retention_blocks = Some(1000);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 12)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), replicas.clone(), 5 * SECOND);
+    simulation.run_for(SECOND)?;
+    replicas.iter().for_each(|&node| simulation.erase_disk(node));
+    simulation.run_until_recovered()?;
+    for node in replicas {
+        let store = simulation.copy_store(node);
+        let stored = store.get_shard(SHARD).unwrap();
+        assert!(stored.load_state(simulation.head().spec(), Height(5)).unwrap().is_some());
     }
     Ok(())
 }
 
 /// Each of 16 validators stores one of 4 shards.
-fn build_scenario(seed: u64) -> Scenario {
-    let mut scenario = Scenario::new(seed, 16, 4);
+fn build_scenario() -> Scenario {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
     scenario.parameters.repair_after_blocks = Some(REPAIR_AFTER_BLOCKS.into());
     scenario
-}
-
-fn check_seeds(check_seed: impl Fn(u64) -> TestResult + Sync) {
-    (1..=3_u64)
-        .into_par_iter()
-        .for_each(|seed| assert_eq!(check_seed(seed), Ok(()), "seed {seed}"));
 }
 
 fn drop_snapshot_parts() -> Option<Interceptor> {
@@ -77,82 +70,74 @@ fn stop_nodes(simulation: &mut Simulation, nodes: &[PeerId]) {
 }
 
 #[test]
-fn learner_replaces_a_stopped_replica_without_an_omitted_chunk() {
-    check_seeds(|seed| {
-        let mut scenario = Scenario { account_count: 36_000, ..build_scenario(seed) };
-        scenario.config.retention_blocks = Some(16);
-        let mut simulation = start_simulation(scenario)?;
-        let stopped = list_replicas(&simulation, SHARD)[0];
-        stop_nodes(&mut simulation, &[stopped]);
-        let learner = wait_for_learner(&mut simulation)?;
-        let blocks = finalize_blocks(&mut simulation, 16)?;
-        assert_eq!(count_chunks(blocks), 4 * 16, "seed {seed}");
-        let is_producer =
-            |record: &BlockRecord| learner == record.head.duties().get_chunk_producer(SHARD).into();
-        assert!(blocks.iter().any(is_producer), "seed {seed}");
-        wait_for_departure(&mut simulation, &[stopped], 1)?;
+fn learner_replaces_a_stopped_replica_without_an_omitted_chunk() -> TestResult {
+    let mut scenario = Scenario { account_count: 36_000, ..build_scenario() };
+    scenario.config.retention_blocks = Some(16);
+    let mut simulation = start_simulation(scenario)?;
+    let stopped = list_replicas(&simulation, SHARD)[0];
+    stop_nodes(&mut simulation, &[stopped]);
+    let learner = wait_for_learner(&mut simulation)?;
+    let blocks = finalize_blocks(&mut simulation, 16)?;
+    assert_eq!(count_chunks(blocks), 4 * 16);
+    let is_producer =
+        |record: &BlockRecord| learner == record.head.duties().get_chunk_producer(SHARD).into();
+    assert!(blocks.iter().any(is_producer));
+    wait_for_departure(&mut simulation, &[stopped], 1)?;
 
-        // The former replica closes the shard, and deletes it only after the retention window.
-        simulation.run_until_recovered()?;
-        assert_eq!(simulation.get_status(stopped).unwrap().shards, []);
-        finalize_blocks(&mut simulation, 17)?;
-        let store = simulation.copy_store(stopped);
-        assert_eq!(store.get_shard(SHARD).unwrap().snapshots().list_complete(), []);
-        Ok(())
-    });
+    // The former replica closes the shard, and deletes it only after the retention window.
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.get_status(stopped).unwrap().shards, []);
+    finalize_blocks(&mut simulation, 17)?;
+    let store = simulation.copy_store(stopped);
+    assert_eq!(store.get_shard(SHARD).unwrap().snapshots().list_complete(), []);
+    Ok(())
 }
 
 #[test]
-fn suspended_shard_resumes_from_its_last_replica_and_applies_its_credits_once() {
-    check_seeds(|seed| {
-        let mut scenario = build_scenario(seed);
-        // The shard is suspended, and its last replica has pruned, before the repair starts.
-        scenario.parameters.repair_after_blocks = Some(80);
-        let mut simulation = start_simulation(scenario)?;
-        let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
-        stop_nodes(&mut simulation, &stopped);
-        finalize_blocks(&mut simulation, 78)?;
-        assert!(simulation.head().ledger().is_stalled(SHARD));
-        wait_for_departure(&mut simulation, &stopped, 40)?;
-        simulation.run_until_recovered()
-    });
+fn suspended_shard_resumes_from_its_last_replica_and_applies_its_credits_once() -> TestResult {
+    let mut scenario = build_scenario();
+    // The shard is suspended, and its last replica has pruned, before the repair starts.
+    scenario.parameters.repair_after_blocks = Some(80);
+    let mut simulation = start_simulation(scenario)?;
+    let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
+    stop_nodes(&mut simulation, &stopped);
+    finalize_blocks(&mut simulation, 78)?;
+    assert!(simulation.head().ledger().is_stalled(SHARD));
+    wait_for_departure(&mut simulation, &stopped, 40)?;
+    simulation.run_until_recovered()
 }
 
 #[test]
-fn learners_take_over_a_shard_that_survives_only_on_an_observer() {
-    check_seeds(|seed| {
-        let scenario = Scenario { observers: vec![vec![SHARD]], ..build_scenario(seed) };
-        let mut simulation = start_simulation(scenario)?;
-        finalize_blocks(&mut simulation, 10)?;
-        let stopped = list_replicas(&simulation, SHARD);
-        stop_nodes(&mut simulation, &stopped);
-        wait_for_departure(&mut simulation, &stopped, 70)?;
-        simulation.run_until_recovered()
-    });
+fn learners_take_over_a_shard_that_survives_only_on_an_observer() -> TestResult {
+    let scenario = Scenario { observers: vec![vec![SHARD]], ..build_scenario() };
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 10)?;
+    let stopped = list_replicas(&simulation, SHARD);
+    stop_nodes(&mut simulation, &stopped);
+    wait_for_departure(&mut simulation, &stopped, 70)?;
+    simulation.run_until_recovered()
 }
 
 #[test]
-fn learners_rebuild_a_shard_whose_replicas_never_return() {
-    check_seeds(|seed| {
-        let parameters = build_scenario(seed).parameters;
-        let mut simulation =
-            start_simulation(Scenario { parameters, ..Scenario::new(seed, 32, 8) })?;
-        simulation.run_until(600 * SECOND, |state| {
-            state.head().state().snapshot_cycles().find_certified(SHARD).is_some()
-        })?;
-        let stopped = list_replicas(&simulation, SHARD);
-        stop_nodes(&mut simulation, &stopped);
-        wait_for_departure(&mut simulation, &stopped, 100)?;
-        assert!(simulation.counters().get("node.recovery_started") > 0);
-        simulation.run_until_recovered()
-    });
+fn learners_rebuild_a_shard_whose_replicas_never_return() -> TestResult {
+    let parameters = build_scenario().parameters;
+    let mut simulation =
+        start_simulation(Scenario { parameters, ..Scenario::new(get_seed(), 32, 8) })?;
+    simulation.run_until(600 * SECOND, |state| {
+        state.head().state().snapshot_cycles().find_certified(SHARD).is_some()
+    })?;
+    let stopped = list_replicas(&simulation, SHARD);
+    stop_nodes(&mut simulation, &stopped);
+    wait_for_departure(&mut simulation, &stopped, 100)?;
+    assert!(simulation.counters().get("node.recovery_started") > 0);
+    simulation.run_until_recovered()
 }
 
 #[test]
 fn move_survives_power_loss_of_every_node_at_each_height() {
     (0..7_u32).into_par_iter().for_each(|block_count| {
         let check_height = || {
-            let mut simulation = start_simulation(build_scenario(u64::from(block_count)))?;
+            let mut simulation = start_simulation(build_scenario())?;
             let stopped = list_replicas(&simulation, SHARD)[0];
             stop_nodes(&mut simulation, &[stopped]);
             finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS + block_count)?;
@@ -167,63 +152,56 @@ fn move_survives_power_loss_of_every_node_at_each_height() {
 }
 
 #[test]
-fn learner_that_cannot_sync_keeps_its_other_shard_and_confirms_nothing() {
-    check_seeds(|seed| {
-        let mut simulation = start_simulation(build_scenario(seed))?;
-        let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
-        stop_nodes(&mut simulation, &stopped);
-        simulation.set_interceptor(drop_snapshot_parts());
-        let learner = ValidatorId(wait_for_learner(&mut simulation)?.0);
-        let head = simulation.head().clone();
-        let durable_height = head.state().get_durable_height(head.spec(), SHARD);
-        finalize_blocks(&mut simulation, 2 * REPAIR_AFTER_BLOCKS)?;
-        assert_eq!(simulation.head().placement(), head.placement(), "seed {seed}");
-        assert_eq!(
-            simulation.head().state().get_durable_height(head.spec(), SHARD),
-            durable_height
-        );
-        assert!(simulation.head().duties().is_present(learner));
-        simulation.set_interceptor(None);
-        wait_for_departure(&mut simulation, &stopped, 50)?;
-        simulation.run_until_recovered()
-    });
+fn learner_that_cannot_sync_keeps_its_other_shard_and_confirms_nothing() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
+    stop_nodes(&mut simulation, &stopped);
+    simulation.set_interceptor(drop_snapshot_parts());
+    let learner = ValidatorId(wait_for_learner(&mut simulation)?.0);
+    let head = simulation.head().clone();
+    let durable_height = head.state().get_durable_height(head.spec(), SHARD);
+    finalize_blocks(&mut simulation, 2 * REPAIR_AFTER_BLOCKS)?;
+    assert_eq!(simulation.head().placement(), head.placement());
+    assert_eq!(simulation.head().state().get_durable_height(head.spec(), SHARD), durable_height);
+    assert!(simulation.head().duties().is_present(learner));
+    simulation.set_interceptor(None);
+    wait_for_departure(&mut simulation, &stopped, 50)?;
+    simulation.run_until_recovered()
 }
 
 #[test]
-fn former_replica_supplies_history_that_all_replicas_lack() {
-    check_seeds(|seed| {
-        let mut scenario = build_scenario(seed);
-        scenario.config.retention_blocks = Some(1000);
-        let mut simulation = start_simulation(scenario)?;
-        finalize_blocks(&mut simulation, 8)?;
-        let former = list_replicas(&simulation, SHARD)[0];
-        simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [former], 32 * SECOND);
-        wait_for_departure(&mut simulation, &[former], 30)?;
-        // Each replica in turn loses its disk, and gets back the state but no history.
-        simulation.set_interceptor(build_filter(|_, _, message| {
-            let is_history = matches!(message, Message::History { shard: Some(_), .. });
-            (!is_history).then_some(Duration::ZERO)
-        }));
-        for node in list_replicas(&simulation, SHARD) {
-            simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
-            simulation.run_for(10 * SECOND)?;
-        }
-        let has_first_chunk = |simulation: &Simulation, node| {
-            simulation.copy_store(node).get_shard(SHARD).unwrap().chunks().contains(&Height(2))
-        };
-        let replicas = list_replicas(&simulation, SHARD);
-        assert!(!replicas.iter().any(|&node| has_first_chunk(&simulation, node)), "seed {seed}");
-        simulation.set_interceptor(None);
-        simulation.run_for(30 * SECOND)?;
-        assert!(replicas.iter().all(|&node| has_first_chunk(&simulation, node)), "seed {seed}");
-        simulation.run_until_recovered()
-    });
+fn former_replica_supplies_history_that_all_replicas_lack() -> TestResult {
+    let mut scenario = build_scenario();
+    scenario.config.retention_blocks = Some(1000);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 8)?;
+    let former = list_replicas(&simulation, SHARD)[0];
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [former], 32 * SECOND);
+    wait_for_departure(&mut simulation, &[former], 30)?;
+    // Each replica in turn loses its disk, and gets back the state but no history.
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        let is_history = matches!(message, Message::History { shard: Some(_), .. });
+        (!is_history).then_some(Duration::ZERO)
+    }));
+    for node in list_replicas(&simulation, SHARD) {
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
+        simulation.run_for(10 * SECOND)?;
+    }
+    let has_first_chunk = |simulation: &Simulation, node| {
+        simulation.copy_store(node).get_shard(SHARD).unwrap().chunks().contains(&Height(2))
+    };
+    let replicas = list_replicas(&simulation, SHARD);
+    assert!(!replicas.iter().any(|&node| has_first_chunk(&simulation, node)));
+    simulation.set_interceptor(None);
+    simulation.run_for(30 * SECOND)?;
+    assert!(replicas.iter().all(|&node| has_first_chunk(&simulation, node)));
+    simulation.run_until_recovered()
 }
 
 /// Makes `faulty` Byzantine: their blocks lack the acknowledgements and readiness of all others,
 /// and they serve false data.
-fn start_censoring_network(seed: u64, faulty: Vec<PeerId>) -> Result<Simulation, Violation> {
-    let mut scenario = build_scenario(seed);
+fn start_censoring_network(faulty: Vec<PeerId>) -> Result<Simulation, Violation> {
+    let mut scenario = build_scenario();
     // A third of stake proposes this many blocks in a row once in 3^16 heights.
     scenario.parameters.repair_after_blocks = Some(16);
     scenario.adversary = AdversaryPlan {
@@ -247,74 +225,68 @@ fn start_censoring_network(seed: u64, faulty: Vec<PeerId>) -> Result<Simulation,
 }
 
 #[test]
-fn faulty_proposers_evict_no_honest_replica() {
-    check_seeds(|seed| {
-        let mut simulation = start_censoring_network(seed, (0..5).map(PeerId).collect())?;
-        let placement = simulation.head().placement().clone();
-        let blocks = finalize_blocks(&mut simulation, 80)?;
-        assert!(blocks.iter().any(|record| record.finalized.block.header.proposer.0 < 5));
-        assert!(blocks.iter().all(|record| *record.head.placement() == placement), "seed {seed}");
-        Ok(())
-    });
+fn faulty_proposers_evict_no_honest_replica() -> TestResult {
+    let mut simulation = start_censoring_network((0..5).map(PeerId).collect())?;
+    let placement = simulation.head().placement().clone();
+    let blocks = finalize_blocks(&mut simulation, 80)?;
+    assert!(blocks.iter().any(|record| record.finalized.block.header.proposer.0 < 5));
+    assert!(blocks.iter().all(|record| *record.head.placement() == placement));
+    Ok(())
 }
 
 #[test]
-fn faulty_proposers_and_sources_do_not_change_or_prevent_a_repair() {
-    check_seeds(|seed| {
-        let mut learners = Vec::new();
-        for faulty_count in [0, 4] {
-            let replicas = list_replicas(&start_censoring_network(seed, Vec::new())?, SHARD);
-            let others = (0..16).map(PeerId).filter(|node| !replicas.contains(node));
-            let faulty = [replicas[1]].into_iter().chain(others).take(faulty_count).collect();
-            let mut simulation = start_censoring_network(seed, faulty)?;
-            stop_nodes(&mut simulation, &replicas[..1]);
-            learners.push(wait_for_learner(&mut simulation)?);
-            wait_for_departure(&mut simulation, &replicas[..1], 60)?;
-            simulation.set_interceptor(None);
-            simulation.run_until_recovered()?;
-        }
-        assert_eq!(learners[0], learners[1], "seed {seed}");
-        Ok(())
-    });
-}
-
-#[test]
-fn learner_that_lies_about_its_readiness_causes_no_departure_and_is_replaced() {
-    check_seeds(|seed| {
-        let mut simulation = start_simulation(build_scenario(seed))?;
-        let stopped = list_replicas(&simulation, SHARD)[0];
-        stop_nodes(&mut simulation, &[stopped]);
-        simulation.set_interceptor(drop_snapshot_parts());
-        let find_learner = |state: &Simulation| {
-            // A message to the sender itself would bypass the interceptor.
-            let duties = state.head().following_duties();
-            let learner = duties.placement().get_learners(SHARD).first().copied();
-            learner.filter(|&id| ![id.into(), stopped].contains(&duties.get_base_proposer().into()))
-        };
-        simulation.run_until(40 * SECOND, |state| find_learner(state).is_some())?;
-        let (liar, head) = (find_learner(&simulation).unwrap(), simulation.head().clone());
-        let height = head.height().saturating_add(2);
-        simulation.set_interceptor(Some(Box::new(move |from, to, message| {
-            let mut messages = vec![(Duration::ZERO, message.clone())];
-            match message {
-                Message::SnapshotPart { shard: SHARD, .. } if to == liar.into() => messages.clear(),
-                Message::AtHeight(at, HeightMessage::Acknowledgement { .. })
-                    if from == liar.into() && *at == height =>
-                {
-                    let digest = Readiness::compute_digest(head.spec().chain_id(), height, SHARD);
-                    let signature = derive_network_key(liar).sign(&digest);
-                    let readiness = HeightMessage::Readiness { shard: SHARD, signature };
-                    messages.push((Duration::ZERO, Message::AtHeight(height, readiness)));
-                }
-                _ => {}
-            }
-            messages
-        })));
-        finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS)?;
-        let replicas = list_replicas(&simulation, SHARD);
-        assert!(replicas.contains(&liar.into()) && replicas.contains(&stopped), "seed {seed}");
-        wait_for_departure(&mut simulation, &[stopped, liar.into()], 40)?;
+fn faulty_proposers_and_sources_do_not_change_or_prevent_a_repair() -> TestResult {
+    let mut learners = Vec::new();
+    for faulty_count in [0, 4] {
+        let replicas = list_replicas(&start_censoring_network(Vec::new())?, SHARD);
+        let others = (0..16).map(PeerId).filter(|node| !replicas.contains(node));
+        let faulty = [replicas[1]].into_iter().chain(others).take(faulty_count).collect();
+        let mut simulation = start_censoring_network(faulty)?;
+        stop_nodes(&mut simulation, &replicas[..1]);
+        learners.push(wait_for_learner(&mut simulation)?);
+        wait_for_departure(&mut simulation, &replicas[..1], 60)?;
         simulation.set_interceptor(None);
-        simulation.run_until_recovered()
-    });
+        simulation.run_until_recovered()?;
+    }
+    assert_eq!(learners[0], learners[1]);
+    Ok(())
+}
+
+#[test]
+fn learner_that_lies_about_its_readiness_causes_no_departure_and_is_replaced() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let stopped = list_replicas(&simulation, SHARD)[0];
+    stop_nodes(&mut simulation, &[stopped]);
+    simulation.set_interceptor(drop_snapshot_parts());
+    let find_learner = |state: &Simulation| {
+        // A message to the sender itself would bypass the interceptor.
+        let duties = state.head().following_duties();
+        let learner = duties.placement().get_learners(SHARD).first().copied();
+        learner.filter(|&id| ![id.into(), stopped].contains(&duties.get_base_proposer().into()))
+    };
+    simulation.run_until(40 * SECOND, |state| find_learner(state).is_some())?;
+    let (liar, head) = (find_learner(&simulation).unwrap(), simulation.head().clone());
+    let height = head.height().saturating_add(2);
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        let mut messages = vec![(Duration::ZERO, message.clone())];
+        match message {
+            Message::SnapshotPart { shard: SHARD, .. } if to == liar.into() => messages.clear(),
+            Message::AtHeight(at, HeightMessage::Acknowledgement { .. })
+                if from == liar.into() && *at == height =>
+            {
+                let digest = Readiness::compute_digest(head.spec().chain_id(), height, SHARD);
+                let signature = derive_network_key(liar).sign(&digest);
+                let readiness = HeightMessage::Readiness { shard: SHARD, signature };
+                messages.push((Duration::ZERO, Message::AtHeight(height, readiness)));
+            }
+            _ => {}
+        }
+        messages
+    })));
+    finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    assert!(replicas.contains(&liar.into()) && replicas.contains(&stopped));
+    wait_for_departure(&mut simulation, &[stopped, liar.into()], 40)?;
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
 }

@@ -15,7 +15,7 @@ const KILL: FaultKind = FaultKind::Outage(Outage::Kill);
 
 #[test]
 fn old_disk_does_not_sign_twice_although_its_collectors_restarted() -> TestResult {
-    (1..5).into_par_iter().try_for_each(|seed| {
+    list_seeds(4).into_par_iter().try_for_each(|seed| {
         let mut simulation = start_simulation(Scenario::new(seed, 13, 2))?;
         let collectors = simulation.head().duties().get_collectors(Round(0));
         let proposer = PeerId::from(collectors[0]);
@@ -33,8 +33,10 @@ fn old_disk_does_not_sign_twice_although_its_collectors_restarted() -> TestResul
 
 #[test]
 fn validator_with_outdated_memory_stops_voting_and_rejoins() -> TestResult {
-    let mut simulation =
-        start_simulation(Scenario { permits_undetected_rollback: true, ..Scenario::new(1, 7, 2) })?;
+    let mut simulation = start_simulation(Scenario {
+        permits_undetected_rollback: true,
+        ..Scenario::new(get_seed(), 7, 2)
+    })?;
     simulation.inject_fault(FaultKind::Pause, [NODE], 15 * SECOND);
     simulation.inject_fault(FaultKind::Duplicate, [NODE], 15 * SECOND);
     simulation.run_for(15 * SECOND)?;
@@ -48,7 +50,7 @@ fn validator_with_outdated_memory_stops_voting_and_rejoins() -> TestResult {
 
 #[test]
 fn read_that_waits_on_a_validator_with_outdated_memory_is_not_stale() -> TestResult {
-    (1..9).into_par_iter().try_for_each(|seed| {
+    list_seeds(8).into_par_iter().try_for_each(|seed| {
         let scenario = Scenario { permits_undetected_rollback: true, ..Scenario::new(seed, 7, 2) };
         let mut simulation = start_simulation(scenario)?;
         for kind in [FaultKind::Pause, FaultKind::Duplicate] {
@@ -62,7 +64,7 @@ fn read_that_waits_on_a_validator_with_outdated_memory_is_not_stale() -> TestRes
 
 #[test]
 fn second_process_with_a_validator_key_halts_and_the_first_continues() -> TestResult {
-    (1..9).into_par_iter().try_for_each(|seed| {
+    list_seeds(8).into_par_iter().try_for_each(|seed| {
         let mut simulation = start_simulation(Scenario::new(seed, 7, 2))?;
         simulation.inject_fault(FaultKind::Duplicate, [NODE], 10 * SECOND);
         simulation.run_for(9 * SECOND)?;
@@ -82,7 +84,7 @@ fn restart_outdated_quorum(observer_outage: Duration) -> Result<Simulation, Viol
     let mut scenario = Scenario {
         observers: vec![Vec::new()],
         permits_undetected_rollback: true,
-        ..Scenario::new(1, 13, 2)
+        ..Scenario::new(get_seed(), 13, 2)
     };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
@@ -104,7 +106,7 @@ fn reconnecting_observer_keeps_disks_from_before_block_1_from_starting_a_second_
     let mut scenario = Scenario {
         observers: vec![Vec::new()],
         permits_undetected_rollback: true,
-        ..Scenario::new(1, 4, 2)
+        ..Scenario::new(get_seed(), 4, 2)
     };
     scenario.workload.requests_per_second = 0;
     let mut simulation = Simulation::new(scenario);

@@ -37,7 +37,8 @@ fn list_first_relays(
 #[test]
 fn producers_prefer_near_relays_despite_wrong_region_labels() -> TestResult {
     let mislabeled_validators = (0..20).map(PeerId).collect();
-    let scenario = Scenario { region_count: 2, mislabeled_validators, ..Scenario::new(1, 40, 4) };
+    let scenario =
+        Scenario { region_count: 2, mislabeled_validators, ..Scenario::new(get_seed(), 40, 4) };
     let count_remote_relays = |route_by_round_trip| {
         let is_remote = |&(producer, relay): &(PeerId, PeerId)| {
             scenario.get_region_index(producer) != scenario.get_region_index(relay)
@@ -53,7 +54,7 @@ fn producers_prefer_near_relays_despite_wrong_region_labels() -> TestResult {
 #[test]
 fn producers_avoid_a_relay_as_soon_as_it_misses_a_ping() -> TestResult {
     const SILENT_RELAY: PeerId = PeerId(0);
-    let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 100, 8) };
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 100, 8) };
     scenario.stakes[0] = 20_000;
     for (route_by_round_trip, expected) in [(false, true), (true, false)] {
         let relays = list_first_relays(scenario.clone(), route_by_round_trip, Some(SILENT_RELAY))?;

@@ -11,7 +11,7 @@ use basalt_types::{AccountId, Outcome, PeerId, ShardId, ValidatorId};
 use crate::support::*;
 
 fn build_scenario(validator_count: usize) -> Scenario {
-    let mut scenario = Scenario::new(1, validator_count, 4);
+    let mut scenario = Scenario::new(get_seed(), validator_count, 4);
     scenario.workload.requests_per_second = 30;
     scenario
 }
@@ -183,7 +183,8 @@ fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult 
 /// The inbox stays empty, so only the credits that blocks have sent can raise the relay allowance.
 #[test]
 fn the_credit_window_of_a_shard_grows_with_its_same_block_credits() -> TestResult {
-    let mut scenario = Scenario { region_count: 1, account_count: 4000, ..Scenario::new(1, 8, 8) };
+    let mut scenario =
+        Scenario { region_count: 1, account_count: 4000, ..Scenario::new(get_seed(), 8, 8) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     let get_window = |blocks: &[BlockRecord]| {
@@ -205,7 +206,7 @@ fn the_credit_window_of_a_shard_grows_with_its_same_block_credits() -> TestResul
 /// Members would ban a producer whose empty credit witness took the chunk over the limit.
 #[test]
 fn a_transfer_witness_at_the_size_limit_gets_no_credit_witness() -> TestResult {
-    let mut scenario = Scenario { account_count: 64, ..Scenario::new(1, 4, 2) };
+    let mut scenario = Scenario { account_count: 64, ..Scenario::new(get_seed(), 4, 2) };
     scenario.workload.requests_per_second = 60;
     let parameters = &mut scenario.parameters;
     parameters.max_witness_bytes = 4096;

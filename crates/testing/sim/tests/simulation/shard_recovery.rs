@@ -9,7 +9,6 @@ use basalt_chain::{MIN_CYCLE_BLOCKS, SnapshotCycle};
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, Message};
 use basalt_sim::{FaultKind, Interceptor, Outage, Recipients, Scenario, Simulation, Violation};
 use basalt_types::{AccountId, Bitmap, Height, PeerId, ShardId, ValidatorId};
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::support::*;
 
@@ -18,13 +17,9 @@ const VALIDATOR_COUNT: u16 = 32;
 /// Outlasts the retention of blocks and endorsed chunks, and the interval of pruning.
 const RETENTION_BLOCKS: u32 = MIN_ENDORSED_RETENTION_BLOCKS as u32 + 32;
 
-fn run_seeds(test: impl Fn(u64) -> TestResult + Sync) {
-    (1..=3).into_par_iter().for_each(|seed| assert_eq!(test(seed), Ok(()), "seed {seed}"));
-}
-
 /// Each shard has an eighth of the stake, so its replicas are neither endorsers nor holders.
-fn build_scenario(seed: u64) -> Scenario {
-    Scenario::new(seed, VALIDATOR_COUNT.into(), 8)
+fn build_scenario() -> Scenario {
+    Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 8)
 }
 
 fn find_certified(simulation: &Simulation) -> Option<&SnapshotCycle> {
@@ -80,206 +75,180 @@ fn get_last_chunk_height(simulation: &Simulation, shard: ShardId) -> Height {
 }
 
 #[test]
-fn shard_recovers_once_its_first_snapshot_is_certified() {
-    run_seeds(|seed| {
-        // The snapshot has several parts.
-        let mut simulation =
-            Simulation::new(Scenario { account_count: 40_000, ..build_scenario(seed) });
-        assert_eq!(certify_new_snapshot(&mut simulation)?.start_height, Height(1));
-        let traffic = simulation.take_traffic();
-        let [local, crossing] =
-            [false, true].map(|flag| traffic.contains_key(&("snapshot_part", flag)));
-        assert!(local && !crossing, "holders must download from their own region");
-        recover_shard(&mut simulation)?;
-        // The recovered replicas supply the next snapshot.
-        certify_new_snapshot(&mut simulation).map(drop)
-    });
+fn shard_recovers_once_its_first_snapshot_is_certified() -> TestResult {
+    // The snapshot has several parts.
+    let mut simulation = Simulation::new(Scenario { account_count: 40_000, ..build_scenario() });
+    assert_eq!(certify_new_snapshot(&mut simulation)?.start_height, Height(1));
+    let traffic = simulation.take_traffic();
+    let [local, crossing] =
+        [false, true].map(|flag| traffic.contains_key(&("snapshot_part", flag)));
+    assert!(local && !crossing, "holders must download from their own region");
+    recover_shard(&mut simulation)?;
+    // The recovered replicas supply the next snapshot.
+    certify_new_snapshot(&mut simulation).map(drop)
 }
 
 #[test]
-fn replicas_that_withhold_snapshots_release_nothing() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        let cycle = certify_new_snapshot(&mut simulation)?;
-        let replicas = list_replicas(&simulation, SHARD);
-        // They keep acknowledging blocks, which must not let endorsers delete the chunks.
-        simulation.set_interceptor(rewrite_messages(replicas, |message| {
-            !matches!(message, Message::SnapshotPart { .. })
-        }));
-        finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
-        assert_eq!(find_certified(&simulation), Some(&cycle));
-        simulation.set_interceptor(None);
-        recover_shard(&mut simulation)
-    });
+fn replicas_that_withhold_snapshots_release_nothing() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    let cycle = certify_new_snapshot(&mut simulation)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    // They keep acknowledging blocks, which must not let endorsers delete the chunks.
+    simulation.set_interceptor(rewrite_messages(replicas, |message| {
+        !matches!(message, Message::SnapshotPart { .. })
+    }));
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
+    assert_eq!(find_certified(&simulation), Some(&cycle));
+    simulation.set_interceptor(None);
+    recover_shard(&mut simulation)
 }
 
 #[test]
-fn replicas_with_disks_from_before_or_after_the_snapshot_recover() {
-    run_seeds(|seed| {
-        let mut simulation = start_simulation(build_scenario(seed))?;
-        certify_new_snapshot(&mut simulation)?;
-        let replicas = list_replicas(&simulation, SHARD);
-        // The other two disks revert to the genesis.
-        simulation.inject_fault(FaultKind::Backup, replicas[..2].to_vec(), Duration::ZERO);
-        finalize_blocks(&mut simulation, 20)?;
-        simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), replicas, 20 * SECOND);
-        simulation.run_until_recovered()?;
-        assert_eq!(simulation.counters().get("fault.old_disk"), 4);
-        Ok(())
-    });
+fn replicas_with_disks_from_before_or_after_the_snapshot_recover() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    certify_new_snapshot(&mut simulation)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    // The other two disks revert to the genesis.
+    simulation.inject_fault(FaultKind::Backup, replicas[..2].to_vec(), Duration::ZERO);
+    finalize_blocks(&mut simulation, 20)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), replicas, 20 * SECOND);
+    simulation.run_until_recovered()?;
+    assert_eq!(simulation.counters().get("fault.old_disk"), 4);
+    Ok(())
 }
 
 #[test]
-fn holders_do_not_sign_for_a_forged_part() {
-    run_seeds(|seed| {
-        let mut scenario = build_scenario(seed);
-        let replicas = list_replicas(&Simulation::new(scenario.clone()), SHARD);
-        scenario.adversary.validators = replicas.iter().map(|peer| ValidatorId(peer.0)).collect();
-        let mut simulation = Simulation::new(scenario);
-        simulation.set_interceptor(rewrite_messages(replicas, |message| {
-            if let Message::SnapshotPart { shard: SHARD, bytes, .. } = message {
-                bytes[10] ^= 1;
-            }
+fn holders_do_not_sign_for_a_forged_part() -> TestResult {
+    let mut scenario = build_scenario();
+    let replicas = list_replicas(&Simulation::new(scenario.clone()), SHARD);
+    scenario.adversary.validators = replicas.iter().map(|peer| ValidatorId(peer.0)).collect();
+    let mut simulation = Simulation::new(scenario);
+    simulation.set_interceptor(rewrite_messages(replicas, |message| {
+        if let Message::SnapshotPart { shard: SHARD, bytes, .. } = message {
+            bytes[10] ^= 1;
+        }
+        true
+    }));
+    finalize_blocks(&mut simulation, MIN_CYCLE_BLOCKS as u32)?;
+    assert_eq!(find_certified(&simulation), None);
+    assert!(simulation.counters().get("node.peer_banned") > 0);
+    Ok(())
+}
+
+#[test]
+fn shard_recovers_although_a_third_of_stake_signed_and_serves_nothing() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    let cycle = certify_new_snapshot(&mut simulation)?;
+    finalize_blocks(&mut simulation, 10)?;
+    // One honest signer remains. The others also claim to have endorsed every chunk.
+    let faulty = select_faulty_holders(&simulation, &cycle);
+    simulation.set_interceptor(rewrite_messages(faulty, |message| match message {
+        Message::Inventory { heights, .. } => {
+            *heights = Bitmap::from_indexes(8192, 0..8192);
             true
-        }));
-        finalize_blocks(&mut simulation, MIN_CYCLE_BLOCKS as u32)?;
-        assert_eq!(find_certified(&simulation), None);
-        assert!(simulation.counters().get("node.peer_banned") > 0);
-        Ok(())
-    });
+        }
+        Message::Chunks(chunks) => chunks.iter().all(|chunk| chunk.header.shard != SHARD),
+        Message::SnapshotPart { shard, .. } => *shard != SHARD,
+        Message::ChunkHeaders(_) => false,
+        _ => true,
+    }));
+    recover_shard(&mut simulation)
 }
 
 #[test]
-fn shard_recovers_although_a_third_of_stake_signed_and_serves_nothing() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        let cycle = certify_new_snapshot(&mut simulation)?;
-        finalize_blocks(&mut simulation, 10)?;
-        // One honest signer remains. The others also claim to have endorsed every chunk.
-        let faulty = select_faulty_holders(&simulation, &cycle);
-        simulation.set_interceptor(rewrite_messages(faulty, |message| match message {
-            Message::Inventory { heights, .. } => {
-                *heights = Bitmap::from_indexes(8192, 0..8192);
-                true
-            }
-            Message::Chunks(chunks) => chunks.iter().all(|chunk| chunk.header.shard != SHARD),
-            Message::SnapshotPart { shard, .. } => *shard != SHARD,
-            Message::ChunkHeaders(_) => false,
-            _ => true,
-        }));
-        recover_shard(&mut simulation)
-    });
+fn further_holders_certify_a_snapshot_while_a_third_of_stake_is_silent() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    finalize_blocks(&mut simulation, 1)?;
+    let cycle = simulation.head().state().snapshot_cycles().find_running(SHARD).unwrap().clone();
+    let faulty = select_faulty_holders(&simulation, &cycle);
+    simulation.set_interceptor(rewrite_messages(faulty, |message| {
+        !matches!(message, Message::SliceShare { .. } | Message::SnapshotPart { .. })
+    }));
+    simulation.run_until(MIN_CYCLE_BLOCKS as u32 * SECOND, |state| {
+        find_certified(state) == Some(&cycle)
+    })?;
+    simulation.set_interceptor(None);
+    recover_shard(&mut simulation)
 }
 
 #[test]
-fn further_holders_certify_a_snapshot_while_a_third_of_stake_is_silent() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        finalize_blocks(&mut simulation, 1)?;
-        let cycle =
-            simulation.head().state().snapshot_cycles().find_running(SHARD).unwrap().clone();
-        let faulty = select_faulty_holders(&simulation, &cycle);
-        simulation.set_interceptor(rewrite_messages(faulty, |message| {
-            !matches!(message, Message::SliceShare { .. } | Message::SnapshotPart { .. })
-        }));
-        simulation.run_until(MIN_CYCLE_BLOCKS as u32 * SECOND, |state| {
-            find_certified(state) == Some(&cycle)
-        })?;
-        simulation.set_interceptor(None);
-        recover_shard(&mut simulation)
-    });
+fn shard_recovers_after_holders_have_lost_their_disks_too() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    let cycle = certify_new_snapshot(&mut simulation)?;
+    let holders = select_faulty_holders(&simulation, &cycle);
+    // With the four replicas, just under a third of stake loses its disks in this cycle.
+    wipe_disks(&mut simulation, &holders[..6])?;
+    finalize_blocks(&mut simulation, 10)?;
+    recover_shard(&mut simulation)
 }
 
 #[test]
-fn shard_recovers_after_holders_have_lost_their_disks_too() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        let cycle = certify_new_snapshot(&mut simulation)?;
-        let holders = select_faulty_holders(&simulation, &cycle);
-        // With the four replicas, just under a third of stake loses its disks in this cycle.
-        wipe_disks(&mut simulation, &holders[..6])?;
-        finalize_blocks(&mut simulation, 10)?;
-        recover_shard(&mut simulation)
-    });
+fn faulty_replicas_cannot_prevent_the_recovery_with_offers() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    certify_new_snapshot(&mut simulation)?;
+    finalize_blocks(&mut simulation, 12)?;
+    let mut faulty = list_replicas(&simulation, SHARD);
+    let wiped = faulty.pop().unwrap();
+    simulation.set_interceptor(rewrite_messages(faulty, |message| {
+        !matches!(message, Message::SnapshotPart { .. } | Message::Chunks(_))
+    }));
+    wipe_disks(&mut simulation, &[wiped])?;
+    simulation.run_for(SECOND)?;
+    simulation.run_until(30 * SECOND, |state| is_current(state, wiped))?;
+    assert!(simulation.counters().get("node.recovery_started") > 0);
+    Ok(())
 }
 
 #[test]
-fn faulty_replicas_cannot_prevent_the_recovery_with_offers() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        certify_new_snapshot(&mut simulation)?;
-        finalize_blocks(&mut simulation, 12)?;
-        let mut faulty = list_replicas(&simulation, SHARD);
-        let wiped = faulty.pop().unwrap();
-        simulation.set_interceptor(rewrite_messages(faulty, |message| {
-            !matches!(message, Message::SnapshotPart { .. } | Message::Chunks(_))
-        }));
-        wipe_disks(&mut simulation, &[wiped])?;
-        simulation.run_for(SECOND)?;
-        simulation.run_until(30 * SECOND, |state| is_current(state, wiped))?;
-        assert!(simulation.counters().get("node.recovery_started") > 0);
-        Ok(())
-    });
+fn shard_without_new_chunks_stays_recoverable() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    finalize_blocks(&mut simulation, 10)?;
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
+    finalize_blocks(&mut simulation, 4)?;
+    let cycle = certify_new_snapshot(&mut simulation)?;
+    assert_eq!(cycle.snapshot_height(), get_last_chunk_height(&simulation, SHARD));
+    simulation.set_interceptor(None);
+    recover_shard(&mut simulation)
 }
 
 #[test]
-fn shard_without_new_chunks_stays_recoverable() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        finalize_blocks(&mut simulation, 10)?;
-        simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
-        finalize_blocks(&mut simulation, 4)?;
-        let cycle = certify_new_snapshot(&mut simulation)?;
-        assert_eq!(cycle.snapshot_height(), get_last_chunk_height(&simulation, SHARD));
-        simulation.set_interceptor(None);
-        recover_shard(&mut simulation)
-    });
-}
-
-#[test]
-fn batches_from_before_the_snapshot_are_still_credited() {
+fn batches_from_before_the_snapshot_are_still_credited() -> TestResult {
     const DESTINATION: ShardId = ShardId(1);
-    run_seeds(|seed| {
-        let mut scenario = build_scenario(seed);
-        scenario.workload.recipients = Recipients::Shard(DESTINATION);
-        let mut simulation = start_simulation(scenario)?;
-        let accounts = [SHARD, DESTINATION].map(|shard| AccountId(16 + u64::from(shard.0)));
-        let transfer = build_transfer(&simulation, accounts, 1000, 7);
-        simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == DESTINATION));
-        simulation.submit_transaction(list_replicas(&simulation, SHARD)[0], transfer);
-        finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
-        let snapshot_height = find_certified(&simulation).unwrap().snapshot_height();
-        let inbox = simulation.head().ledger().get_inbox(DESTINATION);
-        assert!(
-            inbox.iter().any(|entry| entry.id.source == SHARD && entry.id.height < snapshot_height)
-        );
+    let mut scenario = build_scenario();
+    scenario.workload.recipients = Recipients::Shard(DESTINATION);
+    let mut simulation = start_simulation(scenario)?;
+    let accounts = [SHARD, DESTINATION].map(|shard| AccountId(16 + u64::from(shard.0)));
+    let transfer = build_transfer(&simulation, accounts, 1000, 7);
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == DESTINATION));
+    simulation.submit_transaction(list_replicas(&simulation, SHARD)[0], transfer);
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
+    let snapshot_height = find_certified(&simulation).unwrap().snapshot_height();
+    let inbox = simulation.head().ledger().get_inbox(DESTINATION);
+    assert!(
+        inbox.iter().any(|entry| entry.id.source == SHARD && entry.id.height < snapshot_height)
+    );
 
-        // Only the endorsers of the source chunk have the batch now.
-        let replicas = [SHARD, DESTINATION].map(|shard| list_replicas(&simulation, shard)).concat();
-        wipe_disks(&mut simulation, &replicas)?;
-        simulation.set_interceptor(None);
-        simulation.run_until_recovered()
-    });
+    // Only the endorsers of the source chunk have the batch now.
+    let replicas = [SHARD, DESTINATION].map(|shard| list_replicas(&simulation, shard)).concat();
+    wipe_disks(&mut simulation, &replicas)?;
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
 }
 
 /// The promises exclude this adversary. It costs the shard, but no wrong answer and no other shard.
 #[test]
-fn shard_stays_stalled_while_every_holder_is_lost() {
-    run_seeds(|seed| {
-        let mut simulation = Simulation::new(build_scenario(seed));
-        certify_new_snapshot(&mut simulation)?;
-        let nodes = simulation.scenario().iter_nodes().collect();
-        simulation.set_interceptor(rewrite_messages(nodes, |message| {
-            !matches!(message, Message::SnapshotPart { shard: SHARD, .. })
-        }));
-        let replicas = list_replicas(&simulation, SHARD);
-        wipe_disks(&mut simulation, &replicas)?;
-        finalize_blocks(&mut simulation, 20)?;
-        let (head, ledger) = (simulation.head(), simulation.head().ledger());
-        assert!(
-            head.spec().iter_shards().all(|shard| ledger.is_stalled(shard) == (shard == SHARD))
-        );
-        simulation.set_interceptor(None);
-        simulation.run_until_recovered()
-    });
+fn shard_stays_stalled_while_every_holder_is_lost() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    certify_new_snapshot(&mut simulation)?;
+    let nodes = simulation.scenario().iter_nodes().collect();
+    simulation.set_interceptor(rewrite_messages(nodes, |message| {
+        !matches!(message, Message::SnapshotPart { shard: SHARD, .. })
+    }));
+    let replicas = list_replicas(&simulation, SHARD);
+    wipe_disks(&mut simulation, &replicas)?;
+    finalize_blocks(&mut simulation, 20)?;
+    let (head, ledger) = (simulation.head(), simulation.head().ledger());
+    assert!(head.spec().iter_shards().all(|shard| ledger.is_stalled(shard) == (shard == SHARD)));
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
 }

@@ -33,7 +33,7 @@ fn list_absent_ids(record: &BlockRecord) -> Vec<u16> {
 
 #[test]
 fn stalling_validators_decline_their_duties_until_the_stalls_end() -> TestResult {
-    let mut scenario = Scenario::new(1, 18, 4);
+    let mut scenario = Scenario::new(get_seed(), 18, 4);
     scenario.stakes[..2].fill(2000);
     scenario.config.max_direct_bytes = 0;
     let mut simulation = start_stalls(scenario, 2, 330);
@@ -55,7 +55,7 @@ fn stalling_validators_decline_their_duties_until_the_stalls_end() -> TestResult
 #[test]
 fn stalls_of_all_validators_keep_their_duties_and_reveal_a_stopped_one() -> TestResult {
     let mut simulation =
-        start_stalls(Scenario { region_count: 1, ..Scenario::new(1, 10, 2) }, 9, 200);
+        start_stalls(Scenario { region_count: 1, ..Scenario::new(get_seed(), 10, 2) }, 9, 200);
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(9)], STALLS_END);
     simulation.run_for(15 * SECOND)?;
     assert!((0..9).all(|index| simulation.get_status(PeerId(index)).unwrap().is_stalling));
@@ -67,7 +67,7 @@ fn stalls_of_all_validators_keep_their_duties_and_reveal_a_stopped_one() -> Test
 
 #[test]
 fn two_long_pauses_are_not_stalling() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(1, 4, 2))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
     for expected in [false, false, true] {
         simulation.inject_fault(FaultKind::Pause, [PeerId(0)], SECOND);
         simulation.run_for(3 * SECOND)?;

@@ -1,4 +1,4 @@
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, ops::Range, rc::Rc, time::Duration};
 
 use basalt_protocol::{Manifest, Message, VotingState};
 use basalt_sim::{BlockRecord, FaultKind, Interceptor, Scenario, Simulation, Violation};
@@ -13,6 +13,21 @@ pub const USD: CurrencyId = CurrencyId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ISOLATION: FaultKind =
     FaultKind::Partition { blocks_inbound: true, blocks_outbound: true };
+
+/// Returns the seed of every scripted scenario: `BASALT_SIM_SEED`, or 1. It prints the variable, so
+/// that the output of a failed test has it.
+pub fn get_seed() -> u64 {
+    let text = std::env::var("BASALT_SIM_SEED").unwrap_or_else(|_| "1".into());
+    println!("BASALT_SIM_SEED={text}");
+    text.parse::<u32>().expect("BASALT_SIM_SEED must be a 32-bit number").into()
+}
+
+/// Returns `seed_count` seeds for a test that repeats its scenario. Each value of [`get_seed`] gives
+/// different ones.
+pub fn list_seeds(seed_count: u64) -> Range<u64> {
+    let first_seed = get_seed() * seed_count;
+    first_seed..first_seed + seed_count
+}
 
 /// Returns a simulation that has just finalized its third block.
 pub fn start_simulation(scenario: Scenario) -> Result<Simulation, Violation> {
