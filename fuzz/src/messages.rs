@@ -42,16 +42,14 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
     let signature = derive_network_key(SENDER).sign(&block_hash);
     let part = build_parts(2, &[7; 100]).remove(3);
     let indexes = Bitmap::from_indexes(6, [1]);
+    let roles = basalt_protocol::PartRoles {
+        active: Bitmap::from_indexes(6, [3]),
+        standby: indexes.clone(),
+    };
     vec![
-        HeightMessage::PartRequest {
-            payload_id: part.manifest.get_payload_id(),
-            indexes: indexes.clone(),
-        },
-        HeightMessage::WitnessPart { part: part.clone(), standby_indexes: indexes.clone() },
-        HeightMessage::RelayPart {
-            part,
-            routes: vec![Route { region_index: 1, standby_indexes: indexes }],
-        },
+        HeightMessage::PartRequest { payload_id: part.manifest.get_payload_id(), indexes },
+        HeightMessage::WitnessPart { part: part.clone(), roles: roles.clone() },
+        HeightMessage::RelayPart { part, routes: vec![Route { region_index: 1, roles }] },
         HeightMessage::Endorsement { shard, chunk_hash: header.compute_hash(), share },
         HeightMessage::ChunkAnnouncement { header, witness_bytes: 100 },
         HeightMessage::ChunkProgress { shard, evidence: Some(Box::new(included.clone())) },

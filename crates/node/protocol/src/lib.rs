@@ -20,7 +20,7 @@ mod sync;
 mod tests;
 
 pub use chunk::{
-    BatchOffer, Manifest, PartLayout, PayloadId, PayloadKind, Route, SignedReceiptsRoot,
+    BatchOffer, Manifest, PartLayout, PartRoles, PayloadId, PayloadKind, Route, SignedReceiptsRoot,
     WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;

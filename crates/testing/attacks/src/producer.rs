@@ -1,9 +1,10 @@
 //! The attacks of a chunk producer, an aggregator and a replica.
 
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, Node, PartLayout, PayloadKind, Route, encode_witness,
+    HeightMessage, Manifest, Message, Node, PartLayout, PartRoles, PayloadKind, Route,
+    encode_witness,
 };
-use basalt_types::{Bitmap, IncludedChunk};
+use basalt_types::IncludedChunk;
 
 use crate::{Attack, Attacker, Outgoing, get_block_interval};
 
@@ -77,11 +78,10 @@ impl Attacker {
                 ..Manifest::new(height, shard, committee.size.seat_count, original.layout)
             };
             let layout = self.compute_flood_layout(node, &manifest, committee.members.len());
-            let standby_indexes = Bitmap::from_indexes(layout.count_parts(), []);
-            let routes = Vec::from_iter((0..region_count).map(|region_index| Route {
-                region_index,
-                standby_indexes: standby_indexes.clone(),
-            }));
+            let roles = PartRoles::from_active_count(layout.count_parts());
+            let routes = Vec::from_iter(
+                (0..region_count).map(|region_index| Route { region_index, roles: roles.clone() }),
+            );
             for index in 0..layout.count_parts() {
                 let manifest = Manifest { layout, ..manifest.clone() };
                 let relay = manifest.get_relay(head.duties(), home_region_index, index as u16);

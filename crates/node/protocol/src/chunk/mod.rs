@@ -31,8 +31,8 @@ pub use coding::{
     Manifest, PartLayout, PayloadId, PayloadKind, WitnessPart, decode_witness, encode_witness,
     initialize_coding_tables,
 };
-pub use dissemination::Route;
 pub(crate) use dissemination::compute_max_layout;
+pub use dissemination::{PartRoles, Route};
 pub(crate) use endorsement_history::EndorsementHistory;
 pub(crate) use endorser::DurableEndorsements;
 use height::ChunkHeight;

@@ -76,9 +76,9 @@ impl ChunkPipeline {
     ) {
         let height = &self.height;
         match message {
-            HeightMessage::WitnessPart { part, standby_indexes } => {
+            HeightMessage::WitnessPart { part, roles } => {
                 if let Some(parts) =
-                    self.dissemination.handle_part(context, height, from, &part, &standby_indexes)
+                    self.dissemination.handle_part(context, height, from, &part, &roles)
                 {
                     self.witnesses.handle_payload(context, height, part.manifest.clone(), parts);
                 }
@@ -197,7 +197,7 @@ impl ChunkPipeline {
         });
         self.aggregators.retain(|&shard, _| height.is_open(shard));
         self.progress.retain(|&shard, _| height.is_open(shard));
-        self.dissemination.remove_closed_shards(height);
+        self.dissemination.remove_closed_shards(context, height);
         self.witnesses.remove_closed_shards(height);
     }
 

@@ -11,8 +11,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, HistoryRecords, HistoryRequest, Multicast, PayloadId, Route, SafetyMessage,
-    SignedReceiptsRoot, VotingState, WitnessPart,
+    BatchOffer, HistoryRecords, HistoryRequest, Multicast, PartRoles, PayloadId, Route,
+    SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -70,8 +70,8 @@ pub enum RelayRole {
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum HeightMessage {
-    /// Relay or chunk producer to committee member, with the parts that its region's standbys hold.
-    WitnessPart { part: Arc<WitnessPart>, standby_indexes: Bitmap },
+    /// Relay or chunk producer to committee member, with the roles of its region's relays.
+    WitnessPart { part: Arc<WitnessPart>, roles: PartRoles },
     /// Chunk producer to relay, and a relay of the producer's region to that of another.
     RelayPart { part: Arc<WitnessPart>, routes: Vec<Route> },
     /// Committee member to standby or chunk producer.

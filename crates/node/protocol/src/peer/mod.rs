@@ -6,6 +6,7 @@ pub(crate) mod multicast;
 pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod quota;
+pub(crate) mod relay_history;
 pub(crate) mod retry;
 mod sources;
 pub(crate) mod stall_detector;

@@ -7,7 +7,7 @@ use basalt_chain::ChainHead;
 use basalt_types::{Height, PeerId, ShardId, ValidatorId, iter_inclusion_heights};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{pings::Pings, quota::Quotas};
+use super::{pings::Pings, quota::Quotas, relay_history::RelayHistory};
 use crate::context::timers::Timers;
 use crate::{Event, HeightMessage, Message, SafetyMessage, context::Context};
 
@@ -19,6 +19,7 @@ const SEARCH_WIDTH: usize = 3;
 pub(crate) struct PeerTable {
     pub pings: Pings,
     pub quotas: Quotas,
+    pub relays: RelayHistory,
     banned_until: BTreeMap<PeerId, Duration>,
     /// Validators that have sent an invalid signature share.
     pub invalid_signers: BTreeSet<PeerId>,
@@ -33,6 +34,7 @@ impl PeerTable {
         Self {
             pings,
             quotas: Quotas::default(),
+            relays: RelayHistory::default(),
             banned_until: BTreeMap::new(),
             invalid_signers: BTreeSet::new(),
             responders: BTreeSet::new(),

@@ -57,7 +57,7 @@ fn build_witness(shard: ShardId) -> Vec<u8> {
 fn receive_part(part: &Arc<WitnessPart>) -> Step {
     Receive(
         get_producer(),
-        HeightMessage::WitnessPart { part: part.clone(), standby_indexes: Bitmap::default() },
+        HeightMessage::WitnessPart { part: part.clone(), roles: Default::default() },
     )
 }
 

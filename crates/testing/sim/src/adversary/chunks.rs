@@ -9,7 +9,7 @@ use basalt_protocol::{
     decode_witness, encode_witness,
 };
 use basalt_runtime::{BuiltChunk, validate_transfer_witness};
-use basalt_types::{Bitmap, Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
+use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
 use rand::RngExt;
 
 use super::flooding::FLOODING_BEHAVIORS;
@@ -147,7 +147,7 @@ impl Adversary {
         let part_count =
             if self.plan.waits_for_capture { 0 } else { layout.data_part_count.into() };
         for part in encode_witness(&self.spec, &key, manifest, built.witness).drain(..part_count) {
-            let message = HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
+            let message = HeightMessage::WitnessPart { part, roles: Default::default() };
             self.send(producer, committee.iter_validators(), Message::AtHeight(height, message));
         }
 

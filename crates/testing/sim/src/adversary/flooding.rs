@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use basalt_chain::ChainHead;
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, PartLayout, Route, SharedShardView, encode_witness,
+    HeightMessage, Manifest, Message, PartLayout, PartRoles, Route, SharedShardView, encode_witness,
 };
 use basalt_runtime::build_chunk;
+use basalt_types::ShardId;
 use basalt_types::encoding::write_varint;
-use basalt_types::{Bitmap, ShardId};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{Adversary, Behavior};
@@ -94,9 +94,8 @@ impl Adversary {
         let producer = duties.get_chunk_producer(shard);
         let parts =
             encode_witness(&self.spec, &crate::derive_network_key(producer), manifest, witness);
-        let standby_indexes = Bitmap::from_indexes(parts.len(), []);
-        let build_route =
-            |region_index| Route { region_index, standby_indexes: standby_indexes.clone() };
+        let roles = PartRoles::from_active_count(parts.len());
+        let build_route = |region_index| Route { region_index, roles: roles.clone() };
         let home_region = head.topology().get_region_index(producer);
         for index in indexes {
             let relay = duties.get_relay(shard, home_region, index as u16);

@@ -121,7 +121,7 @@ fn false_parts_ahead_of_good_ones_do_not_displace_honest_chunks() -> TestResult 
                 {
                     let part = build_false_parts(&spec, from, part)[false_part_index].clone();
                     let false_message =
-                        HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
+                        HeightMessage::WitnessPart { part, roles: Default::default() };
                     messages.push((Duration::ZERO, Message::AtHeight(*height, false_message)));
                 }
                 messages

@@ -7,52 +7,131 @@ use basalt_types::{Bitmap, ValidatorId};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 
-use super::routes::group_by_region;
+use super::routes::{PartRoles, group_by_region};
 use crate::chunk::ChunkHeight;
 use crate::context::{Context, timers::Timers};
+use crate::peer::relay_history::RelayHistory;
 use crate::{HeightMessage, Manifest, WitnessPart};
 
-/// Whom a member asks next. Each step follows the manifest's repair delay without a new part.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// Whom a member asks next. Each later step follows the manifest's repair delay without a new part.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum RepairStep {
+    /// At once, a replacement for each part whose relay is suspected of withholding.
+    Replacements,
     /// One standby for each missing part.
-    #[default]
     NeededStandbys,
     AllStandbys,
     Producer,
     Finished,
 }
 
-#[derive(Default)]
 pub(super) struct Assembly {
-    parts: BTreeMap<u16, Bytes>,
+    /// The region whose relays serve this node.
+    region_index: u16,
+    /// `None` once they have decoded.
+    parts: Option<BTreeMap<u16, Bytes>>,
     /// The parts that any relay has said standbys hold.
     standby_indexes: BTreeSet<u16>,
+    /// The parts that all relays have said are copied at once, and that have not arrived in time.
+    awaited_indexes: Option<BTreeSet<u16>>,
+    /// The relays whose parts have caused no repair, and when the latest of these arrived.
+    timely_relays: Vec<ValidatorId>,
+    timely_at: Option<Duration>,
+    requested_indexes: BTreeSet<u16>,
     repair_step: RepairStep,
     /// The time of the latest new part or request.
     idle_since: Duration,
 }
 
+fn get_repair_delay(manifest: &Manifest) -> Duration {
+    Duration::from_millis(manifest.repair_delay_ms.into())
+}
+
 impl Assembly {
-    pub fn lacks_part(&self, index: u16) -> bool {
-        !self.parts.contains_key(&index)
+    /// Returns `None` unless `member` is among `recipients`.
+    pub fn new(
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        recipients: &[ValidatorId],
+        member: ValidatorId,
+    ) -> Option<Self> {
+        let regions = group_by_region(height, manifest.get_producer(height.duties()), recipients);
+        let (region_index, _) = regions.into_iter().find(|(_, ids)| ids.contains(&member))?;
+        Some(Self {
+            region_index,
+            parts: Some(BTreeMap::new()),
+            standby_indexes: BTreeSet::new(),
+            awaited_indexes: None,
+            timely_relays: Vec::new(),
+            timely_at: None,
+            requested_indexes: BTreeSet::new(),
+            repair_step: RepairStep::Replacements,
+            idle_since: Duration::ZERO,
+        })
+    }
+
+    fn lacks_part(&self, index: u16) -> bool {
+        self.parts.as_ref().is_some_and(|parts| !parts.contains_key(&index))
+    }
+
+    fn get_relay(&self, height: &ChunkHeight, manifest: &Manifest, index: u16) -> ValidatorId {
+        manifest.get_relay(height.duties(), self.region_index, index)
+    }
+
+    /// Returns whether `part` is needed to decode, or to clear its relay of a miss.
+    pub fn needs_part(&self, timers: &Timers, part: &WitnessPart) -> bool {
+        self.lacks_part(part.index) || self.is_timely(timers, part)
+    }
+
+    fn is_timely(&self, timers: &Timers, part: &WitnessPart) -> bool {
+        let delay = get_repair_delay(&part.manifest);
+        self.awaited_indexes.as_ref().is_some_and(|indexes| indexes.contains(&part.index))
+            && self.timely_at.is_none_or(|time| timers.now() <= time + delay)
     }
 
     /// Adds the verified `part`, and returns all parts once they decode.
     pub fn add_part(
         &mut self,
         timers: &Timers,
+        height: &ChunkHeight,
+        from: ValidatorId,
         part: &WitnessPart,
-        standby_indexes: &Bitmap,
+        roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
-        let layout = part.manifest.layout;
-        let indexes = 0..layout.count_parts() as u16;
-        self.standby_indexes
-            .extend(indexes.filter(|&index| standby_indexes.contains(index.into())));
-        self.parts.insert(part.index, part.bytes.clone());
-        self.idle_since = timers.now();
-        (self.parts.len() == usize::from(layout.data_part_count))
-            .then(|| std::mem::take(&mut self.parts))
+        let (manifest, layout) = (&part.manifest, part.manifest.layout);
+        if roles.active.contains(part.index.into())
+            && from == self.get_relay(height, manifest, part.index)
+        {
+            let indexes = 0..layout.count_parts() as u16;
+            self.standby_indexes
+                .extend(indexes.clone().filter(|&index| roles.standby.contains(index.into())));
+            let awaited = self.awaited_indexes.get_or_insert_with(|| indexes.collect());
+            awaited.retain(|&index| roles.active.contains(index.into()));
+            if self.is_timely(timers, part) {
+                self.awaited_indexes.get_or_insert_default().remove(&part.index);
+                self.timely_relays.push(from);
+                self.timely_at = Some(timers.now());
+            }
+        }
+        if self.parts.as_mut()?.insert(part.index, part.bytes.clone()).is_none() {
+            self.idle_since = timers.now();
+        }
+        self.parts.take_if(|parts| parts.len() == usize::from(layout.data_part_count))
+    }
+
+    /// Records how the relays performed. A payload that did not decode shows nothing about them.
+    pub fn report_relays(
+        &self,
+        history: &mut RelayHistory,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+    ) {
+        if self.parts.is_none() {
+            self.timely_relays.iter().for_each(|&relay| history.record_part(relay, true));
+            for &index in self.awaited_indexes.iter().flatten() {
+                history.record_part(self.get_relay(height, manifest, index), false);
+            }
+        }
     }
 
     pub fn pull_missing_parts(
@@ -60,64 +139,85 @@ impl Assembly {
         context: &mut Context,
         height: &ChunkHeight,
         manifest: &Manifest,
-        recipients: &[ValidatorId],
     ) {
-        let delay = Duration::from_millis(manifest.repair_delay_ms.into());
         while self.repair_step != RepairStep::Finished
-            && !self.parts.is_empty()
-            && context.timers.poll_deadline(self.idle_since + delay).is_ready()
+            && let Some(parts) = self.parts.as_ref().filter(|parts| !parts.is_empty())
+            && (self.repair_step == RepairStep::Replacements
+                || context
+                    .timers
+                    .poll_deadline(self.idle_since + get_repair_delay(manifest))
+                    .is_ready())
             && !context.timers.has_passed(height.get_expiry())
         {
+            let missing_count = usize::from(manifest.layout.data_part_count) - parts.len();
             self.idle_since = context.timers.now();
-            self.repair_step = self.send_requests(context, height, manifest, recipients);
+            self.repair_step = self.send_requests(context, height, manifest, missing_count);
         }
     }
 
     /// Performs the current repair step and returns the next.
     fn send_requests(
-        &self,
+        &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         manifest: &Manifest,
-        recipients: &[ValidatorId],
+        missing_count: usize,
     ) -> RepairStep {
-        let (duties, own_id) = (height.duties(), context.chain.identity().id);
-        let missing_count = usize::from(manifest.layout.data_part_count) - self.parts.len();
-        let is_missing = |index: &u16| self.lacks_part(*index);
-        let mut indexes = Vec::from_iter(self.standby_indexes.iter().copied().filter(is_missing));
-        if indexes.is_empty() || self.repair_step == RepairStep::Producer {
-            // The last parts are the least likely to be in transit through a relay.
-            let indexes = (0..manifest.layout.count_parts() as u16).rev().filter(is_missing);
-            let producer = manifest.get_producer(duties);
-            send_request(context, height, manifest, producer, indexes.take(missing_count));
-            return RepairStep::Finished;
+        let is_trusted = |&index: &u16| {
+            !context.peers.relays.is_suspect(self.get_relay(height, manifest, index))
+        };
+        let awaited = Vec::from_iter(self.awaited_indexes.iter().flatten().copied());
+        let expected_count = awaited.iter().copied().filter(is_trusted).count();
+        let is_new =
+            |index: &u16| self.lacks_part(*index) && !self.requested_indexes.contains(index);
+        let mut standbys =
+            Vec::from_iter(self.standby_indexes.iter().copied().filter(is_new).filter(is_trusted));
+        let (standby_count, producer_count, next_step) = match self.repair_step {
+            RepairStep::Replacements => {
+                let count = missing_count.saturating_sub(expected_count);
+                let count = count.min(awaited.len() - expected_count);
+                (count, count.saturating_sub(standbys.len()), RepairStep::NeededStandbys)
+            }
+            RepairStep::NeededStandbys if !standbys.is_empty() => {
+                (missing_count, 0, RepairStep::AllStandbys)
+            }
+            RepairStep::AllStandbys if !standbys.is_empty() => {
+                (standbys.len(), 0, RepairStep::Producer)
+            }
+            _ => (0, missing_count, RepairStep::Finished),
+        };
+        if standby_count > 0 {
+            standbys.shuffle(&mut context.rng);
         }
-        let is_first_step = self.repair_step == RepairStep::NeededStandbys;
-        if is_first_step {
-            indexes.shuffle(&mut context.rng);
-            indexes.truncate(missing_count);
+        for index in standbys.into_iter().take(standby_count) {
+            let standby = self.get_relay(height, manifest, index);
+            self.send_request(context, height, manifest, standby, &[index]);
         }
-        let (region_index, _) = group_by_region(height, manifest.get_producer(duties), recipients)
-            .into_iter()
-            .find(|(_, members)| members.contains(&own_id))
-            .expect("only recipients collect parts");
-        for index in indexes {
-            let standby = manifest.get_relay(duties, region_index, index);
-            send_request(context, height, manifest, standby, [index]);
+        if producer_count > 0 {
+            let indexes = (0..manifest.layout.count_parts() as u16).rev();
+            let mut indexes = Vec::from_iter(indexes.filter(|&index| self.lacks_part(index)));
+            // These are the least likely to be in transit.
+            indexes.sort_by_key(|index| {
+                (self.requested_indexes.contains(index), awaited.contains(index))
+            });
+            let producer = manifest.get_producer(height.duties());
+            self.send_request(context, height, manifest, producer, &indexes[..producer_count]);
         }
-        if is_first_step { RepairStep::AllStandbys } else { RepairStep::Producer }
+        next_step
     }
-}
 
-fn send_request(
-    context: &mut Context,
-    height: &ChunkHeight,
-    manifest: &Manifest,
-    holder: ValidatorId,
-    indexes: impl IntoIterator<Item = u16>,
-) {
-    let indexes = indexes.into_iter().map(usize::from);
-    let indexes = Bitmap::from_indexes(manifest.layout.count_parts(), indexes);
-    let payload_id = manifest.get_payload_id();
-    height.send(context, [holder], HeightMessage::PartRequest { payload_id, indexes });
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        holder: ValidatorId,
+        indexes: &[u16],
+    ) {
+        self.requested_indexes.extend(indexes);
+        let indexes = indexes.iter().copied().map(usize::from);
+        let indexes = Bitmap::from_indexes(manifest.layout.count_parts(), indexes);
+        let payload_id = manifest.get_payload_id();
+        height.send(context, [holder], HeightMessage::PartRequest { payload_id, indexes });
+    }
 }

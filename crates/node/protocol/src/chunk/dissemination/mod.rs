@@ -6,6 +6,7 @@
 //! and a healthy region copies no byte twice. The producer is the last source.
 //!
 //! Relays are not trusted: every part has a proof, and only the first manifest of a payload counts.
+//! A member replaces the parts of relays that have withheld earlier ones without waiting for them.
 
 mod allowance;
 mod assembly;
@@ -22,7 +23,7 @@ use bytes::Bytes;
 
 pub(super) use self::allowance::RelayAllowance;
 pub(crate) use self::allowance::compute_max_layout;
-pub use self::routes::Route;
+pub use self::routes::{PartRoles, Route};
 pub(super) use self::routes::{choose_layout, ping_relays};
 use self::{
     assembly::Assembly,
@@ -30,7 +31,7 @@ use self::{
     relay::{RelayDuty, RelayState},
     reserve::Reserve,
 };
-use super::{ChunkHeight, recipients::Recipients};
+use super::{ChunkHeight, growth::MAX_GROWTH_COUNT, recipients::Recipients};
 use crate::context::Context;
 use crate::{HeightMessage, HeightStep, Manifest, PayloadId, PayloadKind, WitnessPart};
 
@@ -42,7 +43,7 @@ struct Slot {
     recipients: Vec<ValidatorId>,
     /// `None` until this node is asked to relay a part.
     relay_state: Option<RelayState>,
-    /// `None` if this node is no recipient or has all parts.
+    /// `None` if this node is no recipient.
     assembly: Option<Assembly>,
 }
 
@@ -54,7 +55,7 @@ impl Slot {
         let is_valid = manifest.height == height.height()
             && height.parent.state().check_replication(&chain.spec, manifest.shard).is_ok()
             && part.verify_manifest(&chain.spec, producer);
-        let assembly = recipients.contains(&chain.identity().id).then(Assembly::default);
+        let assembly = Assembly::new(height, &manifest, &recipients, chain.identity().id);
         let parts_root = part.parts_root;
         is_valid.then_some(Self { manifest, parts_root, recipients, relay_state: None, assembly })
     }
@@ -118,16 +119,16 @@ impl Dissemination {
         height: &ChunkHeight,
         from: ValidatorId,
         part: &WitnessPart,
-        standby_indexes: &Bitmap,
+        roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
         let slot = find_slot(&mut self.slots, context, height, from, part)?;
-        let assembly = slot.assembly.as_mut().filter(|assembly| assembly.lacks_part(part.index))?;
+        let assembly =
+            slot.assembly.as_mut().filter(|assembly| assembly.needs_part(&context.timers, part))?;
         if !part.verify_bytes() {
             context.ban_peer(from, "invalid witness part");
             return None;
         }
-        let parts = assembly.add_part(&context.timers, part, standby_indexes)?;
-        slot.assembly = None;
+        let parts = assembly.add_part(&context.timers, height, from, part, roles)?;
         if part.manifest.kind != PayloadKind::Transfers {
             context.report_step(HeightStep::WitnessReceived);
         }
@@ -142,13 +143,18 @@ impl Dissemination {
         payload_id: PayloadId,
         indexes: &Bitmap,
     ) {
-        if let Some(reserve) = self.reserves.get_mut(&payload_id) {
+        if height.is_open(payload_id.shard) && payload_id.index <= MAX_GROWTH_COUNT + 1 {
+            let reserve = self.reserves.entry(payload_id).or_default();
             reserve.serve_request(context, height, from, indexes);
         }
     }
 
-    pub fn remove_closed_shards(&mut self, height: &ChunkHeight) {
-        self.slots.retain(|id, _| height.is_open(id.shard));
+    pub fn remove_closed_shards(&mut self, context: &mut Context, height: &ChunkHeight) {
+        for (_, slot) in self.slots.extract_if(.., |id, _| !height.is_open(id.shard)) {
+            if let Some(assembly) = slot.assembly {
+                assembly.report_relays(&mut context.peers.relays, height, &slot.manifest);
+            }
+        }
         self.reserves.retain(|id, _| height.is_open(id.shard));
         self.relay_queue.retain_shards(|shard| height.is_open(shard));
     }
@@ -160,7 +166,7 @@ impl Dissemination {
         }
         for slot in self.slots.values_mut() {
             if let Some(assembly) = &mut slot.assembly {
-                assembly.pull_missing_parts(context, height, &slot.manifest, &slot.recipients);
+                assembly.pull_missing_parts(context, height, &slot.manifest);
             }
         }
     }

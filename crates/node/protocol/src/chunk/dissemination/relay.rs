@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basalt_types::{ShardId, ValidatorId};
 
 use super::routes::{Route, get_region, group_by_region};
-use super::{Dissemination, RelayAllowance, Reserve, find_slot};
+use super::{Dissemination, RelayAllowance, find_slot};
 use crate::chunk::ChunkHeight;
 use crate::{HeightMessage, PayloadKind, WitnessPart, context::Context};
 
@@ -64,7 +64,7 @@ impl Dissemination {
             state.regions.contains_key(&route.region_index)
                 && !self.performed_duties.contains(&RelayDuty::new(&part, route.region_index))
                 // Every copy would repeat a padded bitmap.
-                && route.standby_indexes.check_bit_count(layout.count_parts()).is_ok()
+                && route.roles.has_bit_count(layout.count_parts())
                 && ((from, own_id) == (producer, home_relay)
                     || ([producer, home_relay].contains(&from) && get_relay(route.region_index) == own_id))
         };
@@ -84,14 +84,13 @@ impl Dissemination {
             let (part, part_bytes) = (part.clone(), part.bytes.len());
             let (recipients, message) = if relay != own_id {
                 (vec![relay], HeightMessage::RelayPart { part, routes: vec![route] })
-            } else if route.standby_indexes.contains(part.index.into()) {
-                let reserve = self.reserves.entry(part.manifest.get_payload_id());
-                reserve.or_insert_with(|| Reserve::new(members.clone())).add_part(part);
+            } else if route.roles.standby.contains(part.index.into()) {
+                let reserve = self.reserves.entry(part.manifest.get_payload_id()).or_default();
+                reserve.add_part(context, height, part, members);
                 continue;
             } else {
-                let standby_indexes = route.standby_indexes;
                 // The first seats belong to every prefix, so their members go first.
-                (members.clone(), HeightMessage::WitnessPart { part, standby_indexes })
+                (members.clone(), HeightMessage::WitnessPart { part, roles: route.roles })
             };
             let byte_count = part_bytes * recipients.len();
             self.relay_queue.push_part(shard, (recipients, message), byte_count);

@@ -6,31 +6,43 @@ use std::sync::Arc;
 use basalt_types::{Bitmap, ValidatorId};
 
 use crate::chunk::ChunkHeight;
-use crate::{Event, HeightMessage, WitnessPart, context::Context};
+use crate::{Event, HeightMessage, PartRoles, WitnessPart, context::Context};
 
+#[derive(Default)]
 pub(super) struct Reserve {
     parts: Vec<Arc<WitnessPart>>,
     /// The validators that may request each part once.
     members: Vec<ValidatorId>,
+    /// Those whose requests arrived before the first part. The producer uploads standby parts last.
+    early_requesters: BTreeSet<ValidatorId>,
     served: BTreeSet<(ValidatorId, u16)>,
     /// The producer's limit of parts for each member. Faulty members could exhaust a shared limit.
     max_served_count: Option<usize>,
 }
 
 impl Reserve {
-    /// Returns the empty reserve of a standby.
-    pub fn new(members: Vec<ValidatorId>) -> Self {
-        Self { parts: Vec::new(), members, served: BTreeSet::new(), max_served_count: None }
-    }
-
     /// Returns the reserve of the producer of `parts`.
     pub fn from_payload(parts: Vec<Arc<WitnessPart>>, members: Vec<ValidatorId>) -> Self {
         let data_part_count = usize::from(parts[0].manifest.layout.data_part_count);
-        Self { parts, max_served_count: Some(data_part_count), ..Self::new(members) }
+        Self { parts, members, max_served_count: Some(data_part_count), ..Self::default() }
     }
 
-    pub fn add_part(&mut self, part: Arc<WitnessPart>) {
+    /// Holds `part` as a standby for `members`.
+    pub fn add_part(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        part: Arc<WitnessPart>,
+        members: &[ValidatorId],
+    ) {
+        if self.parts.is_empty() {
+            self.members = members.to_vec();
+        }
+        let indexes = Bitmap::from_indexes(part.manifest.layout.count_parts(), [part.index.into()]);
         self.parts.push(part);
+        for requester in std::mem::take(&mut self.early_requesters) {
+            self.serve_request(context, height, requester, &indexes);
+        }
     }
 
     pub fn serve_request(
@@ -40,6 +52,9 @@ impl Reserve {
         from: ValidatorId,
         indexes: &Bitmap,
     ) {
+        if self.parts.is_empty() {
+            self.early_requesters.insert(from);
+        }
         if !self.members.contains(&from) {
             return;
         }
@@ -48,8 +63,8 @@ impl Reserve {
             if self.max_served_count.is_none_or(|max_count| served_count < max_count)
                 && self.served.insert((from, part.index))
             {
-                let (part, standby_indexes) = (part.clone(), Bitmap::default());
-                height.send(context, [from], HeightMessage::WitnessPart { part, standby_indexes });
+                let (part, roles) = (part.clone(), PartRoles::default());
+                height.send(context, [from], HeightMessage::WitnessPart { part, roles });
                 let is_producer = self.max_served_count.is_some();
                 context.outbox.report_event(Event::PartResent { is_producer });
             }

@@ -30,8 +30,30 @@ const MAX_PINGED_RELAYS_PER_REGION: usize = 32;
 pub struct Route {
     /// The region.
     pub region_index: u16,
-    /// The parts that relays of that region hold until members request them.
-    pub standby_indexes: Bitmap,
+    /// What its relays do.
+    pub roles: PartRoles,
+}
+
+/// The parts that the producer has sent to the relays of one region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartRoles {
+    /// Those that they copy at once.
+    pub active: Bitmap,
+    /// Those that they hold until members request them.
+    pub standby: Bitmap,
+}
+
+impl PartRoles {
+    /// Returns the roles of relays that copy all of `part_count` parts.
+    pub fn from_active_count(part_count: usize) -> Self {
+        let [active, standby] =
+            [0..part_count, 0..0].map(|indexes| Bitmap::from_indexes(part_count, indexes));
+        Self { active, standby }
+    }
+
+    pub(super) fn has_bit_count(&self, part_count: usize) -> bool {
+        [&self.active, &self.standby].iter().all(|bits| bits.check_bit_count(part_count).is_ok())
+    }
 }
 
 pub(super) fn get_region(height: &ChunkHeight, validator: ValidatorId) -> u16 {
@@ -126,7 +148,9 @@ impl RegionRelays {
     /// Returns a sort key that is lower for a part whose relay is more likely to be fast.
     fn rank_part(&self, context: &Context, recipients: &Recipients, index: usize) -> (bool, u32) {
         let relay = self.relays[index];
-        (recipients.uncounted.contains(&relay), context.get_latency_class(relay, self.round_trip))
+        let is_suspect =
+            recipients.uncounted.contains(&relay) || context.peers.relays.is_suspect(relay);
+        (is_suspect, context.get_latency_class(relay, self.round_trip))
     }
 }
 
@@ -157,7 +181,7 @@ pub(super) fn send_parts(
             && !RelayAllowance::permits_manifest(height, manifest, member_count))
     {
         for part in parts[..layout.data_part_count.into()].iter().cloned() {
-            let message = HeightMessage::WitnessPart { part, standby_indexes: Bitmap::default() };
+            let message = HeightMessage::WitnessPart { part, roles: Default::default() };
             height.send(context, recipients.members.clone(), message);
         }
         return;
@@ -200,12 +224,13 @@ fn plan_uploads(
                 .max()
         });
         indexes.truncate(active_count + standby_count);
-        let standby_indexes =
-            Bitmap::from_indexes(part_count, indexes[active_count..].iter().copied());
+        let [active, standby] = [&indexes[..active_count], &indexes[active_count..]]
+            .map(|indexes| Bitmap::from_indexes(part_count, indexes.iter().copied()));
+        let roles = PartRoles { active, standby };
         for index in indexes {
             // The last arrival determines the latency, and standbys are needed only later.
-            let order = (standby_indexes.contains(index), Reverse(region.round_trip));
-            let route = Route { region_index, standby_indexes: standby_indexes.clone() };
+            let order = (roles.standby.contains(index), Reverse(region.round_trip));
+            let route = Route { region_index, roles: roles.clone() };
             hops.push((order, first_hop.relays[index], index, route));
         }
     }
