@@ -12,7 +12,8 @@ SINGLE_ATTACKS = """
     useless-endorsements invalid-endorsements late-endorsements long-prefix-endorsements
     intermittent-endorsements excess-requests withheld-parts selective-parts late-parts
     overstated-sizes withheld-chunks withheld-certificates late-chunks withheld-bodies
-    withheld-offers empty-chunks relay-flood empty-proposals selective-proposals false-reports
+    withheld-offers empty-chunks relay-flood small-relay-flood refused-parts
+    empty-proposals selective-proposals false-reports
     withheld-proposals stalled-rounds withheld-votes
 """.split()
 MEMBER_ATTACKS = "intermittent-endorsements,excess-requests,withheld-parts,withheld-votes"

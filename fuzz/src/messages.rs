@@ -47,6 +47,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         standby: indexes.clone(),
     };
     vec![
+        HeightMessage::RelayRefusal { payload_id: part.manifest.get_payload_id(), index: 3 },
         HeightMessage::PartRequest { payload_id: part.manifest.get_payload_id(), indexes },
         HeightMessage::WitnessPart { part: part.clone(), roles: roles.clone() },
         HeightMessage::RelayPart { part, routes: vec![Route { region_index: 1, roles }] },

@@ -31,6 +31,8 @@ pub enum Attack {
     ExcessRequests,
     /// Relays no part.
     WithheldParts,
+    /// Refuses to relay, so that producers make the copies.
+    RefusedParts,
     /// Relays each part to only half of its recipients.
     SelectiveParts,
     /// Relays each part half a block interval late.
@@ -51,6 +53,8 @@ pub enum Attack {
     EmptyChunks,
     /// Has relays forward the largest payloads that they permit, which never decode.
     RelayFlood,
+    /// The same with the payloads that relays forward even for a producer that has wasted others.
+    SmallRelayFlood,
     /// Proposes blocks without chunks.
     EmptyProposals,
     /// Proposes blocks without the chunks of even shards.
@@ -110,6 +114,16 @@ impl Attacker {
                     self.request_all_parts(node, &part.manifest);
                 }
                 true
+            }
+            Message::AtHeight(height, HeightMessage::RelayPart { part, .. })
+                if self.performs(Attack::RefusedParts) =>
+            {
+                if let Some(duties) = node.head().find_duties(*height) {
+                    let (payload_id, index) = (part.manifest.get_payload_id(), part.index);
+                    let refusal = HeightMessage::RelayRefusal { payload_id, index };
+                    self.add_message(part.manifest.get_producer(duties), *height, refusal);
+                }
+                false
             }
             Message::Multicast { multicast, .. } => {
                 !matches!(multicast.content, MulticastContent::Transactions(_))

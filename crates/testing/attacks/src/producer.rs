@@ -18,14 +18,16 @@ impl Attacker {
                 {
                     let manifest = &part.manifest;
                     let is_first = !self.manifests.contains_key(&(manifest.height, manifest.shard));
-                    if is_first && self.performs(Attack::RelayFlood) {
+                    let floods =
+                        self.performs(Attack::RelayFlood) || self.performs(Attack::SmallRelayFlood);
+                    if is_first && floods {
                         self.record_manifest(node, manifest);
                         self.flood_relays(node, manifest);
                     }
                     if self.performs(Attack::LateChunks) {
                         outgoing.delay = get_block_interval(node);
                     }
-                    self.performs(Attack::WithheldChunks) || self.performs(Attack::RelayFlood)
+                    self.performs(Attack::WithheldChunks) || floods
                 }
                 HeightMessage::BatchOffer { .. } => self.performs(Attack::WithheldOffers),
                 HeightMessage::ChunkAnnouncement { witness_bytes, .. } => {
@@ -113,7 +115,12 @@ impl Attacker {
             + idle_bytes / self.transaction_weight;
         let permitted = node.compute_max_layout(manifest, member_count, true);
         let witness_bytes = permitted.witness_bytes.min((total_bytes / member_count).max(1) as u32);
-        PartLayout { witness_bytes, ..permitted }
+        if !self.performs(Attack::SmallRelayFlood) {
+            return PartLayout { witness_bytes, ..permitted };
+        }
+        let max_bytes = witness_bytes / u32::from(permitted.data_part_count) * 4;
+        let base_bytes = idle_bytes / self.transaction_weight / member_count * 99 / 100;
+        PartLayout { witness_bytes: max_bytes.min(base_bytes as u32).max(1), data_part_count: 4 }
     }
 }
 

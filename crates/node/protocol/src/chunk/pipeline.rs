@@ -86,6 +86,9 @@ impl ChunkPipeline {
             HeightMessage::RelayPart { part, routes } => {
                 self.dissemination.relay_part(context, height, from, part, routes)
             }
+            HeightMessage::RelayRefusal { payload_id, index } => {
+                self.dissemination.handle_refusal(context, height, from, (payload_id, index))
+            }
             HeightMessage::PartRequest { payload_id, indexes } => {
                 self.dissemination.handle_request(context, height, from, payload_id, &indexes)
             }

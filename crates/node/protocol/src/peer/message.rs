@@ -74,6 +74,8 @@ pub enum HeightMessage {
     WitnessPart { part: Arc<WitnessPart>, roles: PartRoles },
     /// Chunk producer to relay, and a relay of the producer's region to that of another.
     RelayPart { part: Arc<WitnessPart>, routes: Vec<Route> },
+    /// Relay to chunk producer, which then copies the part itself.
+    RelayRefusal { payload_id: PayloadId, index: u16 },
     /// Committee member to standby or chunk producer.
     PartRequest { payload_id: PayloadId, indexes: Bitmap },
     /// Chunk producer to the producer of another shard.
@@ -115,6 +117,7 @@ impl HeightMessage {
             self,
             Self::WitnessPart { .. }
                 | Self::RelayPart { .. }
+                | Self::RelayRefusal { .. }
                 | Self::PartRequest { .. }
                 | Self::BatchOffer { .. }
                 | Self::ChunkAnnouncement { .. }

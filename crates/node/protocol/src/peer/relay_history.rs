@@ -1,11 +1,13 @@
-//! Which relays withhold witness parts, according to what this node has received as a member.
+//! Which relays withhold witness parts, and which producers waste them, according to what this node
+//! has received as a member. No peer's word counts.
 //!
-//! No peer's word counts. A faulty producer can make a relay miss by sending it nothing, but only for
-//! its own chunks, and a suspicion costs only one redundant part for each payload.
+//! A faulty producer can make a relay miss by sending it nothing, but only for its own chunks, and a
+//! suspicion costs only one redundant part for each payload. Faulty relays cannot make a payload fail,
+//! because a member requests the missing parts from the producer.
 
 use std::collections::BTreeMap;
 
-use basalt_types::ValidatorId;
+use basalt_types::{Height, ValidatorId};
 
 /// A delivery subtracts 1, so the score of a relay that misses over a third of its parts grows.
 const MISS_SCORE: u8 = 2;
@@ -13,10 +15,15 @@ const MISS_SCORE: u8 = 2;
 const SUSPECT_SCORE: u8 = 3;
 /// A relay that has recovered is trusted again after four deliveries.
 const MAX_SCORE: u8 = 6;
+/// A producer is restricted for this long after its second wasted payload within this time. One may
+/// be due to a crash.
+const RESTRICTION_BLOCKS: u64 = 600;
 
 #[derive(Default)]
 pub(crate) struct RelayHistory {
     scores: BTreeMap<ValidatorId, u8>,
+    /// The height of each producer's latest wasted payload, and whether that was not its first.
+    wasted_payloads: BTreeMap<ValidatorId, (Height, bool)>,
 }
 
 impl RelayHistory {
@@ -29,11 +36,48 @@ impl RelayHistory {
     pub fn is_suspect(&self, relay: ValidatorId) -> bool {
         self.scores.get(&relay).is_some_and(|&score| score >= SUSPECT_SCORE)
     }
+
+    /// Records that `producer` left this node with a payload of `height` that does not decode.
+    pub fn record_wasted_payload(&mut self, producer: ValidatorId, height: Height) {
+        let is_repeated = self.find_waste(producer, height).is_some();
+        self.wasted_payloads.insert(producer, (height, is_repeated));
+    }
+
+    /// Returns whether this node relays only small payloads of `producer` at `height`.
+    pub fn is_restricted(&self, producer: ValidatorId, height: Height) -> bool {
+        self.find_waste(producer, height) == Some(true)
+    }
+
+    fn find_waste(&self, producer: ValidatorId, height: Height) -> Option<bool> {
+        let &(latest_height, is_repeated) = self.wasted_payloads.get(&producer)?;
+        (height < latest_height.saturating_add(RESTRICTION_BLOCKS)).then_some(is_repeated)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn producer_is_restricted_for_600_blocks_after_repeated_waste() {
+        for (wasted_heights, height, expected) in [
+            (&[5][..], 6, false),
+            (&[5, 5], 604, true),
+            (&[5, 5], 605, false),
+            (&[5, 604], 1000, true),
+            (&[5, 605], 606, false),
+        ] {
+            let (mut history, producer) = (RelayHistory::default(), ValidatorId(3));
+            for &height in wasted_heights {
+                history.record_wasted_payload(producer, Height(height));
+            }
+            assert_eq!(
+                history.is_restricted(producer, Height(height)),
+                expected,
+                "{wasted_heights:?}"
+            );
+        }
+    }
 
     #[test]
     fn relay_is_suspect_while_it_misses_over_a_third_of_its_parts() {

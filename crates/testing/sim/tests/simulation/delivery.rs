@@ -7,7 +7,7 @@ use basalt_protocol::{
     decode_witness, encode_witness,
 };
 use basalt_sim::{FaultKind, OPENING_BALANCE, Outage, Scenario, Simulation, derive_network_key};
-use basalt_types::{AccountId, Bitmap, Height, Outcome, PeerId, ShardId, ValidatorId, VoteKind};
+use basalt_types::{AccountId, Height, Outcome, PeerId, ShardId, ValidatorId, VoteKind};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::support::*;

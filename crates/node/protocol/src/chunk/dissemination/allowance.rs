@@ -12,6 +12,7 @@
 
 use basalt_types::{BlockBody, ShardId};
 
+use super::routes::PREFERRED_MIN_PART_COUNT;
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
 use crate::context::height_context::HeightContext;
 use crate::{Manifest, PartLayout, PayloadKind, chunk::ChunkHeight};
@@ -24,6 +25,9 @@ const CREDIT_BASE_DIVISOR: usize = 4;
 const BACKUP_DIVISOR: usize = 2;
 /// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
 const BYTES_PER_OPERATION: usize = 1024;
+/// Only the blocks since this many chunks of the shard prove demand. Transactions are free, so a
+/// faulty producer would otherwise multiply its allowance in each turn with its own.
+const DEMAND_CHUNK_COUNT: usize = 2;
 const MIN_DATA_PART_COUNT: usize = 16;
 const MIN_PART_BYTES: usize = 4 << 10;
 /// A larger allowance permits more parts instead of larger ones.
@@ -41,6 +45,24 @@ struct Demand {
     operation_count: usize,
     /// Credits that a chunk applies whatever its byte budget.
     forced_credit_count: usize,
+}
+
+fn compute_base_bytes(height: &ChunkHeight, kind: PayloadKind) -> usize {
+    BASE_BYTES_PER_VALIDATOR * height.parent.validators().validator_count()
+        / usize::from(height.parent.spec().shard_count())
+        / if kind == PayloadKind::Credits { CREDIT_BASE_DIVISOR } else { 1 }
+}
+
+/// Returns whether relays forward a permitted payload even if its producer has wasted earlier ones.
+pub(super) fn is_small_payload(
+    height: &ChunkHeight,
+    manifest: &Manifest,
+    recipient_count: usize,
+) -> bool {
+    let PartLayout { witness_bytes, data_part_count } = manifest.layout;
+    manifest.growth_index == 0
+        && usize::from(data_part_count) <= PREFERRED_MIN_PART_COUNT
+        && witness_bytes as usize * recipient_count <= compute_base_bytes(height, manifest.kind)
 }
 
 /// The layouts that relays forward.
@@ -71,7 +93,13 @@ impl RelayAllowance {
             });
             counts.sum::<usize>()
         };
-        let bodies = height.recent_blocks.iter().map(|block| &block.body);
+        let mut chunk_count = 0;
+        let bodies =
+            height.recent_blocks.iter().rev().map(|block| &block.body).take_while(|body| {
+                let is_recent = chunk_count < DEMAND_CHUNK_COUNT;
+                chunk_count += usize::from(body.find_chunk(shard).is_some());
+                is_recent
+            });
         let recent_count = bodies.map(count_operations).max().unwrap_or(0);
         let inbox = if has_transfers { ledger.get_inbox(shard) } else { Vec::new() };
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
@@ -79,9 +107,7 @@ impl RelayAllowance {
             if has_transfers { ledger.count_due_credits(height.parent.spec(), shard) } else { 0 };
         let shortest_size = height.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
-            base_bytes: BASE_BYTES_PER_VALIDATOR * validator_count
-                / usize::from(height.parent.spec().shard_count())
-                / if has_transfers { 1 } else { CREDIT_BASE_DIVISOR },
+            base_bytes: compute_base_bytes(height, kind),
             usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
             operation_count: recent_count + credit_counts().sum::<usize>(),
             forced_credit_count: credit_counts().fold(mandatory_count, usize::max),

@@ -10,8 +10,10 @@ use rand::seq::SliceRandom;
 use super::routes::{PartRoles, group_by_region};
 use crate::chunk::ChunkHeight;
 use crate::context::{Context, timers::Timers};
-use crate::peer::relay_history::RelayHistory;
 use crate::{HeightMessage, Manifest, WitnessPart};
+
+/// A payload without a new part for this long has been abandoned, and not overtaken by another chunk.
+const ABANDONED_TIMEOUT_MS: u32 = 1000;
 
 /// Whom a member asks next. Each later step follows the manifest's repair delay without a new part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub(super) struct Assembly {
     timely_at: Option<Duration>,
     requested_indexes: BTreeSet<u16>,
     repair_step: RepairStep,
+    /// The time of the latest new part.
+    received_at: Option<Duration>,
     /// The time of the latest new part or request.
     idle_since: Duration,
 }
@@ -66,6 +70,7 @@ impl Assembly {
             timely_at: None,
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
+            received_at: None,
             idle_since: Duration::ZERO,
         })
     }
@@ -114,23 +119,29 @@ impl Assembly {
             }
         }
         if self.parts.as_mut()?.insert(part.index, part.bytes.clone()).is_none() {
-            self.idle_since = timers.now();
+            (self.received_at, self.idle_since) = (Some(timers.now()), timers.now());
         }
         self.parts.take_if(|parts| parts.len() == usize::from(layout.data_part_count))
     }
 
-    /// Records how the relays performed. A payload that did not decode shows nothing about them.
-    pub fn report_relays(
-        &self,
-        history: &mut RelayHistory,
-        height: &ChunkHeight,
-        manifest: &Manifest,
-    ) {
+    /// Records how the relays performed, or else the producer, once no block may include the chunk.
+    pub fn report_result(&self, context: &mut Context, height: &ChunkHeight, manifest: &Manifest) {
+        let history = &mut context.peers.relays;
         if self.parts.is_none() {
             self.timely_relays.iter().for_each(|&relay| history.record_part(relay, true));
             for &index in self.awaited_indexes.iter().flatten() {
                 history.record_part(self.get_relay(height, manifest, index), false);
             }
+            return;
+        }
+        let recent = context.chain.recent_blocks.back();
+        let chunk =
+            recent.and_then(|recent| recent.finalized.block.body.find_chunk(manifest.shard));
+        let timeout = context.timers.scale_ms(ABANDONED_TIMEOUT_MS);
+        if chunk.is_none_or(|chunk| chunk.header.get_execution_height() != manifest.height)
+            && self.received_at.is_some_and(|time| context.timers.has_passed(time + timeout))
+        {
+            history.record_wasted_payload(manifest.get_producer(height.duties()), manifest.height);
         }
     }
 

@@ -93,6 +93,8 @@ fn find_slot<'a>(
 pub(super) struct Dissemination {
     slots: BTreeMap<PayloadId, Slot>,
     reserves: BTreeMap<PayloadId, Reserve>,
+    /// The routes that this node has given each relay of its parts, until the relay refuses them.
+    uploads: BTreeMap<(PayloadId, u16, ValidatorId), Vec<Route>>,
     /// The duties that this node has performed, each for one part.
     performed_duties: BTreeSet<RelayDuty>,
     relay_queue: RelayQueue<(Vec<ValidatorId>, HeightMessage)>,
@@ -107,8 +109,10 @@ impl Dissemination {
         parts: Vec<Arc<WitnessPart>>,
         recipients: &Recipients,
     ) {
-        routes::send_parts(context, height, &parts, recipients);
         let payload_id = parts[0].manifest.get_payload_id();
+        for (relay, index, routes) in routes::send_parts(context, height, &parts, recipients) {
+            self.uploads.insert((payload_id, index as u16, relay), routes);
+        }
         self.reserves.insert(payload_id, Reserve::from_payload(parts, recipients.members.clone()));
     }
 
@@ -149,10 +153,25 @@ impl Dissemination {
         }
     }
 
+    /// Makes the copies of a part that the relay `from` has refused.
+    pub fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        from: ValidatorId,
+        (payload_id, index): (PayloadId, u16),
+    ) {
+        if let Some(routes) = self.uploads.remove(&(payload_id, index, from))
+            && let Some(reserve) = self.reserves.get(&payload_id)
+        {
+            reserve.copy_part(context, height, index, routes);
+        }
+    }
+
     pub fn remove_closed_shards(&mut self, context: &mut Context, height: &ChunkHeight) {
         for (_, slot) in self.slots.extract_if(.., |id, _| !height.is_open(id.shard)) {
             if let Some(assembly) = slot.assembly {
-                assembly.report_relays(&mut context.peers.relays, height, &slot.manifest);
+                assembly.report_result(context, height, &slot.manifest);
             }
         }
         self.reserves.retain(|id, _| height.is_open(id.shard));

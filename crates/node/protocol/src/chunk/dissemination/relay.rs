@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use basalt_types::{ShardId, ValidatorId};
 
+use super::allowance::is_small_payload;
 use super::routes::{Route, get_region, group_by_region};
 use super::{Dissemination, RelayAllowance, find_slot};
 use crate::chunk::ChunkHeight;
@@ -53,11 +54,20 @@ impl Dissemination {
         let (shard, layout, producer) =
             (manifest.shard, manifest.layout, manifest.get_producer(duties));
         let state = slot.relay_state.get_or_insert_with(|| {
-            let is_permitted =
-                RelayAllowance::permits_manifest(height, manifest, slot.recipients.len());
+            let recipient_count = slot.recipients.len();
+            let is_permitted = RelayAllowance::permits_manifest(height, manifest, recipient_count)
+                && (!context.peers.relays.is_restricted(producer, manifest.height)
+                    || is_small_payload(height, manifest, recipient_count));
             let recipients = if is_permitted { &slot.recipients[..] } else { &[] };
             RelayState { regions: group_by_region(height, producer, recipients) }
         });
+        if state.regions.is_empty() {
+            let refusal = HeightMessage::RelayRefusal {
+                payload_id: manifest.get_payload_id(),
+                index: part.index,
+            };
+            return height.send(context, (from == producer).then_some(producer), refusal);
+        }
         let get_relay = |region_index| manifest.get_relay(duties, region_index, part.index);
         let (own_id, home_relay) = (chain.identity().id, get_relay(get_region(height, producer)));
         let is_due = |route: &Route| {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use basalt_types::{Bitmap, ValidatorId};
 
+use super::routes::{Route, group_by_region};
 use crate::chunk::ChunkHeight;
 use crate::{Event, HeightMessage, PartRoles, WitnessPart, context::Context};
 
@@ -42,6 +43,24 @@ impl Reserve {
         self.parts.push(part);
         for requester in std::mem::take(&mut self.early_requesters) {
             self.serve_request(context, height, requester, &indexes);
+        }
+    }
+
+    /// Sends the producer's part `index` to the members whom `routes` would have given it at once.
+    pub fn copy_part(
+        &self,
+        context: &mut Context,
+        height: &ChunkHeight,
+        index: u16,
+        routes: Vec<Route>,
+    ) {
+        let mut regions = group_by_region(height, context.chain.identity().id, &self.members);
+        for Route { region_index, roles } in routes {
+            if roles.active.contains(index.into()) {
+                let part = self.parts[usize::from(index)].clone();
+                let members = regions.remove(&region_index).unwrap_or_default();
+                height.send(context, members, HeightMessage::WitnessPart { part, roles });
+            }
         }
     }
 

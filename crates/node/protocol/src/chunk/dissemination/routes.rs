@@ -17,7 +17,7 @@ use crate::{HeightMessage, Manifest, PartLayout, ProtocolConfig, WitnessPart};
 /// Fewer members are served by the relays of the producer's region, which costs few more copies.
 const MIN_REGION_MEMBERS: usize = 4;
 /// With fewer parts, the standbys would add too many bytes.
-const PREFERRED_MIN_PART_COUNT: usize = 4;
+pub(super) const PREFERRED_MIN_PART_COUNT: usize = 4;
 /// Parts below `part_bytes` divided by this cost more in messages than they save in bytes.
 const MIN_PART_DIVISOR: usize = 10;
 /// A member pulls only after its first part, so even a small payload needs several relays.
@@ -166,13 +166,16 @@ fn count_routed_parts(config: &ProtocolConfig, layout: PartLayout) -> (usize, us
     (active_count, total_count.saturating_sub(active_count))
 }
 
-/// Sends the initial copies of `parts`.
+/// The relay, part index and routes of a message from the producer.
+type Upload = (ValidatorId, usize, Vec<Route>);
+
+/// Sends the initial copies of `parts`, and returns those that went to relays.
 pub(super) fn send_parts(
     context: &mut Context,
     height: &ChunkHeight,
     parts: &[Arc<WitnessPart>],
     recipients: &Recipients,
-) {
+) -> Vec<Upload> {
     let (manifest, member_count) = (&parts[0].manifest, recipients.members.len());
     let layout = manifest.layout;
     // The producer's own link carries the growth that the allowance does not cover.
@@ -184,24 +187,26 @@ pub(super) fn send_parts(
             let message = HeightMessage::WitnessPart { part, roles: Default::default() };
             height.send(context, recipients.members.clone(), message);
         }
-        return;
+        return Vec::new();
     }
-    for (relay, index, routes) in plan_uploads(context, height, manifest, recipients) {
+    let uploads = plan_uploads(context, height, manifest, recipients);
+    for (relay, index, routes) in uploads.iter().cloned() {
         height.send(
             context,
             [relay],
             HeightMessage::RelayPart { part: parts[index].clone(), routes },
         );
     }
+    uploads
 }
 
-/// Returns the relay, part index and routes of each message that the producer sends, in order.
+/// Returns each message that the producer sends, in order.
 fn plan_uploads(
     context: &Context,
     height: &ChunkHeight,
     manifest: &Manifest,
     recipients: &Recipients,
-) -> Vec<(ValidatorId, usize, Vec<Route>)> {
+) -> Vec<Upload> {
     let (chain, layout) = (&context.chain, manifest.layout);
     let part_count = layout.count_parts();
     let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
@@ -235,7 +240,7 @@ fn plan_uploads(
         }
     }
     hops.sort_by_key(|hop| hop.0);
-    let mut uploads: Vec<(ValidatorId, usize, Vec<Route>)> = Vec::new();
+    let mut uploads: Vec<Upload> = Vec::new();
     for (_, relay, index, route) in hops {
         match uploads.iter_mut().find(|upload| (upload.0, upload.1) == (relay, index)) {
             Some((.., routes)) => routes.push(route),
