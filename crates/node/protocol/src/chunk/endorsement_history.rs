@@ -4,6 +4,9 @@
 //! ones even in a healthy network, but those differ with the producer and the aggregator. A
 //! validator that nearly all of its certificates lack is *silent*: stopped, slow or withholding.
 //!
+//! A validator that withholds only some endorsements looks like a distant one there. So a producer
+//! whose committee had to grow also remembers which of its first recipients never endorsed.
+//!
 //! This is only a hint for the first recipients of a witness, so a wrong record costs only time.
 
 use std::collections::BTreeSet;
@@ -16,11 +19,15 @@ const SAMPLE_WEIGHT: f32 = 0.125;
 /// A distant validator is among the fastest members only for the producers of its own region, so it
 /// can miss three of four certificates. Fifteen misses in a row exceed this rate.
 const MAX_MISS_RATE: f32 = 0.86;
+const MIN_FAILURE_SHARE: f64 = 0.08;
 
 #[derive(Default)]
 pub(crate) struct EndorsementHistory {
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
+    /// The first recipients of this node's latest certified chunk, each with whether it endorsed.
+    /// Empty unless that chunk had a longer committee than the silent validators explain.
+    pub own_recipients: Vec<(ValidatorId, bool)>,
 }
 
 impl EndorsementHistory {
@@ -43,6 +50,15 @@ impl EndorsementHistory {
         *miss_rate += SAMPLE_WEIGHT * (f32::from(!has_signed) - *miss_rate);
     }
 
+    /// Returns the share of the counted `own_recipients` that did not endorse, unless the usual spare
+    /// seats cover it.
+    pub fn find_failure_share(&self, uncounted: &BTreeSet<ValidatorId>) -> Option<f64> {
+        let counted = self.own_recipients.iter().filter(|(id, _)| !uncounted.contains(id));
+        let failure_count = counted.clone().filter(|(_, has_endorsed)| !has_endorsed).count();
+        let share = failure_count as f64 / counted.count().max(1) as f64;
+        (share >= MIN_FAILURE_SHARE).then_some(share)
+    }
+
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
         let miss_rates = (0..).map(ValidatorId).zip(&self.miss_rates);
         miss_rates.filter(|&(_, &rate)| rate > MAX_MISS_RATE).map(|(id, _)| id).collect()
@@ -61,7 +77,7 @@ mod tests {
             ("-".repeat(50) + "++", false),
             ("+---".repeat(20), false),
         ] {
-            let mut history = EndorsementHistory { miss_rates: vec![0.0] };
+            let mut history = EndorsementHistory { miss_rates: vec![0.0], ..Default::default() };
             samples.chars().for_each(|sample| history.record_member(ValidatorId(0), sample == '+'));
             assert_eq!(!history.list_silent().is_empty(), expected, "samples {samples}");
         }

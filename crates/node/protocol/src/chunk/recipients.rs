@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use basalt_chain::{Committee, Duties, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
+use super::growth::choose_grown_committee;
 use crate::context::{Context, height_context::HeightContext};
 
 /// Exceeds the longest round trip. A member that is this slow endorses too late to be useful.
@@ -25,6 +26,8 @@ pub(super) struct Recipients {
     pub uncounted: BTreeSet<ValidatorId>,
     /// Those of them that get no witness.
     pub unreachable: BTreeSet<ValidatorId>,
+    /// Whether the committee allows for the failures among this node's previous recipients.
+    pub expects_failures: bool,
 }
 
 impl Recipients {
@@ -35,7 +38,15 @@ impl Recipients {
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
         let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
-        let committee = choose_committee(chain, shard, &uncounted);
+        let failure_share = (chain.endorsement_history.find_failure_share(&uncounted))
+            .filter(|_| chain.config.fixed_seat_count.is_none());
+        let committee = match failure_share {
+            Some(share) => {
+                let is_counted = |id| !uncounted.contains(&id);
+                choose_grown_committee(chain.head.duties(), shard, |_| false, is_counted, share)
+            }
+            None => choose_committee(chain, shard, &uncounted),
+        };
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
         let has_quorum = committee
@@ -43,7 +54,13 @@ impl Recipients {
             .any(|prefix| prefix.has_quorum());
         let members =
             committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
-        Self { committee, members, uncounted, unreachable }
+        Self {
+            committee,
+            members,
+            uncounted,
+            unreachable,
+            expects_failures: failure_share.is_some(),
+        }
     }
 
     /// Returns the bitmap of the committee's members that get no witness.

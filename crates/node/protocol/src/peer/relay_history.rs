@@ -15,6 +15,8 @@ const MISS_SCORE: u8 = 2;
 const SUSPECT_SCORE: u8 = 3;
 /// A relay that has recovered is trusted again after four deliveries.
 const MAX_SCORE: u8 = 6;
+/// Suspects are many if they exceed the known relays divided by this.
+const MANY_SUSPECTS_DIVISOR: usize = 10;
 /// A producer is restricted for this long after its second wasted payload within this time. One may
 /// be due to a crash.
 const RESTRICTION_BLOCKS: u64 = 600;
@@ -35,6 +37,12 @@ impl RelayHistory {
 
     pub fn is_suspect(&self, relay: ValidatorId) -> bool {
         self.scores.get(&relay).is_some_and(|&score| score >= SUSPECT_SCORE)
+    }
+
+    /// Returns whether so many relays withhold parts that the usual standbys would often not suffice.
+    pub fn has_many_suspects(&self) -> bool {
+        let suspect_count = self.scores.keys().filter(|&&relay| self.is_suspect(relay)).count();
+        suspect_count * MANY_SUSPECTS_DIVISOR > self.scores.len()
     }
 
     /// Records that `producer` left this node with a payload of `height` that does not decode.

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use basalt_runtime::testing::derive_network_key;
-use basalt_types::{Bitmap, PeerId, ShardId, ValidatorId};
+use basalt_types::{PeerId, ShardId, ValidatorId};
 
 use self::Output::*;
 use super::fixture::{Step::*, *};

@@ -181,30 +181,30 @@ impl Assembly {
         let expected_count = awaited.iter().copied().filter(is_trusted).count();
         let is_new =
             |index: &u16| self.lacks_part(*index) && !self.requested_indexes.contains(index);
-        let mut standbys =
-            Vec::from_iter(self.standby_indexes.iter().copied().filter(is_new).filter(is_trusted));
-        let (standby_count, producer_count, next_step) = match self.repair_step {
+        let mut standbys = Vec::from_iter(self.standby_indexes.iter().copied().filter(is_new));
+        let trusted_count = standbys.iter().copied().filter(is_trusted).count();
+        let (standby_count, next_step) = match self.repair_step {
             RepairStep::Replacements => {
                 let count = missing_count.saturating_sub(expected_count);
-                let count = count.min(awaited.len() - expected_count);
-                (count, count.saturating_sub(standbys.len()), RepairStep::NeededStandbys)
+                (count.min(awaited.len() - expected_count), RepairStep::NeededStandbys)
             }
-            RepairStep::NeededStandbys if !standbys.is_empty() => {
-                (missing_count, 0, RepairStep::AllStandbys)
+            RepairStep::NeededStandbys if trusted_count >= missing_count => {
+                (missing_count, RepairStep::AllStandbys)
             }
-            RepairStep::AllStandbys if !standbys.is_empty() => {
-                (standbys.len(), 0, RepairStep::Producer)
+            RepairStep::NeededStandbys | RepairStep::AllStandbys if !standbys.is_empty() => {
+                (standbys.len(), RepairStep::Producer)
             }
-            _ => (0, missing_count, RepairStep::Finished),
+            _ => (0, RepairStep::Finished),
         };
         if standby_count > 0 {
             standbys.shuffle(&mut context.rng);
+            standbys.sort_by_key(|index| !is_trusted(index));
         }
         for index in standbys.into_iter().take(standby_count) {
             let standby = self.get_relay(height, manifest, index);
             self.send_request(context, height, manifest, standby, &[index]);
         }
-        if producer_count > 0 {
+        if next_step == RepairStep::Finished {
             let indexes = (0..manifest.layout.count_parts() as u16).rev();
             let mut indexes = Vec::from_iter(indexes.filter(|&index| self.lacks_part(index)));
             // These are the least likely to be in transit.
@@ -212,7 +212,7 @@ impl Assembly {
                 (self.requested_indexes.contains(index), awaited.contains(index))
             });
             let producer = manifest.get_producer(height.duties());
-            self.send_request(context, height, manifest, producer, &indexes[..producer_count]);
+            self.send_request(context, height, manifest, producer, &indexes[..missing_count]);
         }
         next_step
     }

@@ -210,6 +210,9 @@ fn plan_uploads(
     let (chain, layout) = (&context.chain, manifest.layout);
     let part_count = layout.count_parts();
     let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
+    // This node knows only its own region's relays, and assumes that the others are alike.
+    let standby_count =
+        standby_count * if context.peers.relays.has_many_suspects() { 2 } else { 1 };
     let regions = group_by_region(height, chain.identity().id, &recipients.members);
     // A large payload is uploaded once, and the home region's relays send it to the other regions.
     let first_layer = (layout.witness_bytes as usize * regions.len()
