@@ -78,6 +78,9 @@ pub struct BlockResponse {
     /// Position in the chain.
     #[schema(value_type = u64)]
     pub height: Height,
+    /// Number of the validator set that signs the block.
+    #[serde(default)]
+    pub epoch: u32,
     /// The block hash.
     #[schema(value_type = schema::Hash)]
     pub hash: Hash,

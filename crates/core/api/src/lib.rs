@@ -8,6 +8,7 @@
 mod account;
 mod chain;
 mod encoded;
+mod epochs;
 mod history;
 mod id_text;
 pub mod limits;
@@ -32,6 +33,10 @@ pub use chain::{
     ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse,
 };
 pub use encoded::Encoded;
+pub use epochs::{
+    ChangeRequest, ChangeResponse, ChangeState, EpochJson, EpochListResponse, EpochQuery,
+    PendingChangeJson, ValidatorJson, ValidatorListResponse,
+};
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,
 };

@@ -10,6 +10,8 @@ pub const MAX_STATUS_IDS: usize = 16_384;
 pub const MAX_STATUS_PAYMENTS: usize = 4096;
 /// Maximum number of blocks in one range response.
 pub const MAX_RANGE_BLOCKS: u32 = 256;
+/// Maximum number of epochs in one response.
+pub const MAX_LISTED_EPOCHS: usize = 64;
 /// Maximum number of entries in one statement page.
 pub const MAX_STATEMENT_ENTRIES: u32 = 1000;
 /// Number of entries in a statement page if the request has no `limit`.

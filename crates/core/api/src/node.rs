@@ -80,7 +80,7 @@ pub struct NodeStatusResponse {
     pub chain_id: Hash,
     /// Whether the node has stake.
     pub role: NodeRole,
-    /// The node's index in the genesis, unless it is an observer.
+    /// The node's id, unless it is an observer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u16>)]
     pub validator: Option<ValidatorId>,
@@ -99,6 +99,9 @@ pub struct NodeStatusResponse {
     /// The latest finalized height that the node knows.
     #[schema(value_type = u64)]
     pub head_height: Height,
+    /// The number of the validator set that signs the next block.
+    #[serde(default)]
+    pub epoch: u32,
     /// The oldest block that the node retains.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]

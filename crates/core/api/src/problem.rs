@@ -125,6 +125,8 @@ define_error_codes! {
     PaymentExpired = "payment_expired", 422, Rejected, false;
     /// The creation time of the payment id is too far ahead of the chain's time.
     PaymentTooEarly = "payment_too_early", 422, NotAccepted, true;
+    /// The next block cannot include the change of the validator set.
+    InvalidChange = "invalid_change", 422, NotAccepted, false;
 }
 
 impl fmt::Display for ErrorCode {

@@ -52,6 +52,13 @@ pub const SNAPSHOT_PART: &str = "/v1/shards/{shard}/snapshots/{height}/parts/{in
 pub const CHECKPOINTS: &str = "/v1/checkpoints";
 /// `GET` -> the encoded chain state after a block.
 pub const CHECKPOINT: &str = "/v1/checkpoints/{height}";
+/// `GET` [`crate::EpochQuery`] -> [`crate::EpochListResponse`].
+pub const EPOCHS: &str = "/v1/epochs";
+/// `GET` [`crate::ReadQuery`] -> [`crate::ValidatorListResponse`].
+pub const VALIDATORS: &str = "/v1/validators";
+/// `POST` [`crate::ChangeRequest`], [`crate::ReadQuery`] -> [`crate::ChangeResponse`] (each JSON or
+/// binary).
+pub const CHANGES: &str = "/v1/changes";
 /// `GET` -> `Genesis` as JSON.
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET` -> [`crate::NodeStatusResponse`].

@@ -43,6 +43,8 @@ pub enum FileErrorKind {
     KeyExists,
     #[error("version is {version}, expected {expected}")]
     Version { version: u16, expected: u16 },
+    #[error("the proof at index {index} is invalid for this chain: {cause}")]
+    EpochProof { index: usize, cause: String },
     #[error("the genesis has chain id {chain_id}, expected {expected}")]
     ChainId { chain_id: Hash, expected: Hash },
 }

@@ -6,6 +6,7 @@ mod csv_input;
 mod csv_reader;
 mod derived_keys;
 mod disk;
+mod epochs;
 mod error;
 mod key_file;
 mod network;
@@ -18,6 +19,7 @@ pub use disk::{
     revoke_public_access, write_atomically, write_json,
 };
 pub use encoding_rs::Encoding;
+pub use epochs::{load_epochs, read_spec, save_epochs};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::{KeySeed, PublicKeyError, parse_public_key};
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

@@ -2,12 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use basalt_types::{Amount, Genesis, Hash, ShardId, ValidatorId};
+use basalt_types::{Amount, ChainSpec, Genesis, Hash, ShardId, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DerivedKeys, FileError, FileErrorKind, WithPath, check_version, disk::get_parent, read_genesis,
-    read_json, write_json,
+    DerivedKeys, FileError, FileErrorKind, WithPath, check_version, disk::get_parent, load_epochs,
+    read_genesis, read_json, write_json,
 };
 
 /// Version of the `network.json` format.
@@ -100,6 +100,12 @@ impl NetworkFile {
             return Err(FileErrorKind::ChainId { chain_id, expected }).with_path(&self.genesis);
         }
         Ok(genesis)
+    }
+
+    /// Like [`Self::read_genesis`], with the epochs that are saved beside the genesis.
+    pub fn read_spec(&self) -> Result<ChainSpec, FileError> {
+        let spec = ChainSpec::new(self.read_genesis()?).with_path(&self.genesis)?;
+        load_epochs(&self.genesis, &spec).map(|_| spec)
     }
 }
 

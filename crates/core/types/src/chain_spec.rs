@@ -78,6 +78,12 @@ impl ChainSpec {
         }
     }
 
+    /// Returns a copy that knows the epochs through `epoch`, and learns later ones by itself.
+    pub fn clone_through_epoch(&self, epoch: u32) -> Self {
+        let epochs = self.read_epochs().iter().take(epoch as usize).cloned().collect();
+        Self { later_epochs: RwLock::new(epochs), ..self.clone_without_epochs() }
+    }
+
     /// Lets blocks include changes. Only tests call it, until nodes and clients follow epochs.
     pub fn enable_changes(self) -> Self {
         Self { accepts_changes: true, ..self }

@@ -2,7 +2,7 @@
 
 use basalt_mempool::AdmissionError;
 use basalt_runtime::ShardState;
-use basalt_types::{Height, PeerId, ShardId, SignedTransaction};
+use basalt_types::{Height, PeerId, ShardId, SignedChange, SignedTransaction};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
@@ -26,6 +26,9 @@ pub trait Backend: Send + Sync + 'static {
         shard: ShardId,
         transactions: Vec<SignedTransaction>,
     ) -> BoxFuture<'_, Option<Vec<Result<(), AdmissionError>>>>;
+
+    /// Passes a verified change to the protocol, which may drop it.
+    fn submit_change(&self, signed: SignedChange);
 
     /// Returns a height that is at least every height that any client saw before this call.
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>>;

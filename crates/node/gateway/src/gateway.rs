@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use basalt_api::StoredHistory;
-use basalt_chain::{CommitteeRules, SnapshotCycles};
+use basalt_chain::{ChainHead, CommitteeRules};
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
 use basalt_types::{
@@ -47,7 +47,8 @@ pub struct Gateway {
     pub(crate) validator: Option<ValidatorId>,
     pub(crate) region: String,
     pub(crate) chain: ChainView,
-    pub(crate) committee_rules: CommitteeRules,
+    /// The rules of the epochs that requests have read lately, by epoch.
+    committee_rules: Mutex<BTreeMap<u32, Arc<CommitteeRules>>>,
     pub(crate) barrier: ReadBarrier,
     pub(crate) replicas: Arc<ReplicaTable>,
     pub(crate) block_cache: BlockCache,
@@ -55,7 +56,7 @@ pub struct Gateway {
     pub(crate) peer_penalties: PeerPenalties,
     /// The latest report for each shard and kind of record.
     pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
-    pub(crate) snapshot_cycles: Mutex<SnapshotCycles>,
+    pub(crate) chain_head: Mutex<Option<Arc<ChainHead>>>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
@@ -73,12 +74,12 @@ impl Gateway {
             indexer: Indexer::start(&replicas)?,
             barrier: ReadBarrier::new(backend.clone()),
             chain: ChainView::default(),
-            committee_rules: CommitteeRules::new(&spec, spec.get_validator_set(Height(0)).clone()),
+            committee_rules: Mutex::default(),
             block_cache: BlockCache::default(),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
             history: Mutex::default(),
-            snapshot_cycles: Mutex::default(),
+            chain_head: Mutex::default(),
             limits: Limits::new(&metrics),
             metrics,
             shutdown: CancellationToken::new(),
@@ -106,9 +107,21 @@ impl Gateway {
         self.replicas.set_placement(placement);
     }
 
-    /// Reports the snapshot cycles after the latest block. Does not block.
-    pub fn report_snapshot_cycles(&self, cycles: SnapshotCycles) {
-        *self.snapshot_cycles.lock() = cycles;
+    /// Reports the chain state after the next reported block. Does not block.
+    pub fn report_chain_head(&self, head: Arc<ChainHead>) {
+        *self.chain_head.lock() = Some(head);
+    }
+
+    /// Returns the rules by which the committees of `height` were drawn.
+    pub(crate) fn get_committee_rules(&self, height: Height) -> Arc<CommitteeRules> {
+        const MAX_CACHED_EPOCHS: usize = 8;
+        let validators = self.spec.get_validator_set(height);
+        let mut cache = self.committee_rules.lock();
+        if cache.len() > MAX_CACHED_EPOCHS {
+            cache.pop_first();
+        }
+        let entry = cache.entry(validators.epoch());
+        entry.or_insert_with(|| CommitteeRules::new(&self.spec, validators).into()).clone()
     }
 
     /// Reports a finalized chunk that is already in the store. Does not block.

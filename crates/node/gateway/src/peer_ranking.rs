@@ -44,8 +44,11 @@ impl Gateway {
         audience: Audience,
     ) -> Vec<PeerId> {
         const OBSERVER_DISTANCE: u8 = 2;
-        let get_distance =
-            |id| u8::from(self.spec.genesis_validators().get_validator(id).region != self.region);
+        let latest = self.spec.get_latest_validators();
+        let get_distance = |id: ValidatorId| {
+            let member = latest.members().get(id.as_index());
+            u8::from(member.is_none_or(|member| member.region != self.region))
+        };
         let mut peers = Vec::from_iter(validators.map(|id| (PeerId::from(id), get_distance(id))));
         peers.retain(|&(peer, _)| self.backend.is_peer_connected(peer));
         if audience == Audience::Archives {

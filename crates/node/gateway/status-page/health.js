@@ -66,9 +66,9 @@ function describeOmissions({ blocks, shards }) {
   return [`${omission}, which delays the payments of ${formatList("shard", activeShards.filter(countOmissions))}.`];
 }
 
-function describeMissingValidators({ genesis }, missingValidators, onlineShare) {
+function describeMissingValidators({ validators }, missingValidators, onlineShare) {
   if (!missingValidators?.length) return [];
-  const regions = [...new Set(missingValidators.map((id) => genesis.validators[id].region))].sort();
+  const regions = [...new Set(missingValidators.map((id) => validators[id].region))].sort();
   const subject = `${formatList("Validator", missingValidators)} in ${formatList("region", regions)}`;
   const stake = `${formatShare(onlineShare)} of stake is online, and blocks need more than ${formatShare(QUORUM_SHARE)}.`;
   return [`${subject} ${missingValidators.length > 1 ? "are" : "is"} missing. ${stake}`];
@@ -76,7 +76,7 @@ function describeMissingValidators({ genesis }, missingValidators, onlineShare) 
 
 // Returns a label, its color class, the problems as sentences, and whether the figures are stale.
 export function assessHealth(view) {
-  const { genesis, node, blocks, shards, headAgeMs, error } = view;
+  const { genesis, validators, node, blocks, shards, headAgeMs, error } = view;
   if (error) {
     const problems = [`${error.message} The state of the network is unknown; open another node's page.`];
     return { label: "No answer", className: "error", problems, isStale: true };
@@ -84,9 +84,10 @@ export function assessHealth(view) {
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
   const isHalted = node.phase === "stalled" || headAgeMs > haltMs || !blocks.length;
   const isStale = isHalted || ["syncing_blocks", "halted"].includes(node.phase);
-  const missingValidators = listMissingValidators(view, isStale);
-  const totalStake = sumValues(genesis.validators.map((validator) => validator.stake));
-  const getStakeShare = (id) => genesis.validators[id].stake / totalStake;
+  const isMember = (id) => id in validators && !validators[id].is_retired;
+  const missingValidators = listMissingValidators(view, isStale)?.filter(isMember);
+  const totalStake = sumValues(validators.map((validator) => validator.stake));
+  const getStakeShare = (id) => validators[id].stake / totalStake;
   const onlineShare = missingValidators && 1 - sumValues(missingValidators.map(getStakeShare));
   const stalledShards = shards.filter((shard) => shard.is_stalled);
   const problems = [
@@ -103,7 +104,7 @@ export function assessHealth(view) {
     [true, "Live", "primary"],
   ].find(([condition]) => condition);
   const validatorDescriptions = missingValidators?.map((id) => {
-    const { region } = genesis.validators[id];
+    const { region } = validators[id];
     const storedShards = shards.filter(({ replicas }) => replicas.includes(id)).map(({ shard }) => shard);
     const storage = storedShards.length ? `, stores ${formatList("shard", storedShards)}` : "";
     return `Validator ${id}: region ${region}, ${formatShare(getStakeShare(id))} of stake${storage}`;

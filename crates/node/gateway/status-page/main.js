@@ -111,9 +111,15 @@ async function pollNode() {
   );
   const node = await fetchJson("status", {}, POLL_TIMEOUT_MS);
   if (await isOtherChain(node)) return new Promise(() => location.reload());
-  const { name, validators, shards } = (chain.genesis ??= await fetchJson("genesis"));
+  const { name, shards } = (chain.genesis ??= await fetchJson("genesis"));
+  if (node.epoch !== state.epoch) {
+    const listing = node.epoch > 0 ? await fetchJson("validators", { min_height: node.head_height }) : chain.genesis;
+    Object.assign(state, { epoch: node.epoch, validators: listing.validators });
+  }
+  const validatorCount = state.validators.filter((validator) => !validator.is_retired).length;
+  const validatorSet = `${validatorCount} validators${node.epoch > 0 ? ` in epoch ${node.epoch}` : ""}`;
   const server = node.role === "observer" ? "an observer" : `validator ${node.validator} in region ${node.region}`;
-  const description = `${name} · ${validators.length} validators · ${shards.length} shards · served by ${server}`;
+  const description = `${name} · ${validatorSet} · ${shards.length} shards · served by ${server}`;
   showText(getElement("node-description"), description);
   Object.assign(state, head && (await fetchBlocks(node, head)), { node, error: null });
   if (head) renderCharts();

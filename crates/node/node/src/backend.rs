@@ -11,7 +11,7 @@ use basalt_mempool::AdmissionError;
 use basalt_network::{Network, Priority};
 use basalt_protocol::{NodeStatus, ShardStatus, SharedShardView, VotingState};
 use basalt_runtime::ShardState;
-use basalt_types::{Height, PeerId, ShardId, SignedTransaction};
+use basalt_types::{Height, PeerId, ShardId, SignedChange, SignedTransaction};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, RwLock};
@@ -99,6 +99,10 @@ impl Backend for NodeBackend {
             Err(TrySendError::Closed(_)) => AdmissionError::Unavailable,
         };
         std::future::ready(Some(vec![Err(refusal); transaction_count])).boxed()
+    }
+
+    fn submit_change(&self, signed: SignedChange) {
+        let _ = self.client_requests.try_send(ClientRequest::SubmitChange(signed.into()));
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>> {

@@ -34,6 +34,7 @@ pub(crate) enum ClientRequest {
         transactions: Vec<SignedTransaction>,
         reply: oneshot::Sender<AdmissionResults>,
     },
+    SubmitChange(std::sync::Arc<basalt_types::SignedChange>),
     ReadBarrier {
         reply: oneshot::Sender<Option<Height>>,
     },
@@ -60,6 +61,7 @@ impl PendingReplies {
                 self.submissions.insert(request, reply);
                 Input::Submit { request, shard, transactions }
             }
+            ClientRequest::SubmitChange(signed) => Input::SubmitChange(signed),
             ClientRequest::ReadBarrier { reply } => {
                 self.read_barriers.insert(request, reply);
                 Input::ReadBarrier { request }

@@ -34,7 +34,7 @@ impl Reporter {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
                 self.gateway.report_placement(head.placement().clone());
-                self.gateway.report_snapshot_cycles(head.state().snapshot_cycles().clone());
+                self.gateway.report_chain_head(head.clone());
                 self.gateway.report_block(block, head.ledger().clone())
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {

@@ -1,6 +1,10 @@
 //! Verified reads with failover and monotonic heights.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use basalt_api::{
     AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse, StatementQuery,
@@ -10,7 +14,7 @@ use basalt_types::{AccountId, Block, ChainSpec, Chunk, ChunkHeader, Height, Shar
 use rand::seq::SliceRandom;
 
 use crate::{
-    CallOptions, ClientError, Endpoint, NodeClient, NodeError, NodePool,
+    CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
     verification::{Verifier, check_min_height},
@@ -56,12 +60,16 @@ pub struct Client {
     pub(crate) options: ClientOptions,
     pub(crate) pool: NodePool,
     pub(crate) verifier: Verifier,
+    pub(crate) epochs: EpochTracker,
+    /// Locked during an update, so that concurrent calls share it.
+    pub(crate) epochs_updated_at: tokio::sync::Mutex<Option<SystemTime>>,
     pub(crate) head_cache: HeadCache,
     pub(crate) validator_urls: BTreeMap<ValidatorId, String>,
 }
 
 impl Client {
     /// Creates a client without sending a request. `spec` must come from a trusted genesis file.
+    /// The client adds the epochs that it learns to it.
     pub fn new(
         spec: Arc<ChainSpec>,
         endpoints: impl IntoIterator<Item = impl Into<Endpoint>>,
@@ -75,6 +83,8 @@ impl Client {
             .map_err(|error| ClientError::Configuration(error.to_string()))?;
         let verifier = Verifier::new(spec.clone());
         Ok(Self {
+            epochs: EpochTracker::new(spec.clone()),
+            epochs_updated_at: Default::default(),
             spec,
             options,
             pool,
@@ -137,7 +147,8 @@ impl Client {
     /// Returns the verified block at `height`, which must be finalized and retained.
     pub async fn get_block(&self, height: Height) -> Result<Arc<Block>, ClientError> {
         self.call_any(None, |node| async move {
-            self.verifier.verify_block(node.get_block(height).await?, height)
+            let finalized = node.get_block(height).await?;
+            self.verify_response(node, || self.verifier.verify_block(&finalized, height)).await
         })
         .await
     }
@@ -243,11 +254,13 @@ impl Client {
         let query = AccountQuery { min_height, height: None, proof: Some(true) };
         match node.get_account(account, query).await {
             Ok(response) => {
-                self.verifier.verify_account(&response, account)?;
+                self.verify_response(node, || self.verifier.verify_account(&response, account))
+                    .await?;
                 check_min_height(response.height, min_height).map(|()| Some(response))
             }
             Err(NodeError::Problem(problem)) if problem.code == ErrorCode::AccountNotFound => {
-                self.verifier.verify_unopened_account(&problem, account)?;
+                let verify = || self.verifier.verify_unopened_account(&problem, account);
+                self.verify_response(node, verify).await?;
                 check_min_height(problem.height.unwrap_or_default(), min_height).map(|()| None)
             }
             Err(error) => Err(error),

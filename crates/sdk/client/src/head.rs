@@ -97,7 +97,7 @@ impl Client {
             let cause = format!("chain_id is {}, expected {}", head.chain_id, self.spec.chain_id());
             return Err(NodeError::InvalidResponse(cause));
         }
-        self.verifier.verify_head(&head)?;
+        self.verify_response(node, || self.verifier.verify_head(&head)).await?;
         check_min_height(head.height, min_height)
     }
 }

@@ -25,8 +25,10 @@
 
 mod agreement;
 mod batch;
+mod changes;
 mod client;
 mod deadline;
+mod epochs;
 mod error;
 mod events;
 mod head;
@@ -45,12 +47,13 @@ mod verification;
 pub use agreement::{AgreementError, StatementSource};
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
+pub use epochs::EpochTracker;
 pub use error::{ClientError, Rejection};
 pub use events::StreamEvent;
 pub use lookup::PaymentStatus;
 pub use node_client::NodeClient;
 pub use node_error::{NodeError, NodeFailures};
 pub use node_pool::{CallOptions, Endpoint, NodePool};
-pub use receipt::{Receipt, ReceiptError, verify_receipt};
+pub use receipt::{Receipt, ReceiptError, SavedReceipt, verify_receipt};
 pub use sender::{Attempt, Sender};
 pub use transport::{build_http_client, redact_url};

@@ -107,8 +107,8 @@ impl Client {
             proof: Some(true),
         };
         self.call_any(Some(self.spec.get_shard(id.from)), |node| async move {
-            let receipt =
-                self.verifier.verify_transaction(&node.get_transaction(&id, query).await?, &id)?;
+            let response = node.get_transaction(&id, query).await?;
+            let receipt = self.verify_transaction(node, &response, &id).await?;
             let error = NodeError::Transport("the credit is not final".to_owned());
             if receipt.status.state.is_final() { Ok(receipt) } else { Err(error) }
         })
@@ -127,7 +127,7 @@ impl Client {
             if !response.status.state.is_executed() {
                 return Ok(None);
             }
-            let receipt = self.verifier.verify_transaction(&response, &id)?;
+            let receipt = self.verify_transaction(node, &response, &id).await?;
             let operation =
                 Some(basalt_api::OperationJson::from_operation(&self.spec, &receipt.operation));
             // The proof does not cover `response.height`.
@@ -212,7 +212,8 @@ impl Client {
             basalt_api::PaymentStatusQuery { min_height: Some(min_height), proof: Some(true) };
         let response = node.get_payment_statuses(&keys, query).await?;
         check_min_height(response.height, Some(min_height))?;
-        let proved = self.verifier.verify_payments(&keys, response)?;
+        let proved =
+            self.verify_response(node, || self.verifier.verify_payments(&keys, &response)).await?;
         if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
             self.pool.demote_node(node);
         }

@@ -4,10 +4,11 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
-    CheckpointListResponse, EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, PaymentKey,
-    PaymentResponse, PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardListResponse,
-    SnapshotListResponse, StatementQuery, StatementResponse, StatusResponse, SubmitRequest,
-    TransactionQuery, TransactionResponse,
+    ChangeRequest, ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery,
+    EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, PaymentKey, PaymentResponse,
+    PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse,
+    StatementQuery, StatementResponse, StatusResponse, SubmitRequest, TransactionQuery,
+    TransactionResponse, ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -216,6 +217,28 @@ impl NodeClient {
     /// Reads the encoded chain state after the block at `height`.
     pub async fn get_checkpoint(&self, height: Height) -> Result<Vec<u8>, NodeError> {
         fetch_bytes(self.build_get(&routes::format_checkpoint_path(height))).await
+    }
+
+    /// Reads the proofs of the epochs after `query.after`.
+    pub async fn list_epochs(&self, query: EpochQuery) -> Result<EpochListResponse, NodeError> {
+        parse_json(&fetch_bytes(self.build_get(routes::EPOCHS).query(&query)).await?)
+    }
+
+    /// Reads the current validators and the pending change.
+    pub async fn list_validators(
+        &self,
+        query: ReadQuery,
+    ) -> Result<ValidatorListResponse, NodeError> {
+        parse_json(&fetch_bytes(self.build_get(routes::VALIDATORS).query(&query)).await?)
+    }
+
+    /// Submits or checks a change of the validator set.
+    pub async fn submit_change(
+        &self,
+        body: &ChangeRequest,
+        query: ReadQuery,
+    ) -> Result<ChangeResponse, NodeError> {
+        self.post_binary(routes::CHANGES, query, body).await
     }
 
     /// Reads the genesis.

@@ -142,6 +142,22 @@ impl NodePool {
         call.finish_call()
     }
 
+    /// Like [`Self::call_several`], for a request within another call: it changes no node's rank.
+    pub(crate) async fn poll_nodes<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        response_count: usize,
+        options: CallOptions,
+        request: impl Fn(NodeClient) -> F,
+    ) -> Result<Vec<T>, NodeFailures> {
+        let failures = Mutex::new(self.failures.lock().clone());
+        let pool = Self { nodes: self.nodes.clone(), failures };
+        pool.call_several(response_count, options, |node| request(node.clone())).await
+    }
+
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// Returns a pool for each known replica of `shard`, or for each node if none is known.
     pub(crate) fn split_replicas(&self, shard: ShardId) -> Vec<Self> {
         let has_replica = self.nodes.iter().any(|(_, shards)| shards.contains(&shard));

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use basalt_api::{
-    ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
+    Encoded, ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
 };
-use basalt_types::{ChainSpec, Operation, PaymentId, Transaction, TransactionId};
-use serde::Serialize;
+use basalt_types::{
+    ChainSpec, EpochError, EpochProof, Operation, PaymentId, Transaction, TransactionId,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
@@ -58,17 +60,49 @@ pub enum ReceiptError {
     Malformed(serde_json::Error),
     #[error("the receipt is altered or belongs to another chain: {0}")]
     Unproved(ProofError),
+    #[error("the receipt has an invalid epoch proof: {0}")]
+    Epoch(#[from] EpochError),
+    #[error("{0}; look up the transaction on the network")]
+    RetiredKeys(ProofError),
     #[error("the receipt has no proof; save a response to a request with proof=true")]
     MissingProof,
 }
 
+/// The JSON of a receipt that can be verified without a network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedReceipt {
+    /// A status with its proof, as from [`crate::Client::get_transaction`].
+    #[serde(flatten)]
+    pub response: TransactionResponse,
+    /// The proofs that lead from the genesis to the validators of the response's blocks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epoch_proofs: Vec<Encoded<EpochProof>>,
+}
+
+impl SavedReceipt {
+    /// Adds the epoch proofs that `response` requires from `spec`, which has verified it.
+    pub fn new(spec: &ChainSpec, response: TransactionResponse) -> Self {
+        let proof = response.proof.iter();
+        let chunks = proof.flat_map(|proof| proof.credit.iter().chain([&proof.debit]));
+        let epoch = chunks.map(|chunk| chunk.shard.header.0.epoch).max().unwrap_or(0);
+        let proofs = spec.list_epoch_proofs(0, epoch as usize);
+        Self { response, epoch_proofs: proofs.into_iter().map(Encoded).collect() }
+    }
+}
+
 /// Verifies a saved receipt without a network, and returns its proved terms and outcome. `text` is
-/// the JSON of a transaction's status with its proof, as from [`crate::Client::get_transaction`].
+/// the JSON of a [`SavedReceipt`]. Only the epochs that `spec` knows protect against retired keys.
 pub fn verify_receipt(spec: Arc<ChainSpec>, text: &str) -> Result<Receipt, ReceiptError> {
-    let saved: TransactionResponse = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let SavedReceipt { response: saved, epoch_proofs } =
+        serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
     let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
-    ProofVerifier::new(spec)
-        .verify_transaction(&saved.id, &saved)
-        .map_err(ReceiptError::Unproved)?;
+    // A receipt must not teach the caller's verifier an epoch.
+    let spec = spec.clone_through_epoch(u32::MAX);
+    epoch_proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof.0).map(drop))?;
+    let result = ProofVerifier::new(spec.into()).verify_transaction(&saved.id, &saved);
+    result.map_err(|error| match error {
+        ProofError::RetiredKeys { .. } => ReceiptError::RetiredKeys(error),
+        _ => ReceiptError::Unproved(error),
+    })?;
     Ok(Receipt::new(saved.id, &proof.transaction.0, saved.status))
 }

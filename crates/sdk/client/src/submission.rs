@@ -155,7 +155,7 @@ impl Submission<'_> {
                 "the state is {state:?} after {timeout_ms} ms"
             )));
         }
-        let receipt = client.verifier.verify_transaction(&response, &response.id)?;
+        let receipt = client.verify_transaction(node, &response, &response.id).await?;
         if (receipt.id.from, receipt.payment_id) != (id.from, get_payment_id(attempt)) {
             return Err(NodeError::from_invalid_response("the proof is that of another payment"));
         }

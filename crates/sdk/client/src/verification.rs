@@ -11,7 +11,7 @@ use basalt_api::{
 };
 use basalt_types::{AccountId, Block, ChainSpec, FinalizedBlock, Height, TransactionId};
 
-use crate::{NodeError, PaymentStatus, Receipt};
+use crate::{Client, NodeClient, NodeError, PaymentStatus, Receipt};
 
 impl From<ProofError> for NodeError {
     fn from(error: ProofError) -> Self {
@@ -21,7 +21,7 @@ impl From<ProofError> for NodeError {
 
 /// A [`ProofVerifier`] that raises its height with each valid response.
 pub(crate) struct Verifier {
-    proofs: ProofVerifier,
+    pub proofs: ProofVerifier,
     spec: Arc<ChainSpec>,
     height: AtomicU64,
     timestamp_ms: AtomicU64,
@@ -46,7 +46,7 @@ impl Verifier {
         self.get_height().max(Height(1))
     }
 
-    pub fn verify_head(&self, response: &HeadResponse) -> Result<(), NodeError> {
+    pub fn verify_head(&self, response: &HeadResponse) -> Result<(), ProofError> {
         self.proofs.verify_head(response)?;
         self.raise_height(Some(response.height));
         self.timestamp_ms.fetch_max(response.timestamp_ms, Ordering::SeqCst);
@@ -55,24 +55,24 @@ impl Verifier {
 
     pub fn verify_block(
         &self,
-        finalized: FinalizedBlock,
+        finalized: &FinalizedBlock,
         height: Height,
-    ) -> Result<Arc<Block>, NodeError> {
+    ) -> Result<Arc<Block>, ProofError> {
         let FinalizedBlock { block, commit } = finalized;
         if block.header.height != height || block.body.compute_hash() != block.header.body_hash {
-            return Err(ProofError::Mismatch { field: "block" }.into());
+            return Err(ProofError::Mismatch { field: "block" });
         }
-        self.proofs.verify_header(&block.header, &commit)?;
+        self.proofs.verify_header(&block.header, commit)?;
         self.raise_height(Some(height));
         self.timestamp_ms.fetch_max(block.header.timestamp_ms, Ordering::SeqCst);
-        Ok(block)
+        Ok(block.clone())
     }
 
     pub fn verify_account(
         &self,
         response: &AccountResponse,
         id: AccountId,
-    ) -> Result<(), NodeError> {
+    ) -> Result<(), ProofError> {
         self.proofs.verify_account(id, response)?;
         self.raise_height(Some(response.height));
         Ok(())
@@ -82,7 +82,7 @@ impl Verifier {
         &self,
         problem: &Problem,
         id: AccountId,
-    ) -> Result<(), NodeError> {
+    ) -> Result<(), ProofError> {
         self.proofs.verify_unopened_account(id, problem)?;
         self.raise_height(problem.height);
         Ok(())
@@ -92,7 +92,7 @@ impl Verifier {
         &self,
         response: &TransactionResponse,
         id: &TransactionId,
-    ) -> Result<Receipt, NodeError> {
+    ) -> Result<Receipt, ProofError> {
         self.proofs.verify_transaction(id, response)?;
         // The proof does not cover `response.height`.
         self.raise_height(response.status.debit_height.max(response.status.credit_height));
@@ -103,16 +103,16 @@ impl Verifier {
     pub fn verify_payments(
         &self,
         keys: &[PaymentKey],
-        response: PaymentStatusResponse,
-    ) -> Result<Vec<PaymentStatus>, NodeError> {
-        self.proofs.verify_payments(keys, &response)?;
-        let convert_status = |(key, payment): (&PaymentKey, basalt_api::PaymentStatus)| {
+        response: &PaymentStatusResponse,
+    ) -> Result<Vec<PaymentStatus>, ProofError> {
+        self.proofs.verify_payments(keys, response)?;
+        let convert_status = |(key, payment): (&PaymentKey, &basalt_api::PaymentStatus)| {
             let (status, height) = (payment.status, response.height);
-            Ok(match (payment.id.zip(payment.operation), status.state) {
+            Ok(match (payment.id.zip(payment.operation.as_ref()), status.state) {
                 (Some((id, operation)), _) => {
                     let operation = operation
                         .to_operation(&self.spec)
-                        .map_err(NodeError::from_invalid_response)?;
+                        .map_err(|_| ProofError::Mismatch { field: "operation" })?;
                     self.raise_height(status.debit_height.max(status.credit_height));
                     let payment_id = Some(key.payment_id);
                     PaymentStatus::Executed(Receipt {
@@ -131,11 +131,22 @@ impl Verifier {
                 (None, _) => PaymentStatus::Unknown,
             })
         };
-        keys.iter().zip(response.payments).map(convert_status).collect()
+        keys.iter().zip(&response.payments).map(convert_status).collect()
     }
 
     fn raise_height(&self, height: Option<Height>) {
         self.height.fetch_max(height.unwrap_or_default().0, Ordering::SeqCst);
+    }
+}
+
+impl Client {
+    pub(crate) async fn verify_transaction(
+        &self,
+        node: &NodeClient,
+        response: &TransactionResponse,
+        id: &TransactionId,
+    ) -> Result<Receipt, NodeError> {
+        self.verify_response(node, || self.verifier.verify_transaction(response, id)).await
     }
 }
 

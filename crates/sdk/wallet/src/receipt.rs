@@ -6,9 +6,8 @@ use anyhow::{Context, anyhow};
 use basalt_api::{
     PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
 };
-use basalt_client::verify_receipt;
-use basalt_files::{WithPath, read_genesis, write_json};
-use basalt_types::ChainSpec;
+use basalt_client::{SavedReceipt, verify_receipt};
+use basalt_files::{WithPath, read_spec, write_json};
 use clap::{Args, Subcommand};
 
 use crate::{
@@ -48,21 +47,18 @@ enum ReceiptCommand {
 }
 
 pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<Output> {
-    let (genesis, path) = match arguments.command {
+    let (spec, path) = match arguments.command {
         ReceiptCommand::Save { id, output, network } => {
             let wallet = Wallet::open(&network)?;
-            write_json(&output, &fetch_receipt(&wallet, id).await?)?;
-            (wallet.spec().genesis().clone(), output)
+            let saved = SavedReceipt::new(wallet.spec(), fetch_receipt(&wallet, id).await?);
+            write_json(&output, &saved)?;
+            // The client has compared the blocks of ended epochs between nodes.
+            (wallet.spec().clone_without_epochs(), output)
         }
-        ReceiptCommand::Verify { file, genesis: Some(genesis), .. } => {
-            (read_genesis(&genesis)?, file)
-        }
-        ReceiptCommand::Verify { file, network, .. } => {
-            (network.read_file()?.read_genesis()?, file)
-        }
+        ReceiptCommand::Verify { file, genesis: Some(genesis), .. } => (read_spec(&genesis)?, file),
+        ReceiptCommand::Verify { file, network, .. } => (network.read_file()?.read_spec()?, file),
     };
-    let (spec, text) =
-        (Arc::new(ChainSpec::new(genesis)?), fs::read_to_string(&path).with_path(&path)?);
+    let (spec, text) = (Arc::new(spec), fs::read_to_string(&path).with_path(&path)?);
     let receipt =
         verify_receipt(spec.clone(), &text).with_context(|| path.display().to_string())?;
     let description =

@@ -155,17 +155,19 @@ async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {
         ["shard", "accounts", "last_chunk", "pending_credits", "state", "certified_snapshot"],
         rows,
     );
+    let validators = spec.get_latest_validators();
+    let validator_count = validators.iter_validators().count();
     let text = format!(
-        "Network {} with {} validators, finalized height {}\nChain id {}\n{table}",
+        "Network {} with {validator_count} validators, finalized height {}\nChain id {}\n{table}",
         escape_controls(&spec.genesis().name),
-        spec.genesis_validators().validator_count(),
         response.height,
         spec.chain_id(),
     );
     let value = json!({
         "name": spec.genesis().name,
         "chain_id": spec.chain_id(),
-        "validator_count": spec.genesis_validators().validator_count(),
+        "validator_count": validator_count,
+        "epoch": validators.epoch(),
         "height": response.height,
         "shards": response.shards,
     });

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender};
-use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_genesis};
+use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
 use clap::Args;
 use serde_json::json;
@@ -75,16 +75,28 @@ impl PaymentArguments {
 pub struct Wallet {
     pub client: Client,
     test_accounts: Option<TestAccounts>,
+    genesis_path: PathBuf,
+}
+
+/// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.
+impl Drop for Wallet {
+    fn drop(&mut self) {
+        if !self.client.has_conflicting_epochs()
+            && let Err(error) = save_epochs(&self.genesis_path, self.spec())
+        {
+            print_progress(format_args!("warning: cannot save the validator sets: {error}"));
+        }
+    }
 }
 
 impl Wallet {
     /// Reads the network's files. It sends no request.
     pub fn open(arguments: &NetworkArguments) -> anyhow::Result<Self> {
-        let (genesis, nodes, test_accounts) = match &arguments.genesis {
-            Some(path) => (read_genesis(path)?, Vec::new(), None),
+        let (spec, genesis_path, nodes, test_accounts) = match &arguments.genesis {
+            Some(path) => (read_spec(path)?, path.clone(), Vec::new(), None),
             None => {
                 let network = arguments.network.read_file()?;
-                (network.read_genesis()?, network.nodes, network.test_accounts)
+                (network.read_spec()?, network.genesis, network.nodes, network.test_accounts)
             }
         };
         let mut endpoints: Vec<Endpoint> =
@@ -104,9 +116,9 @@ impl Wallet {
             (ClientOptions::default(), Duration::from_secs(arguments.timeout.into()));
         let read_timeout = defaults.read_timeout.min(timeout);
         let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
-        let client = Client::new(ChainSpec::new(genesis)?.into(), endpoints, options)?
-            .with_validator_urls(validator_urls);
-        Ok(Self { client, test_accounts })
+        let client =
+            Client::new(spec.into(), endpoints, options)?.with_validator_urls(validator_urls);
+        Ok(Self { client, test_accounts, genesis_path })
     }
 
     pub fn spec(&self) -> &ChainSpec {

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use crate::Report;
 use crate::chain::{Block, Chain, ChunkHeader};
 use crate::committee::{MAX_YEARLY_RISK, hash_seed_input};
+use crate::epochs::Epochs;
 use crate::network::{CommitteeSize, Genesis};
 use crate::report::require;
 use crate::values::{Hash, Height};
@@ -107,7 +108,16 @@ impl Chain {
         execution_height
     }
 
-    pub fn check_certificates(&self, genesis: &Genesis, report: &Report) {
+    pub fn check_certificates(&self, epochs: &Epochs, report: &Report) {
+        for &Block { height, epoch, .. } in &self.blocks {
+            let expected = epochs.get_epoch(height);
+            require!(
+                report,
+                P2,
+                epoch == expected,
+                "block {height} has epoch {epoch}, expected {expected}"
+            );
+        }
         let (mut sizes_by_level, mut seat_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
         let chunks = self
             .blocks
@@ -115,18 +125,26 @@ impl Chain {
             .flat_map_iter(|block| block.chunks.iter().map(move |chunk| (block.height, chunk)));
         let sizes = chunks.filter_map(|(height, chunk)| {
             let block = self.get_block(self.check_execution_height(height, chunk, report))?;
-            let size = check_chunk(genesis, block, chunk, report);
-            block.seed.map(|_| (block.seed_bias_level, size))
+            let epoch = epochs.get_epoch(height);
+            require!(
+                report,
+                P2,
+                epoch == block.epoch,
+                "chunk {height} of shard {} executed before epoch {epoch}",
+                chunk.shard
+            );
+            let size = check_chunk(epochs.get_genesis(epoch), block, chunk, report);
+            block.seed.map(|_| ((epoch, block.seed_bias_level), size))
         });
-        for (bias_level, size) in sizes.collect::<Vec<_>>() {
-            sizes_by_level.entry(bias_level).or_default().insert(size);
+        for (key, size) in sizes.collect::<Vec<_>>() {
+            sizes_by_level.entry(key).or_default().insert(size);
             seat_counts.push(size.seat_count);
         }
         // Every size that a level has permitted once is open to an adversary at each such height.
-        let fault_threshold = genesis.compute_fault_threshold();
-        for (bias_level, sizes) in sizes_by_level {
+        let fault_threshold = epochs.get_genesis(0).compute_fault_threshold();
+        for ((epoch, bias_level), sizes) in sizes_by_level {
             let sizes = Vec::from_iter(sizes);
-            let risk = genesis.compute_yearly_risk(&sizes, fault_threshold, 2)
+            let risk = epochs.get_genesis(epoch).compute_yearly_risk(&sizes, fault_threshold, 2)
                 / LEVEL_WEIGHT.powi(bias_level);
             require!(
                 report,

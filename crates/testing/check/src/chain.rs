@@ -35,6 +35,8 @@ pub struct ChunkHeader {
 #[derive(Deserialize)]
 pub struct Block {
     pub height: Height,
+    #[serde(default)]
+    pub epoch: usize,
     hash: Hash,
     parent_hash: Hash,
     timestamp_ms: u64,

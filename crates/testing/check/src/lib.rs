@@ -6,6 +6,7 @@
 mod certificates;
 mod chain;
 mod committee;
+mod epochs;
 mod history;
 mod listing;
 mod network;

@@ -38,7 +38,7 @@ struct NetworkFile {
     nodes: Vec<Node>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct AccountCount {
     pub account_count: u64,
 }
@@ -50,7 +50,7 @@ pub struct Node {
     pub shards: Vec<usize>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Genesis {
     pub version: u16,
     pub parameters: Parameters,
@@ -60,7 +60,7 @@ pub struct Genesis {
     pub validators: Vec<Validator>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Parameters {
     pub block_interval_ms: u32,
     /// Absent in a version-1 genesis.
@@ -82,14 +82,14 @@ pub struct CommitteeSize {
     pub quorum: u32,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct GenesisCurrency {
     pub code: Currency,
     supply: Decimal,
     treasury: Account,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Validator {
     pub stake: u64,
     pub shards: Vec<usize>,

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use rayon::{ThreadPoolBuilder, prelude::*};
 use serde::Deserialize;
 
+use crate::epochs::Epochs;
 use crate::{
     CheckError, CheckOptions, Report,
     chain::Chain,
@@ -100,7 +101,7 @@ fn check_chain(
     let chain = Chain::fetch(network, first_height..=head_height)?;
     chain.check_hashes(network.chain_id, history, report);
     chain.check_seeds(network.chain_id, &network.genesis, report);
-    chain.check_certificates(&network.genesis, report);
+    chain.check_certificates(&Epochs::fetch(network, &chain)?, report);
 
     let context = ReplayContext {
         network,

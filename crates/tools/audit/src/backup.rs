@@ -1,4 +1,5 @@
-//! The directory that `basalt snapshot export` writes: a manifest, the genesis and a store.
+//! The directory that `basalt snapshot export` writes: a manifest, the genesis, the epoch proofs and
+//! a store.
 //!
 //! A base is a checkpoint, its block and a snapshot of each shard, all at one height. The store holds
 //! a first base, every later block and chunk, and a recent base from which a restore is quick. The
@@ -9,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use basalt_chain::ChainHead;
-use basalt_files::{FileErrorKind, WithPath, read_json};
+use basalt_config::GENESIS_FILE_NAME;
+use basalt_files::{FileErrorKind, WithPath, load_epochs, read_json};
 use basalt_runtime::{ShardState, VerifiedBatch};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::encoding::{decode, encode};
@@ -153,6 +155,7 @@ impl Backup {
     pub fn open(directory: &Path, spec: Arc<ChainSpec>) -> Result<Self> {
         loop {
             let manifest = Manifest::read(directory, &spec)?;
+            load_epochs(&directory.join(GENESIS_FILE_NAME), &spec)?;
             let store = open_read_only_store(directory, &spec, &manifest.shards)?;
             // An export deletes the old snapshots after it moves the base. Open ones stay readable.
             if Manifest::read(directory, &spec)?.base_height == manifest.base_height {

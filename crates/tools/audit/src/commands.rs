@@ -38,7 +38,7 @@ impl NetworkArguments {
     /// Returns a pool of all nodes, or of the local routes of the node at `node_url`.
     async fn build_pool(&self, node_url: Option<&str>) -> Result<Arc<NodePool>> {
         let mut network = NetworkFile::read(&self.network)?;
-        let spec = Arc::new(ChainSpec::new(network.read_genesis()?)?);
+        let spec = Arc::new(network.read_spec()?);
         match node_url {
             Some(url) => {
                 let api_url = format!("{}{LOCAL_PREFIX}", url.trim_end_matches('/'));

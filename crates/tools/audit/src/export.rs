@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
-use basalt_files::write_json;
+use basalt_files::{save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::{Height, ShardId, ShardSummary};
 use futures::future::{OptionFuture, RemoteHandle};
@@ -186,6 +186,7 @@ impl Exporter {
 
     async fn commit_manifest(&mut self) -> Result<()> {
         sync_history(&self.writer.store).await?;
+        save_epochs(&self.directory.join(GENESIS_FILE_NAME), self.head.spec())?;
         self.manifest.last_height = self.head.height();
         Ok(write_json(&self.directory.join(MANIFEST_FILE_NAME), &self.manifest)?)
     }

@@ -201,6 +201,7 @@ impl Source {
         let mut link_block = move |finalized: FinalizedBlock| {
             let height = finalized.block.header.height;
             let next = head.apply_block(&finalized.block);
+            let next = next.and_then(|next| next.record_epoch(&finalized).map(|()| next));
             let next =
                 next.map_err(|error| AuditError::InvalidBlock { height, error: error.into() })?;
             let parent = std::mem::replace(&mut head, Arc::new(next));

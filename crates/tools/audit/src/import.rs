@@ -73,6 +73,11 @@ impl HistoryCopy<'_> {
 
     async fn copy_records(&self, base: &Base, last_height: Height) -> Result<()> {
         let (store, spec) = (self.store, base.head.spec());
+        // A node opens only with the proof of every epoch through its head.
+        for proof in spec.list_epoch_proofs(0, usize::MAX) {
+            put_missing(store.epoch_proofs(), proof.last_header.header.height, &proof)?;
+        }
+        store.epoch_proofs().sync()?;
         if let Some(finalized) = &base.finalized {
             put_missing(store.blocks(), base.head.height(), finalized)?;
             put_missing(store.checkpoints(), base.head.height(), &encode(base.head.state()))?;

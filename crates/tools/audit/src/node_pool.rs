@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basalt_api::HeadQuery;
-use basalt_client::{CallOptions, Endpoint, NodeClient, NodeError, build_http_client};
+use basalt_api::{HeadQuery, HeadResponse};
+use basalt_client::{
+    CallOptions, Endpoint, EpochTracker, NodeClient, NodeError, build_http_client,
+};
 use basalt_files::NetworkNode;
 use basalt_types::{BlockHeader, ChainSpec, Height, ShardId};
 use futures::{StreamExt, stream};
@@ -51,6 +53,7 @@ pub(crate) async fn update_shard_lists(nodes: &mut [NetworkNode]) -> Result<()> 
 /// The nodes of one network, none of which is trusted.
 pub struct NodePool {
     pub(crate) spec: Arc<ChainSpec>,
+    epochs: EpochTracker,
     nodes: basalt_client::NodePool,
     chain_permits: Semaphore,
     shard_permits: Vec<Semaphore>,
@@ -78,7 +81,8 @@ impl NodePool {
         let shard_permits =
             spec.iter_shards().map(|_| Semaphore::new(max_shard_requests)).collect();
         let chain_permits = Semaphore::new(MAX_ROUTE_REQUESTS);
-        Ok(Arc::new(Self { spec, nodes, chain_permits, shard_permits, retry_timeout }))
+        let epochs = EpochTracker::new(spec.clone());
+        Ok(Arc::new(Self { spec, epochs, nodes, chain_permits, shard_permits, retry_timeout }))
     }
 
     /// Returns the node that the next request for `shard` goes to.
@@ -136,14 +140,30 @@ impl NodePool {
         // `min_height` avoids the read barrier, so that a halted chain can be audited too.
         let query = HeadQuery { min_height: Some(min_height), timeout_ms: Some(HEAD_WAIT_MS) };
         let request = |node: NodeClient| async move {
-            let head = node.get_head(query).await?;
-            self.spec.verify_commit(&head.header.0, &head.commit.0).map_err(reject_response)?;
-            match head.header.0 {
+            match self.fetch_node_head(&node, query).await? {
                 header if header.height >= min_height => Ok(header),
                 header => Err(reject_response(format!("the head has height {}", header.height))),
             }
         };
         let headers = self.survey_nodes(Record::Head { min_height }, request).await?;
-        Ok(headers.into_iter().max_by_key(|header| header.height).expect("a survey has a response"))
+        self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
+        // Retired keys can sign a greater height, but no header of a later epoch.
+        let head = headers.into_iter().max_by_key(|header| (header.epoch, header.height));
+        Ok(head.expect("a survey has a response"))
+    }
+
+    /// Returns the verified head of `node`, after comparing its epochs with the known ones.
+    pub(crate) async fn fetch_node_head(
+        &self,
+        node: &NodeClient,
+        query: HeadQuery,
+    ) -> NodeResult<BlockHeader> {
+        let HeadResponse { header, commit, .. } = node.get_head(query).await?;
+        let verify_commit = || self.spec.verify_commit(&header.0, &commit.0);
+        if verify_commit().is_err() {
+            self.epochs.fetch_epochs(node).await?;
+            verify_commit().map_err(reject_response)?;
+        }
+        Ok(header.0)
     }
 }

@@ -11,7 +11,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use crate::download::{download_base, download_state_to_memory};
-use crate::node_pool::reject_response;
 use crate::supply::{CurrencySums, check_supply, sum_balances};
 use crate::tasks::{count_cores, run_blocking};
 use crate::{CurrencySupply, NodePool, Record, Result};
@@ -109,9 +108,7 @@ pub async fn export_trial_balance(
 /// halt, when a node cannot know whether its head is the latest.
 async fn fetch_latest_height(pool: &NodePool) -> Result<Height> {
     let request = |node: NodeClient| async move {
-        let head = node.get_head(HeadQuery::default()).await?;
-        pool.spec.verify_commit(&head.header.0, &head.commit.0).map_err(reject_response)?;
-        Ok(head.header.0.height)
+        Ok(pool.fetch_node_head(&node, HeadQuery::default()).await?.height)
     };
     let confirmed_height = pool.fetch_record(Record::LatestHead, request).await?;
     // A faulty node may answer with an older head, so others are asked too.

@@ -37,6 +37,8 @@ pub(crate) struct Limits {
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
     pub block_searches: Limit,
+    /// Checks of a change of the validator set.
+    pub change_checks: Limit,
     pub incoming_queries: Limit,
     pub outgoing_queries: Limit,
 }
@@ -59,6 +61,7 @@ impl Limits {
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),
+            change_checks: Limit::new("concurrent check of a change", 1, QUEUE_TIMEOUT),
             incoming_queries: Limit::new("queries from peers", 2048, QUEUE_TIMEOUT),
             outgoing_queries: Limit::new("queries to peers", 1024, QUEUE_TIMEOUT),
         }

@@ -130,7 +130,7 @@ fn describe_certified_chunk(
     body: &BlockBody,
     chunk: &IncludedChunk,
 ) -> IncludedChunkJson {
-    let rules = &gateway.committee_rules;
+    let rules = gateway.get_committee_rules(chunk.header.get_execution_height());
     let table = rules.get_quorum_table(body.version, body.seed.map_or(0, |seed| seed.bias_level));
     let committee = body.seed.and_then(|seed| {
         rules.find_committee(body.version, seed, chunk.header.shard, chunk.seat_count)
@@ -163,6 +163,7 @@ fn describe_block(
 ) -> BlockResponse {
     BlockResponse {
         height: block.header.height,
+        epoch: block.header.epoch,
         hash: block.header.compute_hash(),
         parent_hash: block.header.parent_hash,
         timestamp_ms: block.header.timestamp_ms,

@@ -9,13 +9,14 @@ use basalt_store::{Store, StoreError};
 use basalt_types::{Height, ShardId, encoding::encode};
 
 use super::codec::{ApiResult, Path};
-use super::{GatewayState, chain, node, shards};
+use super::{GatewayState, chain, epochs, node, shards};
 use crate::{Gateway, concurrency::report_internal_error};
 
 pub(super) fn build_local_router() -> Router<Arc<Gateway>> {
     let router = Router::new()
         .route(routes::NODE_STATUS, get(node::get_node_status))
         .route(routes::HEAD, get(chain::get_head))
+        .route(routes::EPOCHS, get(epochs::list_epochs))
         .route(routes::CHECKPOINTS, get(chain::list_checkpoints))
         .route(routes::CHECKPOINT, get(chain::get_checkpoint))
         .route(routes::BLOCK, get(get_block))

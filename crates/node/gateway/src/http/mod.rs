@@ -5,6 +5,7 @@ mod body;
 mod chain;
 mod codec;
 mod connection;
+mod epochs;
 mod events;
 mod local;
 mod node;
@@ -74,6 +75,9 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(chain::get_head))
         .routes(describe!(chain::list_blocks))
         .routes(describe!(chain::get_block))
+        .routes(describe!(epochs::list_epochs))
+        .routes(describe!(epochs::list_validators))
+        .routes(describe!(epochs::submit_change))
         .routes(describe!(chain::list_checkpoints))
         .routes(describe!(chain::get_checkpoint))
         .routes(describe!(shards::list_shards))

@@ -75,6 +75,7 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         connected_peer_count,
         unreachable_validators: list_unreachable_validators(&gateway),
         head_height: gateway.chain.get_head_height(),
+        epoch: gateway.spec.get_validator_set(gateway.chain.get_head_height().next()).epoch(),
         first_block_height: gateway.store.blocks().get_first_key(),
         shards: shards.collect(),
         history: list_stored_history(&gateway),
@@ -83,7 +84,7 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
 
 fn list_unreachable_validators(gateway: &Gateway) -> Option<Vec<ValidatorId>> {
     let own_id = gateway.validator?;
-    let validators = gateway.spec.get_validator_set(gateway.chain.get_head_height());
+    let validators = gateway.spec.get_validator_set(gateway.chain.get_head_height().next());
     let is_unreachable =
         |&id: &ValidatorId| id != own_id && !gateway.backend.is_peer_connected(id.into());
     Some(validators.iter_validators().filter(is_unreachable).collect())

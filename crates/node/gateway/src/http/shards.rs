@@ -35,7 +35,7 @@ pub(super) async fn list_shards(
 ) -> ApiResult<Json<ShardListResponse>> {
     let head = gateway.select_head(query.min_height).await?;
     let placement = gateway.replicas.get_placement();
-    let cycles = gateway.snapshot_cycles.lock().clone();
+    let chain_head = gateway.chain_head.lock().clone();
     let shards = gateway.spec.iter_shards().zip(&head.view.summaries).map(|(shard, summary)| {
         let inbox = head.ledger.get_inbox(shard);
         ShardOverview {
@@ -48,8 +48,9 @@ pub(super) async fn list_shards(
             is_stalled: head.ledger.is_stalled(shard),
             replicas: placement.get_replicas(shard).to_vec(),
             learners: placement.get_learners(shard).to_vec(),
-            certified_snapshot_height: cycles
-                .find_certified(shard)
+            certified_snapshot_height: chain_head
+                .as_ref()
+                .and_then(|head| head.state().snapshot_cycles().find_certified(shard))
                 .map(|cycle| cycle.snapshot_height()),
         }
     });

@@ -40,12 +40,9 @@ impl Gateway {
         height: Height,
     ) -> Result<FinalizedBlock, Problem> {
         let missing_ranges = &self.block_cache.missing_ranges;
-        let iter_validators = || {
-            self.spec
-                .genesis_validators()
-                .iter_validators()
-                .filter(|&peer| Some(peer) != self.validator)
-        };
+        let validators = self.spec.get_latest_validators();
+        let iter_validators =
+            || validators.iter_validators().filter(|&peer| Some(peer) != self.validator);
         let mut unconfirmed_peers = Vec::from_iter(iter_validators().map(PeerId::from));
         unconfirmed_peers.extend(self.backend.list_connected_observers());
         missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);

@@ -68,6 +68,8 @@ impl Backend for TestBackend {
         std::future::ready(Some(results.collect())).boxed()
     }
 
+    fn submit_change(&self, _: basalt_types::SignedChange) {}
+
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>> {
         let mut network = self.network.lock();
         network.barrier_count += 1;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ProofVerifier, ReadQuery};
+use basalt_client::EpochTracker;
 use basalt_types::{
     AccountId, Height, Nonce, PaymentId, ReplayKey, SignedTransaction, Transaction,
 };
@@ -110,11 +111,14 @@ impl ProbeClient<'_> {
         );
         let min_height = self.choose_min_height(BARRIER_PROBABILITY);
         let request = json!({ "min_height": min_height, "payments": keys });
-        let mut verification = Ok(());
+        let (spec, mut verification) = (&self.probe.spec, Ok(()));
         let reply = self.call_random_node("payments", request, |node| async {
             let query = PaymentStatusQuery { min_height, proof: Some(true) };
             let mut response = node.get_payment_statuses(&keys, query).await?;
-            verification = verifier.verify_payments(&keys, &response);
+            if verifier.verify_payments(&keys, &response).is_err() {
+                EpochTracker::new(spec.clone()).fetch_epochs(node).await?;
+                verification = verifier.verify_payments(&keys, &response);
+            }
             response.proof = None;
             Ok(response)
         });

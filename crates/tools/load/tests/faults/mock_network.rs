@@ -144,6 +144,7 @@ fn build_block(height: Height) -> FinalizedBlock {
 
 async fn get_node_status(State(network): Network) -> Json<NodeStatusResponse> {
     Json(NodeStatusResponse {
+        epoch: 0,
         history: Vec::new(),
         version: String::new(),
         chain_id: *network.spec.chain_id(),

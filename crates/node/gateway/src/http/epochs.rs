@@ -1,0 +1,117 @@
+//! Routes that read validator sets and submit changes.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, response::Response};
+use basalt_api::limits::MAX_LISTED_EPOCHS;
+use basalt_api::{
+    ChangeRequest, ChangeResponse, ChangeState, EpochListResponse, EpochQuery, ErrorCode,
+    PendingChangeJson, Problem, ReadQuery, ValidatorJson, ValidatorListResponse, routes, schema,
+};
+use basalt_chain::ChainHead;
+use basalt_types::{ChangeError, SignedChange, ValidatorId};
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult, Body, Format, Query};
+use crate::Gateway;
+
+/// List the proofs that lead from one validator set to the next
+#[utoipa::path(get, path = routes::EPOCHS, tag = "chain", params(EpochQuery),
+    responses((status = 200, description = "The epochs", body = EpochListResponse)),
+)]
+pub(super) async fn list_epochs(
+    State(gateway): GatewayState,
+    Query(query): Query<EpochQuery>,
+) -> Json<EpochListResponse> {
+    let proofs = gateway.spec.list_epoch_proofs(query.after, MAX_LISTED_EPOCHS);
+    Json(EpochListResponse { epochs: proofs.into_iter().map(Into::into).collect() })
+}
+
+async fn select_chain_head(gateway: &Gateway, query: ReadQuery) -> Result<Arc<ChainHead>, Problem> {
+    gateway.select_head(query.min_height).await?;
+    let head = gateway.chain_head.lock().clone();
+    head.ok_or_else(|| Problem::new(ErrorCode::NodeBehind, "the node has no chain state yet"))
+}
+
+/// List the current validators and the pending change
+#[utoipa::path(get, path = routes::VALIDATORS, tag = "chain", params(ReadQuery),
+    responses((status = 200, description = "The validators", body = ValidatorListResponse)),
+)]
+pub(super) async fn list_validators(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<ValidatorListResponse>> {
+    let head = select_chain_head(&gateway, query).await?;
+    let config = head.validators().config();
+    let validators =
+        config.members.iter().zip((0..).map(ValidatorId)).map(|(member, id)| ValidatorJson {
+            id,
+            stake: member.stake,
+            region: member.region.clone(),
+            consensus_key: member.consensus_key,
+            is_retired: !config.is_member(id),
+            is_online: head.state().is_online(id),
+        });
+    let pending_change = head.state().epochs().pending().map(|pending| PendingChangeJson {
+        change: pending.change.as_ref().clone(),
+        first_height: pending.find_first_height(),
+    });
+    Ok(Json(ValidatorListResponse {
+        height: head.height(),
+        epoch: config.epoch,
+        validators: validators.collect(),
+        pending_change,
+    }))
+}
+
+/// Submit a change of the validator set, or check one that has no approvals
+#[utoipa::path(post, path = routes::CHANGES, tag = "chain", params(ReadQuery),
+    request_body(content((ChangeRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses((status = 200, description = "The progress of the change",
+        content((ChangeResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
+)]
+pub(super) async fn submit_change(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+    format: Format,
+    body: Body<ChangeRequest, ChangeRequest>,
+) -> ApiResult<Response> {
+    let (Body::Json(request) | Body::Binary(request)) = body;
+    let (chain_id, expected) = (request.chain_id, *gateway.spec.chain_id());
+    if chain_id != expected {
+        let detail = format!("chain_id is {chain_id}, expected {expected}");
+        return Err(ApiError::new(ErrorCode::WrongChain, detail));
+    }
+    let (head, backend) = (select_chain_head(&gateway, query).await?, gateway.backend.clone());
+    let handle_request = move || {
+        handle_change(&head, request, |signed| backend.submit_change(signed))
+            .map_err(|error| Problem::new(ErrorCode::InvalidChange, error))
+    };
+    let response = gateway.limits.change_checks.run_blocking(handle_request).await?;
+    Ok(format.build_response(response, |response| response))
+}
+
+/// Returns the progress of the change, and passes it to `submit` if it is new, valid and approved.
+fn handle_change(
+    head: &ChainHead,
+    ChangeRequest { change, approvals, .. }: ChangeRequest,
+    submit: impl FnOnce(SignedChange),
+) -> Result<ChangeResponse, ChangeError> {
+    let proof = head.spec().list_epoch_proofs(change.epoch.saturating_sub(1), 1).pop();
+    if let Some(proof) = proof.filter(|proof| proof.change == change) {
+        let first_height = Some(proof.last_header.header.height.next());
+        return Ok(ChangeResponse { state: ChangeState::Active, first_height });
+    }
+    if let Some(pending) = head.state().epochs().pending().filter(|one| *one.change == change) {
+        let first_height = pending.find_first_height();
+        return Ok(ChangeResponse { state: ChangeState::Pending, first_height });
+    }
+    head.state().validate_change(head.spec(), &change)?;
+    let Some(approvals) = approvals else {
+        return Ok(ChangeResponse { state: ChangeState::Valid, first_height: None });
+    };
+    let signed = SignedChange { change, approvals: approvals.0 };
+    head.verify_change(&signed)?;
+    submit(signed);
+    Ok(ChangeResponse { state: ChangeState::Accepted, first_height: None })
+}

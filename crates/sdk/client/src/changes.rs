@@ -1,0 +1,49 @@
+//! The calls with which operators change the validator set.
+
+use basalt_api::{
+    ChangeRequest, ChangeResponse, Encoded, ErrorCode, Problem, ReadQuery, ValidatorListResponse,
+};
+use basalt_types::{AggregateSignature, Change};
+
+use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::epochs::CONFIRMATION_COUNT;
+use crate::{Client, ClientError, NodeClient, NodeError};
+
+impl Client {
+    /// Returns the validators and the pending change. It has no proof: this is one node's answer.
+    pub async fn list_validators(&self) -> Result<ValidatorListResponse, ClientError> {
+        self.read_at_head(None, |node, height| {
+            node.list_validators(ReadQuery { min_height: Some(height) })
+        })
+        .await
+    }
+
+    /// Submits `change` to up to three nodes, or only checks it if it has no `approvals`. Returns the
+    /// least advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves a result.
+    pub async fn submit_change(
+        &self,
+        change: &Change,
+        approvals: Option<&AggregateSignature>,
+    ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
+        let query = ReadQuery { min_height: Some(self.get_head_height().await?) };
+        let body = &ChangeRequest {
+            chain_id: *self.spec.chain_id(),
+            change: change.clone(),
+            approvals: approvals.cloned().map(Encoded),
+        };
+        let request = |node| async move {
+            match NodeClient::submit_change(node, body, query).await {
+                Err(NodeError::Problem(problem)) if problem.code == ErrorCode::InvalidChange => {
+                    Ok(Err(problem))
+                }
+                result => result.map(Ok),
+            }
+        };
+        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+        let answers = self.pool.call_several(CONFIRMATION_COUNT, options, request).await?;
+        let get_rank = |answer: &Result<ChangeResponse, _>| {
+            answer.as_ref().map(|response| response.state).map_err(drop)
+        };
+        Ok(answers.into_iter().min_by_key(get_rank).expect("a call has a response"))
+    }
+}

@@ -1,0 +1,158 @@
+//! Following the validator sets, and refusing what retired keys have signed.
+//!
+//! The keys of a past epoch may have leaked, and can then sign any height. Signatures cannot reveal
+//! that, so the client asks several nodes, of which one honest node suffices: for later epochs before
+//! it verifies anything, and for the block of a header that too little current stake has signed.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use basalt_api::{EpochQuery, ErrorCode, ProofError, limits::MAX_LISTED_EPOCHS};
+use basalt_types::{CertificateError, ChainSpec, EpochProof, Hash, Height};
+use reqwest::StatusCode;
+
+use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::{Client, ClientError, NodeClient, NodeError};
+
+/// Number of nodes that are asked for later epochs, or for the block of an ended epoch.
+pub(crate) const CONFIRMATION_COUNT: usize = 3;
+/// Time for which the latest known epoch is trusted without asking several nodes again.
+const TRUST_PERIOD: Duration = Duration::from_secs(3600);
+
+/// Adds the epochs that nodes prove to a [`ChainSpec`], and detects two different histories.
+#[derive(Debug)]
+pub struct EpochTracker {
+    spec: Arc<ChainSpec>,
+    /// The latest epoch that the caller supplied. No node can contest it.
+    trusted_epoch: u32,
+    conflicting_epoch: OnceLock<u32>,
+}
+
+impl EpochTracker {
+    /// Creates a tracker that trusts the epochs that `spec` has now.
+    pub fn new(spec: Arc<ChainSpec>) -> Self {
+        let trusted_epoch = spec.get_latest_validators().epoch();
+        Self { spec, trusted_epoch, conflicting_epoch: OnceLock::new() }
+    }
+
+    /// Fails if validators have signed two different ends of one epoch.
+    pub fn check_conflict(&self) -> Result<(), NodeError> {
+        self.conflicting_epoch.get().map_or(Ok(()), |epoch| {
+            Err(NodeError::InvalidResponse(format!(
+                "nodes gave two valid proofs of epoch {epoch}, so retired keys have forged one; \
+                 get genesis.epochs.json from the network's operator"
+            )))
+        })
+    }
+
+    /// Learns the epochs that `node` knows, and compares them with those from other nodes.
+    pub async fn fetch_epochs(&self, node: &NodeClient) -> Result<(), NodeError> {
+        let mut after = self.trusted_epoch;
+        loop {
+            let epochs = match node.list_epochs(EpochQuery { after }).await {
+                // A node of an earlier release knows only the genesis set.
+                Err(NodeError::Http(StatusCode::NOT_FOUND)) => Vec::new(),
+                Err(error) if error.get_code() == Some(ErrorCode::RouteNotFound) => Vec::new(),
+                result => result?.epochs,
+            };
+            let is_last_page = epochs.len() < MAX_LISTED_EPOCHS;
+            for epoch in epochs {
+                self.add_epoch(after, epoch.proof.0)?;
+                after += 1;
+            }
+            if is_last_page {
+                return self.check_conflict();
+            }
+        }
+    }
+
+    fn add_epoch(&self, after: u32, proof: EpochProof) -> Result<(), NodeError> {
+        if proof.last_header.header.epoch != after {
+            let cause = format!("the proof does not continue epoch {after}");
+            return Err(NodeError::InvalidResponse(cause));
+        }
+        let Err(error) = self.spec.add_epoch(proof.clone()) else { return Ok(()) };
+        if self.spec.clone_through_epoch(after).add_epoch(proof).is_ok() {
+            self.conflicting_epoch.get_or_init(|| after + 1);
+        }
+        self.check_conflict().and(Err(NodeError::from_invalid_response(error)))
+    }
+}
+
+impl Client {
+    /// Asks up to three nodes for later epochs, and returns the latest epoch of [`Self::spec`].
+    pub async fn update_epochs(&self) -> Result<u32, ClientError> {
+        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+        let request = |node| async move { self.epochs.fetch_epochs(&node).await };
+        self.pool.poll_nodes(CONFIRMATION_COUNT, options, request).await?;
+        self.epochs.check_conflict().map_err(|error| ClientError::Unavailable {
+            api_url: "several nodes".to_owned(),
+            last_error: error.into(),
+        })?;
+        Ok(self.spec.get_latest_validators().epoch())
+    }
+
+    /// Returns whether nodes have proved two different histories. No call succeeds afterwards.
+    pub fn has_conflicting_epochs(&self) -> bool {
+        self.epochs.check_conflict().is_err()
+    }
+
+    /// Returns the result of `verify`, which checks a response of `node`, after fetching the epochs
+    /// and the confirmations that it requires.
+    pub(crate) async fn verify_response<T>(
+        &self,
+        node: &NodeClient,
+        verify: impl Fn() -> Result<T, ProofError>,
+    ) -> Result<T, NodeError> {
+        self.renew_trust().await?;
+        loop {
+            self.epochs.check_conflict()?;
+            match verify() {
+                Err(ProofError::Commit(error @ CertificateError::UnknownEpoch { epoch, .. })) => {
+                    self.epochs.fetch_epochs(node).await?;
+                    if self.spec.get_latest_validators().epoch() < epoch {
+                        return Err(NodeError::from_invalid_response(error));
+                    }
+                }
+                Err(ProofError::RetiredKeys { height, hash }) => {
+                    self.confirm_header(height, hash).await?;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    async fn renew_trust(&self) -> Result<(), NodeError> {
+        let mut updated_at = self.epochs_updated_at.lock().await;
+        // The monotonic clock stops while a machine is suspended.
+        if !updated_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < TRUST_PERIOD)) {
+            self.update_epochs().await.map_err(|error| match error {
+                ClientError::Unavailable { last_error, .. } => *last_error,
+                error => NodeError::from_invalid_response(error),
+            })?;
+            *updated_at = Some(SystemTime::now());
+        }
+        Ok(())
+    }
+
+    /// Trusts the header with `hash` if two nodes have it, or the only node, and none has another.
+    async fn confirm_header(&self, height: Height, hash: Hash) -> Result<(), NodeError> {
+        let request = |node| async move {
+            let finalized = NodeClient::get_block(&node, height).await?;
+            let header = &finalized.block.header;
+            self.spec.verify_commit(header, &finalized.commit).map_err(ProofError::from)?;
+            if header.height != height {
+                return Err(ProofError::Mismatch { field: "height" }.into());
+            }
+            Ok(header.compute_hash())
+        };
+        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+        let hashes =
+            self.pool.poll_nodes(CONFIRMATION_COUNT, options, request).await.unwrap_or_default();
+        if hashes.len() < self.pool.count_nodes().min(2) || hashes.iter().any(|&one| one != hash) {
+            return Err(ProofError::RetiredKeys { height, hash }.into());
+        }
+        self.verifier.proofs.trust_header(hash);
+        Ok(())
+    }
+}
