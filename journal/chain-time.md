@@ -27,6 +27,9 @@ The last needs no new protocol version, because the upper bound was always a pre
   would reject each other's timestamps. Held blocks use the lowest valid timestamp, which all accept.
 - At first a new process also refused to prevote a step. When a third of stake returned after a long halt, it then rejected the
   proposals of the validators that had kept running, and the first block took over 10 s (random simulations 1008, 1295 and others).
+- At first a new process accepted transactions during its hold. After a halt of weeks they were dated at the halt, and ids whose
+  window had long ended still executed. It now refuses them and is not ready, which delays payments by 15 s after a restart of all
+  validators that follows a halt of over a minute. Dropping the hold instead would let a boot with wrong clocks move the time at once.
 - The monotonic clock is `CLOCK_BOOTTIME`, so that a suspended machine does not see a step.
 
 ## What remains

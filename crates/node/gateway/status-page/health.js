@@ -17,6 +17,7 @@ const PHASE_PROBLEMS = {
   syncing_blocks: "This node is catching up with the chain, so its figures are old.",
   syncing_state: "This node is downloading the state of its shards.",
   rejoining: "This node does not vote until it has checked its disk against its peers.",
+  resuming: "Payments resume within 25 s, once the chain time has caught up after a halt.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",
 };
 

@@ -41,6 +41,8 @@ pub(crate) enum Phase {
     SyncingBlocks,
     SyncingState,
     Rejoining,
+    /// The chain time has not yet caught up after a halt.
+    Resuming,
     /// The node is partitioned or the chain is halted.
     Stalled,
     /// The node has found a duplicate process or a fork, and waits for its operator.
@@ -60,6 +62,7 @@ impl Phase {
             _ if head_age > stall_timeout => Self::Stalled,
             _ if status.shards.iter().any(is_behind) => Self::SyncingState,
             VotingState::Rejoining | VotingState::Resumable => Self::Rejoining,
+            _ if status.is_awaiting_time_step => Self::Resuming,
             VotingState::Voting => Self::Voting,
             VotingState::Observing => Self::Observing,
         }
@@ -192,18 +195,24 @@ mod tests {
                 height: Height(100),
                 voting_state,
                 is_caught_up,
+                is_awaiting_time_step: false,
                 is_stalling: false,
                 clock_offset_ms: 0,
                 shards,
             };
             let phase = Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1));
             assert_eq!((phase, phase.is_ready()), expected, "{status:?}");
+            let status = NodeStatus { is_awaiting_time_step: true, ..status };
+            assert!(
+                !Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1)).is_ready()
+            );
         }
     }
 
     #[test]
     fn is_not_ready_once_the_head_stops_advancing() {
         let status = NodeStatus {
+            is_awaiting_time_step: false,
             is_stalling: false,
             clock_offset_ms: 0,
             height: Height(100),

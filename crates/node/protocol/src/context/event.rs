@@ -125,6 +125,8 @@ pub struct NodeStatus {
     pub voting_state: VotingState,
     /// Whether the node has reached the head that a quorum reported after its start.
     pub is_caught_up: bool,
+    /// Whether the node refuses transactions until the chain time has caught up after a halt.
+    pub is_awaiting_time_step: bool,
     /// Whether the node's timers have repeatedly fired late. A validator then declines its duties.
     pub is_stalling: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.

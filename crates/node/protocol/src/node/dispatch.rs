@@ -20,7 +20,8 @@ impl Node {
             Input::JobFinished(completion) => self.dispatch_job_result(*completion.0),
             Input::Submit { request, shard, transactions } => {
                 let is_ready = context.chain.validator_id().is_some()
-                    && self.recovery.is_caught_up(&context.chain);
+                    && self.recovery.is_caught_up(&context.chain)
+                    && !context.is_awaiting_time_step();
                 match self
                     .replicas
                     .get_mut(&shard)

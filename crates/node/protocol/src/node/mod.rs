@@ -427,6 +427,7 @@ impl Node {
                 height,
                 voting_state,
                 is_caught_up,
+                is_awaiting_time_step: self.context.is_awaiting_time_step(),
                 is_stalling: self.stall_detector.is_stalling(&self.context.timers),
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,

@@ -6,7 +6,8 @@
 //!
 //! A new process cannot tell downtime from a wrong clock. It proposes no step before [`START_HOLD`]
 //! has passed, but prevotes one, because a validator that has measured the halt may propose it.
-//! Restarting the validators therefore confirms a step. See `journal/chain-time.md`.
+//! Restarting the validators therefore confirms a step. Meanwhile it accepts no transactions, which
+//! would be dated at the halt. See `journal/chain-time.md`.
 
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ const MAX_STEP_MS: u64 = 60_000;
 const VOTER_MARGIN_MS: u64 = 10_000;
 /// Counted from when a new process has caught up with a quorum.
 const START_HOLD: Duration = Duration::from_secs(15);
+/// Time after [`START_HOLD`] in which some proposer makes the step. If none does, the others have
+/// measured that the clocks are wrong, and the held chain time is right.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(crate) struct TimeGuard {
     /// decreases, so that the correction of slow clocks is no step.
     origin_ms: i128,
     next_report_at: Duration,
+    /// When a new process stops waiting for a step.
+    step_deadline: Duration,
 }
 
 impl Context {
@@ -69,6 +75,15 @@ impl Context {
         self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { 0 })
     }
 
+    /// Returns whether this process is new, and expects the chain time to step to the network time.
+    pub fn is_awaiting_time_step(&self) -> bool {
+        let TimeGuard { phase, step_deadline, .. } = &self.time_guard;
+        let head = &self.chain.head;
+        (matches!(phase, Phase::CatchingUp) || self.timers.now() < *step_deadline)
+            && head.height().0 > 0
+            && self.estimate_network_time_ms() > head.get_next_timestamp_ms() + MAX_STEP_MS
+    }
+
     /// Accepts the time of the head, which a quorum has approved.
     pub fn accept_head_time(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
@@ -98,6 +113,7 @@ impl Context {
         match self.time_guard.phase {
             Phase::CatchingUp if is_caught_up => {
                 self.time_guard.phase = Phase::Starting(self.timers.now() + START_HOLD);
+                self.time_guard.step_deadline = self.timers.now() + START_HOLD + STEP_TIMEOUT;
             }
             Phase::Starting(deadline) if self.timers.has_passed(deadline) => {
                 self.accept_time(self.estimate_network_time_ms());
