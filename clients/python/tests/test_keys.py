@@ -25,3 +25,11 @@ def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_p
             with pytest.raises(ValueError, match="appears to hold a public key"):
                 operation_type(SigningKey.from_file(path).public_key)
     assert 0 < sum(map(has_prime_order, seeds)) < 32
+
+
+@pytest.mark.parametrize("prefix", ["", "basalt-secret-key-2:"])
+def test_does_not_quote_a_key_that_is_passed_as_a_path(prefix):
+    with pytest.raises(
+        ValueError, match=r"^path is a key, expected the path of a secret key file$"
+    ):
+        SigningKey.from_file(prefix + "ab" * 32)

@@ -45,6 +45,8 @@ def create_key_file(path: str | Path, seed: bytes) -> None:
 def read_key_file(path: str | Path) -> tuple[bytes, bool]:
     """Return the seed, and whether it may be a public key. Releases up to 0.2.0 wrote no prefix."""
     pattern = f"({SECRET_KEY_PREFIX})?([0-9a-fA-F]{{64}})"
+    if re.fullmatch(pattern, str(path).strip()) and not Path(path).exists():
+        raise ValueError("path is a key, expected the path of a secret key file")
     if not (match := re.fullmatch(pattern.encode(), Path(path).read_bytes().strip())):
         raise ValueError(f"{path}: expected a secret key file from `basalt key generate`")
     seed = bytes.fromhex(match[2].decode())

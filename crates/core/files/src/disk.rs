@@ -11,7 +11,7 @@ use basalt_types::Genesis;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-use crate::{FileError, FileErrorKind, WithPath};
+use crate::{FileError, FileErrorKind, WithPath, refuse_key_file};
 
 /// Replaces `path` with `bytes`. After a crash the file has either its old or its new content.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
@@ -27,8 +27,9 @@ pub struct AtomicFile<'a> {
 }
 
 impl<'a> AtomicFile<'a> {
-    /// Starts an empty replacement for `path`.
+    /// Starts an empty replacement for `path`. Fails if that is a key file.
     pub fn create(path: &'a Path) -> Result<Self, FileError> {
+        refuse_key_file(path)?;
         Ok(Self { path, file: create_temporary_file(path, 0o666).with_path(path)? })
     }
 

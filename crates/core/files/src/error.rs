@@ -41,6 +41,8 @@ pub enum FileErrorKind {
     KeyAmbiguous,
     #[error("the file exists, and a key file is never overwritten")]
     KeyExists,
+    #[error("the argument is a key, expected the path of a secret key file")]
+    KeyAsPath,
     #[error("version is {version}, expected {expected}")]
     Version { version: u16, expected: u16 },
     #[error("the proof at index {index} is invalid for this chain: {cause}")]

@@ -6,7 +6,7 @@
 use std::{
     fmt,
     fs::File,
-    io::{ErrorKind, Read},
+    io::{self, ErrorKind, Read},
     os::unix::fs::PermissionsExt,
     path::Path,
 };
@@ -42,6 +42,29 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
     if key.has_prime_order() { Ok(key) } else { Err(PublicKeyError::NotOnCurve) }
 }
 
+/// Fails if `path` is a key file, which an output must not replace.
+pub fn refuse_key_file(path: &Path) -> Result<(), FileError> {
+    let has_key = |content: Vec<u8>| parse_seed(&content).is_some();
+    if path.is_file() && File::open(path).and_then(read_prefix).is_ok_and(has_key) {
+        return Err(FileErrorKind::KeyExists).with_path(path);
+    }
+    Ok(())
+}
+
+fn read_prefix(file: File) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Returns the seed in `text`, and whether it has [`SECRET_KEY_PREFIX`].
+fn parse_seed(text: &[u8]) -> Option<([u8; 32], bool)> {
+    let (text, mut seed) = (text.trim_ascii(), [0; 32]);
+    let marked_digits = text.strip_prefix(SECRET_KEY_PREFIX.as_bytes());
+    hex::decode_to_slice(marked_digits.unwrap_or(text), &mut seed).ok()?;
+    Some((seed, marked_digits.is_some()))
+}
+
 /// The 32 secret bytes from which an Ed25519 or a BLS key is expanded.
 #[derive(Clone, PartialEq, Eq)]
 pub struct KeySeed(pub [u8; 32]);
@@ -74,15 +97,15 @@ impl KeySeed {
     }
 
     fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
+        if parse_seed(path.as_os_str().as_encoded_bytes()).is_some() && !path.exists() {
+            return Err(FileErrorKind::KeyAsPath).with_path(Path::new("<redacted>"));
+        }
         let file = File::open(path).with_path(path)?;
         let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
-        let (mut bytes, mut seed) = (Vec::new(), [0; 32]);
-        file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes).with_path(path)?;
-        let marked_digits = bytes.trim_ascii().strip_prefix(SECRET_KEY_PREFIX.as_bytes());
-        if hex::decode_to_slice(marked_digits.unwrap_or(bytes.trim_ascii()), &mut seed).is_err() {
-            return Err(FileErrorKind::KeyFormat).with_path(path);
-        }
-        let is_ambiguous = marked_digits.is_none() && PublicKey(seed).has_prime_order();
+        let content = read_prefix(file).with_path(path)?;
+        let (seed, is_marked) =
+            parse_seed(&content).ok_or(FileErrorKind::KeyFormat).with_path(path)?;
+        let is_ambiguous = !is_marked && PublicKey(seed).has_prime_order();
         let is_exposed = mode & 0o077 != 0;
         if is_ambiguous && (is_exposed || !accepts_ambiguous) {
             return Err(FileErrorKind::KeyAmbiguous).with_path(path);
@@ -126,6 +149,21 @@ mod tests {
         let error = KeySeed::generate().create_file(&path).unwrap_err();
         assert!(matches!(error.kind, FileErrorKind::KeyExists), "{error}");
         assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
+        for text in [fs::read_to_string(&path).unwrap(), hex::encode(seed.0)] {
+            fs::write(&path, &text).unwrap();
+            let error = crate::write_atomically(&path, b"line,to,amount").unwrap_err();
+            assert!(matches!(error.kind, FileErrorKind::KeyExists), "{error}");
+            assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
+        }
+    }
+
+    #[test]
+    fn does_not_quote_a_key_that_is_passed_as_a_path() {
+        let digits = hex::encode(KeySeed::generate().0);
+        for text in [format!("{SECRET_KEY_PREFIX}{digits}"), digits.clone()] {
+            let error = KeySeed::read_file(Path::new(&text)).unwrap_err();
+            assert!(!error.to_string().contains(&digits), "{error}");
+        }
     }
 
     #[test]
