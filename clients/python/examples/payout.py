@@ -32,6 +32,8 @@ def parse_arguments() -> argparse.Namespace:
         "--unpaid-below-height", type=int, default=1, help="no row was paid below this height"
     )
     arguments = parser.parse_args()
+    if (arguments.payout_id or "").startswith("unnamed-"):
+        parser.error("only its --journal identifies a payout whose name starts with unnamed-")
     if arguments.date and not arguments.journal:
         parser.error("--date needs --journal; only its --payout-id identifies a new payout")
     return arguments

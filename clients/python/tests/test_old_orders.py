@@ -9,6 +9,7 @@ import pytest
 from basalt_ledger import (
     Client,
     NotAcceptedError,
+    OpenAccount,
     RejectedError,
     SigningKey,
     Transfer,
@@ -38,13 +39,21 @@ def test_workers_pay_each_old_order_once(start_localnet):
     opening_balance = client.get_account(RECIPIENT).balances["USD"]
     paid_id, unsent_id = client.generate_payment_id(), client.generate_payment_id()
     receipt = pay_order(paid_id)
+    registrars = [client.genesis.get_registrar_account(shard) for shard in range(2)]
+    registrar_key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    opening = client.submit_attempt(
+        client.prepare_attempt(registrars[0], registrar_key, OpenAccount(key.public_key))
+    )
     deadline = time.monotonic() + 300
     while (
         client.get_account(SENDER).shard_summary.payments.pruned_before_ms
-        <= get_created_ms(receipt.payment_id) + 1000
+        <= get_created_ms(opening.payment_id) + 1000
     ):
         assert time.monotonic() < deadline
         client.wait_for_height(client.verified_height + 1)
+
+    for registrar in registrars:
+        assert client.resolve_payment_id(registrar, opening.payment_id) == opening.payment_id
 
     payment_ids = [
         receipt.payment_id,

@@ -138,8 +138,14 @@ class Client:
         process gets an id of the same sequence, of which at most one executes.
         """
         candidate = parse_payment_id(payment_id, sender)
+        parse_account_id(sender)
+        registrars = [*map(self.genesis.get_registrar_account, range(self.genesis.shard_count))]
+        # An earlier attempt at an opening may have come from any registrar account.
+        senders = registrars if sender.upper() in registrars else [sender.upper()]
         for _ in range(MAX_SUCCESSOR_COUNT):
-            if self.get_payment(sender, candidate).state != "expired":
+            keys = [(account, candidate) for account in senders]
+            statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
+            if any(status.state != "expired" for status in statuses):
                 return candidate
             candidate = derive_successor_id(candidate, self.genesis.payment_id_window_ms)
         message = f"payment id {payment_id} has too many expired successors"
@@ -375,7 +381,8 @@ class Client:
     def _check_creation_time(self, payment_id: UUID) -> None:
         if self._session.has_window_ended(payment_id):
             raise RejectedError(
-                f"payment id {payment_id} is too old, and was never used; check the id"
+                f"payment id {payment_id} is too old, and was never used; check the id, and send "
+                "the order only under its successor, which may have paid it already"
             )
         earliest_ms = get_created_ms(payment_id) - MAX_PAYMENT_ID_LEAD_MS
         if self.verified_timestamp_ms < earliest_ms <= time.time_ns() // 10**6:

@@ -98,6 +98,14 @@ async fn finishes_the_journals_of_earlier_releases() {
         assert_failure(workspace, &format!("{payout} --payout-id a"), "omit --payout-id");
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600, "{name}");
         assert_eq!(run_payout(workspace, &payout), [unpaid_count, paid_count], "{name}");
+        let derived_name = &crate::wallet::run_json(workspace, &payout)["payout_id"];
+        let derived_name = derived_name.as_str().unwrap();
+        let without_journal = format!("{payout} --journal lost --payout-id {derived_name}");
+        let output = workspace.create_command(&without_journal).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("only their journal"),
+            "{output:?}"
+        );
         let copy = format!("{payout} --journal {name}.copy");
         assert_eq!(run_payout(workspace, &copy), [0, unpaid_count + paid_count], "{name}");
     }

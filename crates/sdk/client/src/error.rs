@@ -48,11 +48,14 @@ pub enum Rejection {
     WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
     #[error("payment id {payment_id} conflicts with transaction {id}, which has other terms")]
     PaymentConflict { payment_id: PaymentId, id: TransactionId, operation: Box<Operation> },
-    #[error("payment id {payment_id} is too old, and was never used; check the id")]
+    #[error(
+        "payment id {payment_id} is too old, and was never used; check the id, and send the order \
+         only under its successor, which may have paid it already"
+    )]
     PaymentIdExpired { payment_id: PaymentId },
     #[error(
         "payment id {payment_id} has a creation time over 5 minutes after the latest block; \
-         expected a UUIDv7 or ULID from a correct clock"
+         expected a UUIDv7 or ULID from a correct clock, or a chain that has caught up after a halt"
     )]
     PaymentIdTooEarly { payment_id: PaymentId },
     #[error("invalid operation: {0}")]

@@ -68,9 +68,20 @@ impl Client {
         from: AccountId,
         payment_id: PaymentId,
     ) -> Result<PaymentId, ClientError> {
+        let registrars = Vec::from_iter(
+            self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard)),
+        );
+        // An earlier attempt at an opening may have come from any registrar account.
+        let senders = if registrars.contains(&from) { registrars } else { vec![from] };
         let mut candidate = payment_id;
         for _ in 0..MAX_SUCCESSOR_COUNT {
-            if self.get_payment(from, candidate).await? != PaymentStatus::Expired {
+            let build_key = |&from| PaymentKey { from, payment_id: candidate };
+            let keys = Vec::from_iter(senders.iter().map(build_key));
+            let statuses = apply_deadline(self.options.read_timeout, async {
+                self.get_head_height().await?;
+                self.fetch_payment_group(&keys).await
+            });
+            if statuses.await?.iter().any(|status| *status != PaymentStatus::Expired) {
                 return Ok(candidate);
             }
             candidate = derive_successor_id(&self.spec, candidate);

@@ -105,7 +105,10 @@ async fn show_payment(
         PaymentStatus::Pending { .. } => {
             "pending; it has not executed so far and may be in flight, so repeat it only with this id"
         }
-        PaymentStatus::Expired => "expired; it has not executed and never will",
+        PaymentStatus::Expired => {
+            "expired; this id has not executed and never will. Its successor may have, so repeat \
+             the order only with --use-successor"
+        }
     };
     let value = json!({"from": from, "payment_id": payment_id, "state": status.get_state()});
     Ok(Output::new(format!("Payment of {from}: {description}"), &value))

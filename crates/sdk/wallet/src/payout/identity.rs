@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use basalt_types::AccountId;
 
 use super::{
+    ids::DERIVED_NAME_PREFIX,
     journal::{Header, JOURNAL_VERSION, JournalEntry, Record},
     journal_file::Journal,
 };
@@ -65,7 +66,7 @@ fn derive_payout_id(header: &Header, entries: &[JournalEntry]) -> String {
     payments.sort_unstable();
     let start = header.date.clone().unwrap_or_else(|| header.height.to_string());
     let input = serde_json::json!([start, header.repeat_salt, payments]).to_string();
-    format!("unnamed-{:.32}", blake3::hash(input.as_bytes()).to_hex())
+    format!("{DERIVED_NAME_PREFIX}{:.32}", blake3::hash(input.as_bytes()).to_hex())
 }
 
 async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {

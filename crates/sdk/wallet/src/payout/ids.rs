@@ -22,6 +22,8 @@ use super::input::Payment;
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
 const MAX_NAME_BYTES: usize = 200;
+/// Starts the name that a payout of an earlier release gets. Its earlier payments do not carry it.
+pub const DERIVED_NAME_PREFIX: &str = "unnamed-";
 
 /// Parses the value of `--payout-id`.
 pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
@@ -31,6 +33,11 @@ pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
             && name.trim() == name
             && !name.contains(char::is_control),
         "expected 1 to {MAX_NAME_BYTES} bytes without control characters or surrounding spaces"
+    );
+    ensure!(
+        !name.starts_with(DERIVED_NAME_PREFIX),
+        "names that start with {DERIVED_NAME_PREFIX} stand for payouts of earlier releases, which \
+         only their journal identifies; pass that journal and omit --payout-id"
     );
     Ok(name)
 }

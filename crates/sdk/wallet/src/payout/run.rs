@@ -84,10 +84,11 @@ impl PayoutRun<'_> {
         }
         if let Some(index) = has_row.iter().position(|has_row| !has_row) {
             bail!(
-                "payout {:?} has paid {}, but the file has no such row, or its id differs. Restore \
+                "payout {:?} has paid {}, but the file has no such row, or its id{} differs. Restore \
                  the row, and add any correction as a new row. A new payout needs a new --payout-id",
                 self.get_payout_id(),
-                paid[index].payment.format_summary(self.wallet)
+                paid[index].payment.format_summary(self.wallet),
+                if self.requires_equal_references { " or reference" } else { "" }
             );
         }
         Ok((0..rows.len()).filter(|&index| matches[index].is_none()).collect())

@@ -7,9 +7,64 @@ const CURRENCY_LABELS: [&str; 5] = ["currency", "ccy", "moneda", "divisa", "wäh
 const UNIT_WORDS: &str = "cent cents ct cts ¢ eurocent eurocents centavo centavos centimo centimos céntimo \
     céntimos centime centimes centesimi pence penny pennies rappen paise minor smallest subunits hundredths \
     hundreds thousand thousands million millions miles millones milhares milliers tausend tsd mio millionen";
+/// Abbreviations of thousands and millions, which are units only beside a currency or after "in".
+const SCALE_LETTERS: [&str; 6] = ["k", "t", "m", "mm", "mn", "bn"];
+const PREPOSITIONS: [&str; 3] = ["in", "en", "em"];
+
+/// Returns the runs of letters and digits in `title`, with each currency symbol as a word of its own.
+fn split_words(title: &str) -> Vec<&str> {
+    let mut words = Vec::new();
+    for part in title.split(|character: char| !character.is_alphanumeric() && !is_symbol(character))
+    {
+        for word in part.split_inclusive(is_symbol) {
+            let (letters, symbol) = word.split_at(word.find(is_symbol).unwrap_or(word.len()));
+            words.extend([letters, symbol].into_iter().filter(|word| !word.is_empty()));
+        }
+    }
+    words
+}
+
+fn is_symbol(character: char) -> bool {
+    matches!(character, '$' | '£' | '¥' | '\u{20a0}'..='\u{20cf}')
+}
+
+/// Returns whether `title` has a form such as `USD k`, `k€`, `TEUR` or `in K`.
+fn has_scale_letter(title: &str) -> bool {
+    let is_scale = |word: &str| SCALE_LETTERS.contains(&&*word.to_lowercase());
+    let is_currency =
+        |word: &str| word.starts_with(is_symbol) || Currency::from_code(word).is_some();
+    let is_joined = |word: &&str| {
+        word.split_at_checked(1).is_some_and(|(scale, code)| is_scale(scale) && is_currency(code))
+    };
+    let words = split_words(title);
+    words.iter().any(is_joined)
+        || words.windows(2).any(|pair| {
+            (is_scale(pair[0]) && is_currency(pair[1]))
+                || (is_scale(pair[1]) && (is_currency(pair[0]) || PREPOSITIONS.contains(&pair[0])))
+        })
+}
+
+/// Returns whether `title` has the ISO 4217 name of a currency other than `code`, or the last word
+/// of one: in the plural, or after a preposition.
+fn has_other_currency_name(title: &str, code: &str) -> bool {
+    let get_name = |currency: Currency| currency.name().to_lowercase();
+    let (title, own_name) = (title.to_lowercase(), Currency::from_code(code).map(get_name));
+    let (words, own_name) = (split_words(&title), own_name.unwrap_or_default());
+    let currencies = (0..1000).filter_map(Currency::from_numeric);
+    let currencies = currencies.filter(|currency| !currency.is_special() && !currency.is_fund());
+    currencies.map(get_name).filter(|name| *name != own_name).any(|name| {
+        let noun = name.rsplit(' ').next().unwrap_or_default();
+        let has_noun = words.iter().any(|word| word.strip_suffix('s') == Some(noun))
+            || words.windows(2).any(|pair| PREPOSITIONS.contains(&pair[0]) && pair[1] == noun);
+        (name != noun && title.contains(&name)) || (has_noun && !own_name.contains(noun))
+    })
+}
 
 /// Returns whether `title` states that amounts are in a fraction or a multiple of the major unit.
 pub fn names_other_unit(title: &str) -> bool {
+    if has_scale_letter(title) {
+        return true;
+    }
     let title = title.to_lowercase().replace("per cent", "");
     let mut words = title.split(|character: char| !character.is_alphabetic() && character != '¢');
     let has_multiplier =
@@ -19,7 +74,7 @@ pub fn names_other_unit(title: &str) -> bool {
 }
 
 /// Returns whether `title` states a currency other than `code`: by an ISO 4217 code in capitals, a
-/// code of the ledger, a symbol, or a label such as `Currency:` without `code`.
+/// code of the ledger, a symbol, a name, or a label such as `Currency:` without `code`.
 pub fn names_other_currency(
     title: &str,
     code: &str,
@@ -31,11 +86,12 @@ pub fn names_other_currency(
         |word: &str| Currency::from_code(word).is_some() || is_ledger_code(&word.to_uppercase());
     let own_symbol = Currency::from_code(code).map(|currency| currency.symbol().symbol);
     let is_other_symbol = |character| {
-        matches!(character, '$' | '£' | '¥' | '\u{20a0}'..='\u{20cf}')
+        is_symbol(character)
             && !own_symbol.as_ref().is_some_and(|symbol| symbol.contains(character))
     };
     let has_label = words.clone().any(|word| CURRENCY_LABELS.contains(&&*word.to_lowercase()));
     title.contains(is_other_symbol)
+        || has_other_currency_name(title, code)
         || words.clone().any(|word| is_code(word) && !is_own_code(word))
         || (has_label && !words.any(is_own_code))
 }
@@ -46,13 +102,29 @@ mod tests {
 
     #[test]
     fn separates_units_from_ordinary_titles() {
-        for title in
-            ["Amounts in cents", "USD (minor units)", "Importes en CENTAVOS", "$'000", "in ¢"]
-        {
+        for title in [
+            "Amounts in cents",
+            "USD (minor units)",
+            "Importes en CENTAVOS",
+            "$'000",
+            "in ¢",
+            "(USD k)",
+            "k€",
+            "$m",
+            "TEUR",
+            "Amounts in K",
+        ] {
             assert!(names_other_unit(title), "{title}");
         }
-        for title in ["Cost center 1000", "Recent hires", "5 per cent bonus", "Amounts in USD", ""]
-        {
+        for title in [
+            "Cost center 1000",
+            "Recent hires",
+            "5 per cent bonus",
+            "Amounts in USD",
+            "Team K",
+            "Budget $5k",
+            "",
+        ] {
             assert!(!names_other_unit(title), "{title}");
         }
     }
@@ -68,12 +140,24 @@ mod tests {
             "Amounts in €",
             "currency pesos",
             "USD/MXN",
+            "Amounts in euros",
+            "Importes en pesos",
+            "Beträge in Euro",
+            "Canadian dollars",
         ] {
             assert!(is_refused(title), "{title}");
         }
-        for title in
-            ["ACME INC, MAY 2027", "Currency: usd", "all staff", "Amounts in $", "Nómina", ""]
-        {
+        for title in [
+            "ACME INC, MAY 2027",
+            "Currency: usd",
+            "all staff",
+            "Amounts in $",
+            "Nómina",
+            "in US dollars",
+            "Real estate units",
+            "Euro Trading payroll",
+            "",
+        ] {
             assert!(!is_refused(title), "{title}");
         }
     }
