@@ -26,6 +26,8 @@ pub(crate) struct Candidate {
 pub(crate) struct Candidates {
     /// `None` marks a block that does not extend the head.
     blocks: BTreeMap<Hash, Option<Candidate>>,
+    /// The blocks whose verification has not started.
+    unverified: Vec<(Hash, Arc<Block>)>,
     fetches: BTreeMap<Hash, Retry>,
     /// For a block with a certificate, a validator that reported it as its lock.
     holders: BTreeMap<Hash, ValidatorId>,
@@ -44,7 +46,7 @@ impl Candidates {
             .map_or(Some(false), |candidate| candidate.has_valid_signatures)
     }
 
-    /// Adds `block` and starts its verification.
+    /// Adds `block`, for the next call of [`Self::start_verification`].
     pub fn insert(&mut self, context: &mut Context, block: Arc<Block>) {
         let block_hash = block.header.compute_hash();
         // A foreign body says nothing about the validity of the block with this hash.
@@ -60,19 +62,25 @@ impl Candidates {
         let candidate =
             Candidate { block: block.clone(), head: Arc::new(head), has_valid_signatures: None };
         self.blocks.insert(block_hash, Some(candidate));
-        // At the urgent priority, verification delays the prevotes and the machine's relays and
-        // collectors. It must only overtake the witnesses of chunks that have missed the block.
-        let timely_count =
-            block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0).count();
-        let is_complete = timely_count == usize::from(context.chain.spec.shard_count());
-        let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
-        let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
-        let parent = context.chain.head.clone();
-        let work = move || {
-            let is_valid = parent.verify_signatures(&block).is_ok();
-            HeightJobResult::BlockVerified { block_hash, is_valid }
-        };
-        context.outbox.spawn_height_job(job, work);
+        self.unverified.push((block_hash, block));
+    }
+
+    pub fn start_verification(&mut self, context: &mut Context) {
+        for (block_hash, block) in self.unverified.drain(..) {
+            // At the urgent priority, verification delays the prevotes and the machine's relays and
+            // collectors. It must only overtake the witnesses of chunks that have missed the block.
+            let timely_count =
+                block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0).count();
+            let is_complete = timely_count == usize::from(context.chain.spec.shard_count());
+            let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
+            let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
+            let parent = context.chain.head.clone();
+            let work = move || {
+                let is_valid = parent.verify_signatures(&block).is_ok();
+                HeightJobResult::BlockVerified { block_hash, is_valid }
+            };
+            context.outbox.spawn_height_job(job, work);
+        }
     }
 
     pub fn finish_verification(&mut self, context: &mut Context, block_hash: Hash, is_valid: bool) {

@@ -27,6 +27,7 @@ mod delivery;
 mod malachite;
 mod monitor;
 mod proposal;
+mod standby;
 pub(crate) mod tally;
 mod timeout;
 mod voter;
@@ -55,6 +56,7 @@ use self::{
     collector::Collector,
     delivery::{OwnProposal, Relay, SpareCopies},
     monitor::MONITORED_ROUND_COUNT,
+    standby::Standby,
 };
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
@@ -110,6 +112,7 @@ pub(crate) struct Consensus {
     commit_certificate: Option<VoteCertificate>,
     pub candidates: Candidates,
     collector: Collector,
+    standby: Option<Standby>,
     spare_copies: Option<SpareCopies>,
     /// The latest round whose collectors this node has pinged as its proposer.
     pinged_round: Option<Round>,
@@ -144,6 +147,7 @@ impl Consensus {
             proposed_rounds: BTreeSet::new(),
             candidates: Candidates::default(),
             collector: Collector::default(),
+            standby: Standby::new(&context.chain),
             spare_copies: None,
             pinged_round: None,
             proposal_received_at: None,
@@ -246,20 +250,31 @@ impl Consensus {
         }
     }
 
-    /// Fetches the blocks that the node needs in order to precommit or to finalize.
-    pub fn poll_fetches(&mut self, context: &mut Context) {
+    /// Fetches and verifies the blocks that the node needs in order to precommit or to finalize.
+    pub fn poll_candidates(&mut self, context: &mut Context) {
+        let is_late_round = self.round() > Round(0);
+        self.standby.take_if(|standby| is_late_round || standby.poll_timeout(&mut context.timers));
+        if self.standby.is_none() {
+            self.candidates.start_verification(context);
+        }
         let prevotes = self.prevote_certificates.get(&self.voter.round());
         if let Some(certificate) = self.commit_certificate.as_ref().or(prevotes) {
             self.candidates.fetch_block(context, certificate);
         }
     }
 
-    /// Casts every vote that has become possible.
-    pub fn poll_votes(&mut self, context: &mut Context, write_ahead: &mut WriteAhead) {
+    /// Casts every vote that has become possible. `is_behind` means that a peer claims a higher head.
+    pub fn poll_votes(
+        &mut self,
+        context: &mut Context,
+        write_ahead: &mut WriteAhead,
+        is_behind: bool,
+    ) {
         let is_viable =
             |(block_hash, _): &(Hash, _)| self.candidates.get_validity(block_hash) != Some(false);
         let proposal = self.round_state.proposal.filter(is_viable);
         if let Some((block_hash, prevoted_round)) = proposal
+            && self.standby.is_none()
             && self.candidates.get(&block_hash).is_some()
             && context.timers.poll_deadline(context.chain.height_start).is_ready()
             && let Some(kind) = self.voter.cast_prevote(block_hash, prevoted_round)
@@ -274,7 +289,7 @@ impl Consensus {
             self.send_vote(&context.chain, write_ahead, kind);
         }
         self.request_proposal(context);
-        self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time());
+        self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time(), is_behind);
     }
 
     pub fn needs_certificate(&self, vote: Vote) -> bool {
@@ -302,6 +317,9 @@ impl Consensus {
             VoteKind::Timeout => self.enter_round(context, vote.round.next(), certificate),
             VoteKind::Prevote(_) => {
                 context.report_step(HeightStep::PrevotesCertified);
+                self.standby
+                    .iter_mut()
+                    .for_each(|standby| standby.record_progress(&context.timers));
                 self.prevote_certificates.insert(vote.round, certificate.clone());
                 self.enter_round(context, vote.round, certificate);
             }

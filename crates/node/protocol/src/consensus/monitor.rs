@@ -19,6 +19,9 @@ pub(super) const MONITORED_ROUND_COUNT: u32 = 8;
 /// that appear to be available.
 const FAST_LATENCY_MS: u32 = 80;
 const AVAILABLE_PROPOSER_COUNT: usize = 3;
+/// Time from the start of a height to the first pings for the following one. A proposer that stops
+/// after them costs a round, and later ones would leave no time to find the next available one.
+const PING_DELAY_MS: u32 = 200;
 /// The voters spread their pings over this time, or a proposer would be slow to answer them.
 const PING_SPREAD_MS: u32 = 250;
 /// A proposer that is this much slower would miss most of its height's certificates. It exceeds
@@ -98,7 +101,8 @@ impl ProposerMonitor {
             self.following_proposers = list_proposers(head.following_duties(), Round(0));
             let delay_ms = PING_SPREAD_MS * u32::from(context.chain.identity().id.0)
                 / head.validators().validator_count() as u32;
-            self.following_ping_time = context.timers.compute_deadline(delay_ms);
+            self.following_ping_time =
+                context.chain.height_start + context.timers.scale_ms(PING_DELAY_MS + delay_ms);
             self.monitored.measure_regions(context);
             let pinged = std::mem::take(&mut self.monitored.pinged);
             self.monitored.start_times.retain(|id, _| pinged.contains(id));

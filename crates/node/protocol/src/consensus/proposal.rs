@@ -85,6 +85,7 @@ impl Consensus {
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
             self.proposal_received_at = Some(context.timers.now());
+            self.standby.iter_mut().for_each(|standby| standby.record_progress(&context.timers));
             let prevoted_round =
                 proposal.earlier_prevotes.as_ref().map(|certificate| certificate.vote.round);
             self.round_state.proposal =

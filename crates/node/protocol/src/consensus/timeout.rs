@@ -22,6 +22,9 @@ const WRITES_PER_ROUND: u32 = 4;
 const MAX_WRITE_ALLOWANCE_MS: u32 = 1500;
 /// Interval between repetitions of a timeout vote, before backoff.
 const TIMEOUT_REPEAT_MS: u32 = 700;
+/// While a peer claims that the height is final, this many timeout votes go to the collectors only.
+/// Each validator that got one would answer, and so further delay a validator that is merely behind.
+const MAX_LAGGING_ATTEMPTS: u32 = 3;
 
 impl Consensus {
     /// Returns by how much the timeouts of this round exceed those of round 0.
@@ -68,6 +71,7 @@ impl Consensus {
         context: &mut Context,
         has_proposal: bool,
         write_time: Duration,
+        is_behind: bool,
     ) {
         let growth_ms = self.get_timeout_growth_ms();
         let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
@@ -83,10 +87,12 @@ impl Consensus {
         {
             self.send_lock(context, self.round().next());
             let signed = sign_vote(&context.chain, self.round(), VoteKind::Timeout);
-            let recipients = match attempt_index {
-                0 => get_collectors(&context.chain, signed.vote),
-                _ => context.chain.head.validators().iter_validators().collect(),
-            };
+            let recipients =
+                if attempt_index == 0 || (is_behind && attempt_index < MAX_LAGGING_ATTEMPTS) {
+                    get_collectors(&context.chain, signed.vote)
+                } else {
+                    context.chain.head.validators().iter_validators().collect()
+                };
             context.send_at_height(recipients, HeightMessage::Vote(signed));
         }
     }

@@ -348,7 +348,7 @@ impl Node {
         };
         self.chunks.poll(context, &proposal);
         current.acknowledgements.poll(context);
-        current.consensus.poll_fetches(context);
+        current.consensus.poll_candidates(context);
         current.consensus.poll_delivery(context, expected_round);
         if !is_voting {
             return;
@@ -363,7 +363,7 @@ impl Node {
             &current.acknowledgements,
             &self.slices,
         );
-        current.consensus.poll_votes(context, &mut self.write_ahead);
+        current.consensus.poll_votes(context, &mut self.write_ahead, self.block_sync.is_behind());
         current.consensus.skip_rounds(context, expected_round);
         let is_overdue = current.consensus.is_overdue();
         self.announce_readiness(&likely_rounds);

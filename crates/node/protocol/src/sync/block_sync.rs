@@ -175,7 +175,8 @@ impl BlockSync {
             return;
         }
         self.is_verifying = true;
-        outbox.spawn_job(Lane::Background, "verify_synced_blocks", move |_| {
+        // A validator that is behind misses its duties, and a busy machine starves lower lanes.
+        outbox.spawn_job(Lane::Urgent, "verify_synced_blocks", move |_| {
             Ok(JobResult::BlocksVerified { from, result: verify() })
         });
     }

@@ -1,6 +1,11 @@
 //! Consensus sends spare messages only while they are needed.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
 
 use basalt_protocol::{HeightMessage, Message, RelayRole};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
@@ -138,6 +143,61 @@ fn returning_validator_declines_to_propose_until_it_has_had_time_to_reconnect() 
         replies.dedup();
         assert_eq!(replies, [expected]);
         simulation.run_for(2 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// Returns a network whose first 10 validators hold 5% of stake.
+fn start_uneven_network() -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), 29, 2);
+    scenario.workload.requests_per_second = 0;
+    scenario.stakes[..10].iter_mut().for_each(|stake| *stake /= 10);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 5)?;
+    Ok(simulation)
+}
+
+/// Counts the votes of the first 10 validators, and drops those that `is_withheld` selects.
+fn filter_votes(
+    simulation: &mut Simulation,
+    is_withheld: impl Fn(PeerId, VoteKind) -> bool + 'static,
+) -> Rc<Cell<u32>> {
+    let vote_count = Rc::new(Cell::new(0));
+    let shared_count = vote_count.clone();
+    simulation.set_interceptor(build_filter(move |from, _, message| match message {
+        Message::AtHeight(_, HeightMessage::Vote(signed)) => {
+            shared_count.update(|count| count + u32::from(from.0 < 10));
+            (!is_withheld(from, signed.vote.kind)).then_some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    vote_count
+}
+
+#[test]
+fn smallest_validators_vote_only_while_stake_is_missing() -> TestResult {
+    let mut simulation = start_uneven_network()?;
+    let vote_count = filter_votes(&mut simulation, |_, _| false);
+    finalize_blocks(&mut simulation, BLOCK_COUNT)?;
+    assert_eq!(vote_count.get(), 0);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(28)], 3600 * SECOND);
+    finalize_blocks(&mut simulation, 3)?;
+    vote_count.set(0);
+    finalize_blocks(&mut simulation, BLOCK_COUNT)?;
+    // Each sends its prevote to at least three other collectors.
+    assert!(vote_count.get() >= 10 * 3 * BLOCK_COUNT, "vote_count {}", vote_count.get());
+    Ok(())
+}
+
+/// The 30% of stake acknowledge each block, so no quorum exists without the smallest validators.
+#[test]
+fn smallest_validators_complete_a_quorum_from_which_others_withhold_their_votes() -> TestResult {
+    for withholds_prevotes in [false, true] {
+        let mut simulation = start_uneven_network()?;
+        filter_votes(&mut simulation, move |from, kind| {
+            from.0 >= 23 && (withholds_prevotes || matches!(kind, VoteKind::Precommit(_)))
+        });
+        check_latency(&mut simulation, SECOND)?;
     }
     Ok(())
 }
