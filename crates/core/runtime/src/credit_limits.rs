@@ -30,10 +30,14 @@ impl CreditLimits {
     /// chain with the defaults of version 1 gets those of version 2 by rule.
     pub fn new(genesis: &Genesis, version: ProtocolVersion) -> Self {
         let Parameters { min_applied_credits, max_batch_credits, .. } = genesis.parameters;
-        let is_raised = version > genesis.version
+        let is_raised = genesis.version == ProtocolVersion::V1
+            && version > genesis.version
             && (min_applied_credits, max_batch_credits) == VERSION_1_DEFAULTS;
         let raised = is_raised.then(|| Self::fit_defaults(genesis)).flatten();
-        raised.unwrap_or(Self { version, min_applied_credits, max_batch_credits })
+        Self {
+            version,
+            ..raised.unwrap_or(Self { version, min_applied_credits, max_batch_credits })
+        }
     }
 
     /// Returns the highest version-2 limits, up to the defaults, whose mandatory credits fit the

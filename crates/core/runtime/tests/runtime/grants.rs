@@ -171,18 +171,25 @@ fn the_credit_window_follows_the_byte_budget_of_the_destination() {
 
 #[test]
 fn an_upgrade_raises_only_the_default_credit_limits() {
-    let mut genesis = TestLedger::default().spec().genesis().clone();
-    genesis.version = ProtocolVersion::V1;
-    genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
-    for (stated, expected) in [((4096, 2048), (12_288, 12_288)), ((4096, 1000), (4096, 1000))] {
+    use ProtocolVersion::{V1, V2, V3};
+    for (genesis_version, stated, expected) in [
+        (V1, (4096, 2048), (12_288, 12_288)),
+        (V1, (4096, 1000), (4096, 1000)),
+        (V2, (4096, 2048), (4096, 2048)),
+    ] {
+        let mut genesis = TestLedger::default().spec().genesis().clone();
+        genesis.version = genesis_version;
+        genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
         (genesis.parameters.min_applied_credits, genesis.parameters.max_batch_credits) = stated;
-        let spec = basalt_types::ChainSpec::new(genesis.clone()).unwrap();
-        let get_pair =
-            |limits: CreditLimits| (limits.min_applied_credits, limits.max_batch_credits);
+        let spec = basalt_types::ChainSpec::new(genesis).unwrap();
         let mut ledger = LedgerState::from_genesis(&spec);
-        assert_eq!(get_pair(ledger.get_credit_limits(&spec)), stated);
-        ledger.activate_version(ProtocolVersion::V2);
-        assert_eq!(get_pair(ledger.get_credit_limits(&spec)), expected);
+        for (version, (min_applied_credits, max_batch_credits)) in
+            [(genesis_version, stated), (V2, expected), (V3, expected)]
+        {
+            ledger.activate_version(version);
+            let expected = CreditLimits { version, min_applied_credits, max_batch_credits };
+            assert_eq!(ledger.get_credit_limits(&spec), expected);
+        }
     }
 }
 
