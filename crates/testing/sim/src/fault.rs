@@ -66,6 +66,11 @@ pub enum FaultKind {
         probability: f64,
         max_delay: Duration,
     },
+    /// The endorsements, certificates and progress reports of chunks take up to `max_delay` longer
+    /// to and from the nodes. Blocks stay on schedule, so chunks are late and get rivals.
+    LateChunks {
+        max_delay: Duration,
+    },
     /// The wall clock jumps by `offset_ms`, and jumps back when the fault ends.
     ClockSkew {
         offset_ms: i64,
@@ -89,6 +94,7 @@ pub(crate) struct Conditions {
     pub paused_until: Duration,
     pub loss_probability: f64,
     pub max_delay: Duration,
+    pub max_chunk_delay: Duration,
     pub clock_offset_ms: i64,
     pub cpu_factor: u32,
     pub disk_latency: Duration,
@@ -103,6 +109,7 @@ impl Conditions {
             paused_until: Duration::ZERO,
             loss_probability: 0.0,
             max_delay: Duration::from_millis(2),
+            max_chunk_delay: Duration::ZERO,
             clock_offset_ms: 0,
             cpu_factor: 1,
             disk_latency: Duration::from_millis(3),
@@ -127,6 +134,7 @@ impl Conditions {
             FaultKind::UnreliableLink { probability, max_delay } => {
                 (self.loss_probability, self.max_delay) = (probability, max_delay);
             }
+            FaultKind::LateChunks { max_delay } => self.max_chunk_delay = max_delay,
             FaultKind::ClockSkew { offset_ms } => self.clock_offset_ms += offset_ms,
             FaultKind::SlowCpu { factor } => self.cpu_factor = factor,
             FaultKind::SlowDisk { latency } => self.disk_latency = latency,

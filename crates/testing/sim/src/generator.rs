@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use basalt_types::{PeerId, ShardId, ValidatorId};
+use basalt_types::{PeerId, ProtocolVersion, ShardId, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,7 +107,32 @@ impl Scenario {
         if !is_large && rng.random_bool(0.25) {
             scenario.draw_changes(rng);
         }
+        if rng.random_bool(0.4) {
+            scenario.draw_late_chunks(rng);
+        }
         scenario
+    }
+
+    /// Delays chunks during the other faults, mostly with deadlines and grants that bind.
+    fn draw_late_chunks(&mut self, rng: &mut ChaCha8Rng) {
+        let ends = self.faults.iter().map(|fault| fault.start + fault.duration);
+        let duration = ends.max().unwrap_or_default();
+        let max_delay = Duration::from_millis(choose_value(rng, &[700, 1200, 1800, 2500]));
+        let nodes =
+            if rng.random() { self.iter_nodes().collect() } else { self.draw_fault_nodes(rng) };
+        let kind = FaultKind::LateChunks { max_delay };
+        self.faults.push(Fault { start: Duration::ZERO, duration, nodes, kind });
+        if rng.random_bool(0.7) {
+            self.parameters.min_applied_credits = 8;
+            self.parameters.max_batch_credits = choose_value(rng, &[1, 2]);
+            self.parameters.max_expiry_blocks = choose_value(rng, &[4, 8, 128]);
+        }
+        if !self.adversary.validators.is_empty() {
+            self.adversary.behaviors.extend([Behavior::DelayCertificates, Behavior::RivalChunks]);
+        }
+        if rng.random_bool(0.3) {
+            self.genesis_version = choose_value(rng, &[ProtocolVersion::V1, ProtocolVersion::V2]);
+        }
     }
 
     /// Makes all replicas of a shard lose their data at once, if they have under a third of stake.

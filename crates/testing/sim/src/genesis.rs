@@ -110,7 +110,10 @@ pub(crate) struct TestChain {
 
 impl TestChain {
     pub fn new(scenario: &Scenario) -> Self {
-        let (genesis, opening_states) = build_plan(scenario).build().expect("the plan is valid");
+        let (mut genesis, opening_states) =
+            build_plan(scenario).build().expect("the plan is valid");
+        genesis.version = scenario.genesis_version;
+        genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
         let scheme = Arc::new(LinearScheme::new(scenario.stakes.len()));
         let spec =
             ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid").enable_changes();

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use basalt_protocol::ProtocolConfig;
-use basalt_types::{Parameters, PeerId, ShardId};
+use basalt_types::{Parameters, PeerId, ProtocolVersion, ShardId};
 
 use crate::{AdversaryPlan, Fault, Hardware, PlannedChange, Recipients, Workload};
 
@@ -36,6 +36,8 @@ pub struct Scenario {
     pub account_count: u64,
     /// Forces a committee size, even an unsafe one. `None` derives the default size.
     pub seat_count: Option<u16>,
+    /// The version of the genesis. After an older one, the first block is a switch block.
+    pub genesis_version: ProtocolVersion,
     /// The genesis parameters.
     pub parameters: Parameters,
     /// The settings of every node.
@@ -70,6 +72,7 @@ impl Scenario {
             shard_count,
             account_count: 8 * u64::from(shard_count),
             seat_count: None,
+            genesis_version: ProtocolVersion::LATEST,
             parameters: Parameters::default(),
             config: ProtocolConfig {
                 retention_blocks: Some(32),

@@ -58,6 +58,10 @@ pub enum Violation {
     UnmatchedCredit { batch: BatchId, height: Height },
     #[error("P4: {batch:?} is pending at height {height}, and its destination has not stalled")]
     LateCredit { batch: BatchId, height: Height },
+    #[error(
+        "P4: shard {shard} has credit_count {credit_count} in its inbox at height {height}, above {max_count}"
+    )]
+    InboxOverflow { shard: ShardId, height: Height, credit_count: usize, max_count: usize },
     #[error("P4: node {node} stored wrong credit details for shard {shard} at height {height}")]
     WrongCreditDetails { node: PeerId, shard: ShardId, height: Height },
     #[error("P5: node {node} served height {height} after height {min_height} was visible")]
@@ -66,6 +70,8 @@ pub enum Violation {
     WrongStateRoot { node: PeerId, shard: ShardId, height: Height },
     #[error("P6: account {account} on node {node} differs from the model at height {height}")]
     WrongAccount { node: PeerId, account: AccountId, height: Height },
+    #[error("P6: transaction {hash} was ruled out at height {claim_height}, and final at {height}")]
+    FalseClaim { hash: Hash, claim_height: Height, height: Height },
     #[error("node {node} signed two different values of {step} at height {height}, round {round}")]
     Equivocation { node: PeerId, height: Height, round: Round, step: &'static str },
     #[error("node {node} banned the honest peer {peer}: {reason}")]

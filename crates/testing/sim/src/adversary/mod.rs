@@ -4,6 +4,7 @@
 //! their keys, and reads the finalized chain and every message sent to them.
 
 mod blocks;
+mod certificates;
 mod chunks;
 mod coalition;
 mod data;
@@ -83,6 +84,8 @@ pub enum Behavior {
     ObstructRounds,
     /// Offers its batches and sends no witness, in its turns as a chunk producer.
     WithholdChunks,
+    /// Keeps the certificate of its chunk secret, and offers it one or two blocks later.
+    DelayCertificates,
     /// Offers its batches under another `receipts_root` than that of its chunk.
     EquivocateOffers,
     /// Offers batches that its chunk does not emit.
@@ -143,6 +146,8 @@ pub(crate) struct Adversary {
     rng: ChaCha8Rng,
     /// The behavior of each turn as a chunk producer, which spans several messages.
     chunk_behaviors: BTreeMap<(Height, ShardId), Option<Behavior>>,
+    /// The first block for which it offers the certificate of each of those turns.
+    release_heights: BTreeMap<(Height, ShardId), Height>,
     /// The parts of the witness that each shard's latest replaced chunk had.
     original_parts: BTreeMap<ShardId, Vec<Arc<WitnessPart>>>,
     /// Shares of each vote, or `None` once it is certified.
@@ -162,6 +167,7 @@ impl Adversary {
             nodes: scenario.iter_nodes().collect(),
             rng,
             chunk_behaviors: BTreeMap::new(),
+            release_heights: BTreeMap::new(),
             original_parts: BTreeMap::new(),
             vote_shares: BTreeMap::new(),
             outbox: Vec::new(),
@@ -186,8 +192,9 @@ impl Adversary {
         &mut self,
         chain: &Checker,
         views: &BTreeMap<ShardId, SharedShardView>,
-        envelope: Envelope,
+        mut envelope: Envelope,
     ) {
+        self.delay_certificate(chain.head(), &mut envelope);
         if !self.withhold_message(chain.head(), &envelope)
             && !self.replace_chunk(chain, views, &envelope)
             && !self.replace_proposal(chain, &envelope)

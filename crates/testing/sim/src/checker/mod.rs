@@ -1,6 +1,8 @@
 //! The safety checks, which run at every finalized block and every change of a replica's state.
 
 mod capture_risk;
+mod claims;
+mod late_chunks;
 mod model;
 mod payment_model;
 mod signatures;
@@ -18,6 +20,7 @@ use basalt_types::{
 };
 
 use self::capture_risk::{CaptureRisk, is_within_risk};
+use self::claims::Claims;
 pub(crate) use self::model::Model;
 use self::signatures::SignatureLog;
 use crate::Violation;
@@ -43,7 +46,10 @@ pub(crate) struct Checker {
     pending_chunks: BTreeMap<Hash, Arc<Chunk>>,
     /// The last checked height of each view of each running process.
     view_heights: BTreeMap<(PeerId, ShardId), Height>,
+    /// The height of the head at each start of a process but the first ones.
+    restart_heights: Vec<Height>,
     capture_risk: CaptureRisk,
+    pub claims: Claims,
     pub model: Model,
     pub signatures: SignatureLog,
 }
@@ -55,7 +61,9 @@ impl Checker {
             blocks: Vec::new(),
             pending_chunks: BTreeMap::new(),
             view_heights: BTreeMap::new(),
+            restart_heights: Vec::new(),
             capture_risk: CaptureRisk::default(),
+            claims: Claims::default(),
             model: Model::new(chain),
             signatures: SignatureLog::new(*chain.spec.chain_id()),
         }
@@ -104,6 +112,7 @@ impl Checker {
     }
 
     pub fn record_restart(&mut self, node: PeerId) {
+        self.restart_heights.extend(self.blocks.last().map(|record| record.head.height()));
         self.view_heights.retain(|&(owner, _), _| owner != node);
     }
 
@@ -158,7 +167,7 @@ impl Checker {
         let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
         self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
-        result
+        result.and(self.claims.check_outcomes(&self.model))
     }
 
     fn check_endorsements(&self, chunk: &IncludedChunk) -> Result<(), Violation> {
@@ -240,7 +249,9 @@ impl Checker {
             let account = AccountId::from_leaf_index(shard, index as u32, shard_count);
             return Err(Violation::WrongAccount { node, account, height });
         }
-        Ok(())
+        let spec = self.genesis_head.spec();
+        self.claims.record_view(spec, &self.model, (shard, height), &view.state);
+        self.claims.check_outcomes(&self.model)
     }
 
     pub fn check_credit_details(

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_runtime::Account;
+use basalt_runtime::{Account, CreditLimits};
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Hash, Height,
-    Nonce, Operation, Outcome, PublicKey, ReplayKey, ShardId, SignedTransaction, Transaction,
+    Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey, ShardId, SignedTransaction,
+    Transaction,
 };
 
 use super::payment_model::{PaymentModel, is_in_window};
@@ -93,7 +94,7 @@ impl Model {
         self.timestamps_ms[self.height().0 as usize]
     }
 
-    fn get_parent_timestamp_ms(&self, height: Height) -> u64 {
+    pub(super) fn get_parent_timestamp_ms(&self, height: Height) -> u64 {
         self.timestamps_ms[height.0 as usize - 1]
     }
 
@@ -210,7 +211,8 @@ impl Model {
         for chunk in chunks {
             credit_result = credit_result.and(self.apply_credits(chunk, true));
         }
-        self.check_supply().and(credit_result).and(self.check_credit_delays())
+        self.check_supply().and(credit_result).and(self.check_credit_delays())?;
+        self.check_inbox_sizes()
     }
 
     fn find_account(&self, id: AccountId, height: Height) -> Option<&AccountValue> {
@@ -365,6 +367,19 @@ impl Model {
             }
         }
         Ok(())
+    }
+
+    fn check_inbox_sizes(&self) -> Result<(), Violation> {
+        let mut credit_counts = vec![0; self.last_chunk_heights.len()];
+        for (batch, (_, transfers)) in &self.pending_batches {
+            credit_counts[batch.destination.as_index()] += sum_transfers(transfers).len();
+        }
+        let limits = CreditLimits::new(self.spec.genesis(), ProtocolVersion::LATEST);
+        let (height, max_count) = (self.height(), 2 * limits.min_applied_credits as usize);
+        let mut inboxes = self.spec.iter_shards().zip(credit_counts);
+        inboxes.find(|&(_, count)| count > max_count).map_or(Ok(()), |(shard, credit_count)| {
+            Err(Violation::InboxOverflow { shard, height, credit_count, max_count })
+        })
     }
 
     fn check_credit_delays(&mut self) -> Result<(), Violation> {

@@ -94,6 +94,9 @@ impl Simulation {
         }
         let batch = self.clients.wallets.generate_batch(&self.checker.model, workload);
         let spec = &self.chain.spec;
+        for signed in &batch {
+            self.checker.claims.add_transaction(spec, signed.transaction.clone());
+        }
         let replicas =
             self.checker.head().placement().get_replicas(spec.get_shard(batch[0].transaction.from));
         let replica = *replicas.choose(&mut self.rng).expect("a shard has replicas");

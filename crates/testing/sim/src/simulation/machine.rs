@@ -304,7 +304,8 @@ impl Simulation {
 
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
         if let Event::BlockFinalized { block, head } = event {
-            self.machines[node.as_index()].last_endorsement = None;
+            let last_endorsement = &mut self.machines[node.as_index()].last_endorsement;
+            last_endorsement.take_if(|(_, pointer)| !head.is_includable_later(pointer.height));
             self.checker.check_block(node, self.now, block, head)?;
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());

@@ -135,6 +135,14 @@ pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
     }
 }
 
+fn is_chunk_evidence(message: &Message) -> bool {
+    use HeightMessage::{CertifiedChunk, ChunkProgress, Endorsement};
+    matches!(
+        message,
+        Message::AtHeight(_, Endorsement { .. } | ChunkProgress { .. } | CertifiedChunk(_))
+    )
+}
+
 impl Transit {
     fn get_node(&self, direction: Direction) -> PeerId {
         [self.from, self.to][direction as usize]
@@ -248,7 +256,7 @@ impl Simulation {
         }
     }
 
-    fn propagate_message(&mut self, mut transit: Transit, sent_at: Duration) {
+    fn propagate_message(&mut self, mut transit: Transit, mut sent_at: Duration) {
         let Transit { from, to, .. } = transit;
         let [sender, recipient] = [from, to].map(|node| self.machines[node.as_index()].conditions);
         let probability = sender.loss_probability.max(recipient.loss_probability);
@@ -259,6 +267,10 @@ impl Simulation {
         }
         if self.is_honest(from) && !self.is_honest(to) {
             self.adversary.observe_message(self.checker.head(), from, &transit.message);
+        }
+        let max_chunk_delay = sender.max_chunk_delay.max(recipient.max_chunk_delay);
+        if !max_chunk_delay.is_zero() && is_chunk_evidence(&transit.message) {
+            sent_at += max_chunk_delay.mul_f64(self.rng.random());
         }
         let [source, destination] = self.get_region_indexes(&transit);
         let is_shared =

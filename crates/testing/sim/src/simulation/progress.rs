@@ -74,6 +74,8 @@ impl Simulation {
             self.blocks().iter().map(|record| record.finalized.block.body.readiness.len());
         self.counters.add("chain.ready_learners", statements.sum::<usize>() as u64);
         self.checker.model.count_outcomes(&mut self.counters);
+        self.checker.claims.count_claims(&mut self.counters);
+        self.checker.count_late_chunks(&self.adversary, &mut self.counters);
         Ok(())
     }
 

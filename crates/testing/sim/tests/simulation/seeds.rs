@@ -9,9 +9,15 @@ fn run_seed(seed: u64) -> Simulation {
 
 #[test]
 fn generated_scenarios_keep_every_guarantee() {
-    (0..64_u64).into_par_iter().for_each(|seed| {
-        assert!(!run_seed(seed).blocks().is_empty(), "seed {seed}");
-    });
+    let count_events = |seed| {
+        let simulation = run_seed(seed);
+        assert!(!simulation.blocks().is_empty(), "seed {seed}");
+        simulation.counters().clone()
+    };
+    let counters: Vec<_> = (0..64_u64).into_par_iter().map(count_events).collect();
+    for name in ["late.with_newer_rival", "late.with_tight_expiry", "claim.expired"] {
+        assert!(counters.iter().any(|counters| counters.get(name) > 0), "no seed has {name}");
+    }
 }
 
 #[test]
