@@ -1,5 +1,6 @@
 //! Exhaustive model checks. Each model also runs with a weakened rule, which it must reject.
 
+mod late_inclusion;
 mod locking;
 mod rejoining;
 mod root_choice;
