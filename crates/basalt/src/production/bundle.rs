@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{
     NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, check_version, create_directory,
-    read_genesis, read_json, revoke_public_access, write_atomically, write_json,
+    load_epochs, read_genesis, read_json, revoke_public_access, write_atomically, write_json,
 };
 use basalt_runtime::{FrozenState, ShardState, count_snapshot_parts, verify_snapshot_part};
 use basalt_types::{
@@ -46,8 +46,7 @@ impl Bundle<'_> {
         nodes: Vec<NetworkNode>,
         validator_addresses: Vec<String>,
     ) -> Result<()> {
-        let peers = PeersFile { version: BUNDLE_VERSION, validator_addresses };
-        write_json(&self.directory.join(PEERS_FILE_NAME), &peers)?;
+        self.write_validator_addresses(validator_addresses)?;
         let network = NetworkFile {
             version: NETWORK_FILE_VERSION,
             chain_id: *spec.chain_id(),
@@ -59,13 +58,20 @@ impl Bundle<'_> {
         Ok(write_json(&self.genesis_path(), spec.genesis())?)
     }
 
-    /// Reads the genesis and verifies every proof of possession in it.
+    /// Reads the genesis and any epoch proofs, and verifies every proof of possession in the genesis.
     pub fn read_spec(&self) -> Result<ChainSpec> {
         let path = self.genesis_path();
         let genesis = read_genesis(&path)?;
         revoke_public_access(&self.directory.join("snapshots"));
         genesis.verify_possession_proofs().with_path(&path)?;
-        Ok(ChainSpec::new(genesis).with_path(&path)?)
+        let spec = ChainSpec::new(genesis).with_path(&path)?;
+        load_epochs(&path, &spec)?;
+        Ok(spec)
+    }
+
+    pub fn write_validator_addresses(&self, validator_addresses: Vec<String>) -> Result<()> {
+        let peers = PeersFile { version: BUNDLE_VERSION, validator_addresses };
+        Ok(write_json(&self.directory.join(PEERS_FILE_NAME), &peers)?)
     }
 
     pub fn read_validator_addresses(&self) -> Result<Vec<String>> {

@@ -61,6 +61,7 @@ impl JoinOptions {
     ) -> Result<Store> {
         let (home, bundle) = (self.get_home(), self.get_bundle());
         install_genesis(&home.genesis_path(), spec)?;
+        basalt_files::save_epochs(&home.genesis_path(), spec)?;
         let store = open_store(&home, spec, shards)?;
         let ledger = LedgerState::from_genesis(spec);
         for shard_store in store.iter_shards() {

@@ -1,6 +1,6 @@
 //! The commands that set up a network in which every party generates its own keys.
 
-mod bundle;
+pub mod bundle;
 mod descriptor;
 mod genesis;
 mod join;

@@ -7,11 +7,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
-use basalt_config::{DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock};
+use anyhow::{Context, Result, bail, ensure};
+use basalt_config::{DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, ValidatorSeeds};
 use basalt_files::{KeySeed, create_directory, remove_synced, write_atomically, write_json};
 use basalt_protocol::{load_vote_height, reset_vote_record};
-use basalt_types::ChainSpec;
+
 use clap::Subcommand;
 
 use super::{
@@ -23,9 +23,12 @@ use crate::{
     output::{print_chain_summary, print_line},
 };
 
+const DESCRIPTOR_FILE_NAME: &str = "descriptor.json";
+
 #[derive(Subcommand)]
 pub enum ValidatorCommand {
-    /// Generate a validator's keys, and the public descriptor that `genesis create` reads
+    /// Generate a validator's keys, and the public descriptor that `genesis create` or
+    /// `change propose` reads
     Init {
         /// Directory for the new home
         #[arg(long)]
@@ -46,6 +49,12 @@ pub enum ValidatorCommand {
         #[arg(long)]
         rejoin: bool,
     },
+    /// Generate further keys for a validator, and the descriptor that `change propose` reads
+    RotateKeys {
+        /// The validator's home
+        #[arg(long)]
+        home: PathBuf,
+    },
     /// Last resort after over a third of stake lost its vote records: declare that this validator
     /// has not voted above its last stored block. Finalized transfers can be lost
     UnsafeResetVotes {
@@ -65,6 +74,7 @@ impl ValidatorCommand {
                 generate_keys(&Home::new(home), peer_address, api_url)
             }
             Self::Join { options, rejoin } => join_network(&options, rejoin),
+            Self::RotateKeys { home } => generate_next_keys(&Home::new(home)),
             Self::UnsafeResetVotes { home, .. } => reset_votes(&Home::new(home)),
         }
     }
@@ -82,7 +92,7 @@ fn generate_keys(home: &Home, peer_address: String, api_url: Option<String>) -> 
     create_key_files(home, &network_seed, Some(&consensus_seed))?;
     create_directory(&home.data_directory())?;
     write_atomically(&get_marker_path(home), &[])?;
-    let descriptor_path = home.path().join("descriptor.json");
+    let descriptor_path = home.path().join(DESCRIPTOR_FILE_NAME);
     write_json(
         &descriptor_path,
         &Descriptor::new(&consensus_seed, &network_seed, peer_address, api_url),
@@ -92,13 +102,46 @@ fn generate_keys(home: &Home, peer_address: String, api_url: Option<String>) -> 
     Ok(())
 }
 
+/// Adds a pair of keys to the home. The vote record stays, because it covers all of them.
+fn generate_next_keys(home: &Home) -> Result<()> {
+    let loaded_home = home.load(&[])?;
+    let NodeRole::Validator { id, .. } = loaded_home.role else {
+        bail!("{} is the home of an observer, expected a validator", home.path().display());
+    };
+    let network = &loaded_home.config.network;
+    let peer_address =
+        network.public_address.as_ref().or(network.validator_addresses.get(id.as_index()));
+    let peer_address = peer_address.context("network.public_address must be set")?;
+    let api_url = format!(
+        "http://{}:{}",
+        split_address(peer_address)?.0,
+        loaded_home.config.api.listen_address.port()
+    );
+    let keys = ValidatorSeeds { network: KeySeed::generate(), consensus: KeySeed::generate() };
+    let descriptor = Descriptor::new(&keys.consensus, &keys.network, peer_address.clone(), api_url);
+
+    // A node must never find half of a pair.
+    let partial_directory = tempfile::tempdir_in(home.keys_directory())?;
+    keys.create_files(partial_directory.path())?;
+    write_json(&partial_directory.path().join(DESCRIPTOR_FILE_NAME), &descriptor)?;
+    let directory = home.get_next_rotation_directory()?;
+    std::fs::rename(partial_directory.keep(), &directory)?;
+    std::fs::File::open(home.keys_directory())?.sync_all()?;
+    print_line!("Keys:       {} (secret; back them up)", directory.display());
+    print_line!("Descriptor: {} (public)", directory.join(DESCRIPTOR_FILE_NAME).display());
+    print_line!(
+        "Restart validator {id} now, so that it holds both keys before the change is active"
+    );
+    Ok(())
+}
+
 fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
     let (home, spec) = (options.get_home(), options.read_spec()?);
-    let network_key = KeySeed::read_file(&home.network_key_path())?.to_secret_key();
+    basalt_files::load_epochs(&home.genesis_path(), &spec)?;
+    home.read_validator_keys()?;
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let mut config = NodeConfig::default();
-    let (role, shards) =
-        home.resolve_role(&config, spec.genesis(), network_key.get_public_key())?;
+    let (role, _, shards) = home.resolve_role(&config, &spec)?;
     let NodeRole::Validator { id, .. } = role else {
         unreachable!("the default configuration has no [observer] table");
     };
@@ -114,17 +157,22 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
 
     print_chain_summary(&spec);
     let shard_numbers: Vec<u16> = shards.iter().map(|shard| shard.0).collect();
-    let (stake, total_stake) = (
-        spec.genesis_validators().get_validator(id).stake,
-        spec.genesis_validators().total_stake(),
-    );
+    let validators = spec.get_latest_validators();
+    let (stake, total_stake) = (validators.get_validator(id).stake, validators.total_stake());
     print_line!("Validator:  id {id}, stake {stake} of {total_stake}, shards {shard_numbers:?}");
     if store.votes().load()?.is_none() {
         print_line!(
             "Votes:      no record; the node votes after it catches up with a running quorum"
         );
     }
-    config.network.listen_address.set_port(options.read_peer_port(id)?);
+    let port = if id.as_index() < spec.genesis().validators.len() {
+        options.read_peer_port(id)?
+    } else {
+        // No other node has this validator's address, so it announces it.
+        let address = Descriptor::read(&home.path().join(DESCRIPTOR_FILE_NAME))?.peer_address;
+        split_address(config.network.public_address.insert(address))?.1
+    };
+    config.network.listen_address.set_port(port);
     options.write_config(config)
 }
 
@@ -136,7 +184,7 @@ fn reset_votes(home: &Home) -> Result<()> {
         bail!("{} is the home of an observer, which never votes", home.path().display());
     };
     let _lock = ProcessLock::acquire(&home.lock_path())?;
-    let store = open_store(home, &ChainSpec::new(loaded_home.genesis)?, &[])?;
+    let store = open_store(home, &loaded_home.spec, &[])?;
     let head_height = store.blocks().get_last_key().unwrap_or_default();
     ensure!(
         load_vote_height(&store)? < Some(head_height),

@@ -89,6 +89,9 @@ impl Layout<'_> {
             keys: self.network.get_accounts().get_keys(),
             threads: share_cores(existing_indexes.len() + missing_indexes.len()),
         };
+        // With this file, the directory is a bundle from which further nodes can join.
+        crate::production::bundle::Bundle { directory: self.directory }
+            .write_validator_addresses(writer.list_validator_addresses())?;
         existing_indexes.into_par_iter().try_for_each(|index| writer.update_home(index))?;
         missing_indexes.into_par_iter().try_for_each(|index| writer.create_home(index))?;
         Ok(NetworkFile {
@@ -202,6 +205,14 @@ impl HomeWriter<'_> {
         self.set_addresses(config, node_index)
     }
 
+    fn list_validator_addresses(&self) -> Vec<String> {
+        (0..self.spec.genesis_validators().validator_count())
+            .map(|index| {
+                format!("{}:{}", self.nodes[index].host, self.layout.ports.get_peer_port(index))
+            })
+            .collect()
+    }
+
     fn set_addresses(&self, mut config: NodeConfig, node_index: usize) -> NodeConfig {
         if let Some(listen_ip) = self.layout.listen_ip {
             config.api.listen_address.set_ip(listen_ip);
@@ -210,9 +221,7 @@ impl HomeWriter<'_> {
         let ports = self.layout.ports;
         config.api.listen_address.set_port(ports.get_api_port(node_index));
         config.network.listen_address.set_port(ports.get_peer_port(node_index));
-        config.network.validator_addresses = (0..self.spec.genesis_validators().validator_count())
-            .map(|index| format!("{}:{}", self.nodes[index].host, ports.get_peer_port(index)))
-            .collect();
+        config.network.validator_addresses = self.list_validator_addresses();
         for observer_index in 0..self.layout.observer_hosts.len() as u16 {
             let key =
                 self.keys.derive_observer_seed(observer_index).to_secret_key().get_public_key();

@@ -6,6 +6,7 @@ extern crate basalt_crypto;
 #[macro_use]
 mod macros;
 
+mod address_record;
 mod bitmap;
 mod block;
 pub mod bls;
@@ -28,6 +29,7 @@ mod transaction;
 mod validator_set;
 mod vote;
 
+pub use address_record::AddressRecord;
 pub use basalt_crypto::{
     BlsPublicKey, BlsSecretKey, BlsSignature, Hash, HashDomain, PublicKey, SecretKey, Signature,
     SignatureShare, ed25519,

@@ -74,15 +74,17 @@ pub enum PeerTransport {
 pub struct NetworkConfig {
     /// Accepts mutually authenticated connections from other nodes.
     pub listen_address: SocketAddr,
+    /// The `host:port` that this validator announces. Peers prefer it to their `validator_addresses`.
+    pub public_address: Option<String>,
     /// The protocol with which this node dials. It accepts TCP in either case.
     pub transport: PeerTransport,
     /// Whether QUIC traffic to other regions includes packets that replace lost ones.
     pub repair_packets: bool,
     /// TCP congestion control of peer connections. Empty selects the system default.
     pub congestion_control: String,
-    /// Network keys of the observers that may connect. Entry `i` has peer id `32768 + i`.
+    /// Network keys of the observers that may connect. At the start, entry `i` has peer id `32768 + i`.
     pub allowed_observers: Vec<PublicKey>,
-    /// `host:port` of every validator, indexed by validator id.
+    /// `host:port` of every genesis validator, and optionally of later ones, indexed by id.
     pub validator_addresses: Vec<String>,
 }
 
@@ -90,6 +92,7 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            public_address: None,
             transport: PeerTransport::default(),
             repair_packets: true,
             congestion_control: "bbr".into(),

@@ -1,17 +1,22 @@
 //! The layout of a node's home directory.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use basalt_files::{FileError, KeySeed, WithPath, read_genesis, write_atomically};
-use basalt_types::{BlsSecretKey, Genesis, PublicKey, ShardId, ValidatorId};
+use basalt_files::{FileError, KeySeed, WithPath, read_spec, write_atomically};
+use basalt_types::{AddressRecord, BlsSecretKey, ChainSpec, Genesis, ShardId, ValidatorId};
 
-use crate::{ConfigError, ConfigOverride, NodeConfig};
+use crate::{ConfigError, ConfigOverride, NodeConfig, config::NetworkConfig};
 
 /// Name of the genesis file in a home and in a network directory.
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
+const NETWORK_KEY_NAME: &str = "network.key";
+const CONSENSUS_KEY_NAME: &str = "consensus.key";
+const ROTATION_PREFIX: &str = "rotation-";
 
 /// The directory that holds one node's configuration, genesis, keys and data.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,16 +24,30 @@ pub struct Home {
     path: PathBuf,
 }
 
+/// The secret keys that a validator uses together.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub struct ValidatorSeeds {
+    pub network: KeySeed,
+    pub consensus: KeySeed,
+}
+
 /// The checked content of a home.
+#[derive(Clone)]
 pub struct LoadedHome {
     /// The directory.
     pub home: Home,
-    /// The configuration, with overrides applied and one address for each validator.
+    /// The configuration, with overrides applied and an address for each genesis validator.
     pub config: NodeConfig,
+    overrides: Vec<ConfigOverride>,
     /// A valid genesis.
     pub genesis: Genesis,
-    /// Seed of the Ed25519 key that identifies the node.
+    /// The chain, with the epochs that the home has saved.
+    pub spec: Arc<ChainSpec>,
+    /// Seed of the Ed25519 key that identifies the node in the latest of those epochs.
     pub network_key: KeySeed,
+    /// All keys of a validator, oldest first. Empty for an observer.
+    pub validator_keys: Vec<ValidatorSeeds>,
     /// Whether the node validates or observes.
     pub role: NodeRole,
     /// The shards that the node stores, in ascending order.
@@ -59,7 +78,8 @@ impl Home {
         self.path.join("config.toml")
     }
 
-    /// Returns the path of the genesis file.
+    /// Returns the path of the genesis file. The node saves the epoch proofs beside it. They tell a
+    /// validator that is not in the genesis its id, and a node with an empty disk its peers.
     pub fn genesis_path(&self) -> PathBuf {
         self.path.join(GENESIS_FILE_NAME)
     }
@@ -71,12 +91,12 @@ impl Home {
 
     /// Returns the path of the Ed25519 key that every node has.
     pub fn network_key_path(&self) -> PathBuf {
-        self.keys_directory().join("network.key")
+        self.keys_directory().join(NETWORK_KEY_NAME)
     }
 
     /// Returns the path of the BLS key that only a validator has.
     pub fn consensus_key_path(&self) -> PathBuf {
-        self.keys_directory().join("consensus.key")
+        self.keys_directory().join(CONSENSUS_KEY_NAME)
     }
 
     /// Returns the root of the store, which holds everything that the node can sync again.
@@ -108,42 +128,173 @@ impl Home {
         write_atomically(&self.config_path(), text.as_bytes())
     }
 
-    /// Reads the configuration, the genesis and the keys, and checks that they are consistent.
-    pub fn load(&self, overrides: &[ConfigOverride]) -> Result<LoadedHome, ConfigError> {
-        let config = overrides.iter().try_fold(self.read_config()?, NodeConfig::apply_override)?;
-        let genesis = read_genesis(&self.genesis_path())?;
-        let address_count = config.network.validator_addresses.len();
-        let validator_count = genesis.validators.len();
-        if address_count != validator_count {
-            return Err(ConfigError::AddressCount { address_count, validator_count });
-        }
-        let network_key = KeySeed::read_file(&self.network_key_path())?;
-        let public_key = network_key.to_secret_key().get_public_key();
-        let (role, shards) = self.resolve_role(&config, &genesis, public_key)?;
-        Ok(LoadedHome { home: self.clone(), config, genesis, network_key, role, shards })
+    /// Returns the path of the addresses that validators have announced.
+    pub fn addresses_path(&self) -> PathBuf {
+        self.path.join("addresses.json")
     }
 
-    /// Returns the role and the shards of the node that has `network_key` and this home's keys.
+    /// Returns the directories of the keys that rotations have added, by their numbers.
+    pub fn list_rotation_directories(&self) -> Result<BTreeMap<u32, PathBuf>, FileError> {
+        let (path, mut directories) = (self.keys_directory(), BTreeMap::new());
+        for entry in fs::read_dir(&path).with_path(&path)? {
+            let entry = entry.with_path(&path)?;
+            let name = entry.file_name();
+            let number =
+                name.to_str().and_then(|name| name.strip_prefix(ROTATION_PREFIX)?.parse().ok());
+            directories.extend(number.map(|number: u32| (number, entry.path())));
+        }
+        Ok(directories)
+    }
+
+    /// Returns the directory for the keys of the next rotation, which does not exist.
+    pub fn get_next_rotation_directory(&self) -> Result<PathBuf, FileError> {
+        let last_number = self.list_rotation_directories()?.into_keys().next_back().unwrap_or(0);
+        Ok(self
+            .keys_directory()
+            .join(format!("{ROTATION_PREFIX}{}", last_number.saturating_add(1))))
+    }
+
+    /// Reads all key pairs of a validator, oldest first. The first pair may have been deleted.
+    pub fn read_validator_keys(&self) -> Result<Vec<ValidatorSeeds>, FileError> {
+        let rotations = self.list_rotation_directories()?;
+        let has_first_pair = rotations.is_empty() || self.network_key_path().exists();
+        let directories = has_first_pair
+            .then(|| self.keys_directory())
+            .into_iter()
+            .chain(rotations.into_values());
+        directories.map(|directory| ValidatorSeeds::read_files(&directory)).collect()
+    }
+
+    fn read_checked_config(
+        &self,
+        overrides: &[ConfigOverride],
+        genesis: &Genesis,
+    ) -> Result<NodeConfig, ConfigError> {
+        let config = overrides.iter().try_fold(self.read_config()?, NodeConfig::apply_override)?;
+        let address_count = config.network.validator_addresses.len();
+        let validator_count = genesis.validators.len();
+        if address_count < validator_count {
+            return Err(ConfigError::AddressCount { address_count, validator_count });
+        }
+        match &config.network.public_address {
+            Some(address) if !AddressRecord::is_valid_address(address) => {
+                Err(ConfigError::PublicAddress { address: address.clone() })
+            }
+            _ => Ok(config),
+        }
+    }
+
+    /// Reads the configuration, the genesis, the epochs and the keys, and checks that they are
+    /// consistent.
+    pub fn load(&self, overrides: &[ConfigOverride]) -> Result<LoadedHome, ConfigError> {
+        // A directory that is no home is reported by its missing configuration.
+        self.read_config()?;
+        let spec = Arc::new(read_spec(&self.genesis_path())?);
+        let genesis = spec.genesis().clone();
+        let config = self.read_checked_config(overrides, &genesis)?;
+
+        let (role, network_key, shards) = self.resolve_role(&config, &spec)?;
+        let validator_keys =
+            if config.observer.is_none() { self.read_validator_keys()? } else { Vec::new() };
+        let (home, overrides) = (self.clone(), overrides.to_vec());
+        Ok(LoadedHome {
+            home,
+            config,
+            overrides,
+            genesis,
+            spec,
+            network_key,
+            validator_keys,
+            role,
+            shards,
+        })
+    }
+
+    /// Returns the role, the network key and the genesis shards of the node in the latest epoch of
+    /// `spec`.
     pub fn resolve_role(
         &self,
         config: &NodeConfig,
-        genesis: &Genesis,
-        network_key: PublicKey,
-    ) -> Result<(NodeRole, Vec<ShardId>), ConfigError> {
-        let index = genesis.validators.iter().position(|entry| entry.network_key == network_key);
-        match (index.map(|index| ValidatorId(index as u16)), &config.observer) {
-            (Some(id), None) => {
-                let entry = &genesis.validators[id.as_index()];
-                let consensus_key =
-                    KeySeed::read_file(&self.consensus_key_path())?.to_bls_secret_key();
-                if consensus_key.get_public_key() != entry.consensus_key {
-                    return Err(ConfigError::ConsensusKey { validator: id });
+        spec: &ChainSpec,
+    ) -> Result<(NodeRole, KeySeed, Vec<ShardId>), ConfigError> {
+        let validators = spec.get_latest_validators();
+        let get_public_key = |seed: &KeySeed| seed.to_secret_key().get_public_key();
+        let find_validator = |seed: &KeySeed| {
+            let network_key = get_public_key(seed);
+            let index =
+                validators.members().iter().position(|entry| entry.network_key == network_key)?;
+            Some(ValidatorId(index as u16))
+        };
+        if !self.consensus_key_path().exists() && self.list_rotation_directories()?.is_empty()
+            || config.observer.is_some()
+        {
+            let seed = KeySeed::read_file(&self.network_key_path())?;
+            match (find_validator(&seed), &config.observer) {
+                (None, Some(observer)) => {
+                    return Ok((
+                        NodeRole::Observer,
+                        seed,
+                        observer.resolve_shards(spec.genesis())?,
+                    ));
                 }
-                Ok((NodeRole::Validator { id, consensus_key }, entry.shards.clone()))
+                (Some(validator), Some(_)) => {
+                    return Err(ConfigError::ObserverIsValidator { validator });
+                }
+                (None, None) => {
+                    return Err(ConfigError::UnknownValidator {
+                        network_key: get_public_key(&seed),
+                    });
+                }
+                // The missing consensus key is reported below.
+                (Some(_), None) => {}
             }
-            (None, Some(observer)) => Ok((NodeRole::Observer, observer.resolve_shards(genesis)?)),
-            (Some(validator), Some(_)) => Err(ConfigError::ObserverIsValidator { validator }),
-            (None, None) => Err(ConfigError::UnknownValidator { network_key }),
         }
+        let all_keys = self.read_validator_keys()?;
+        let Some((id, keys)) =
+            all_keys.iter().find_map(|keys| Some((find_validator(&keys.network)?, keys)))
+        else {
+            return Err(ConfigError::UnknownValidator {
+                network_key: get_public_key(&all_keys[all_keys.len() - 1].network),
+            });
+        };
+        let (entry, consensus_key) =
+            (validators.get_validator(id), keys.consensus.to_bls_secret_key());
+        if consensus_key.get_public_key() != entry.consensus_key {
+            return Err(ConfigError::ConsensusKey { validator: id });
+        }
+        Ok((NodeRole::Validator { id, consensus_key }, keys.network.clone(), entry.shards.clone()))
+    }
+}
+
+impl LoadedHome {
+    /// Reads the addresses and the allowed observers from the configuration file again. Returns
+    /// whether they have changed.
+    pub fn reload_peer_settings(&mut self) -> Result<bool, ConfigError> {
+        let NetworkConfig { public_address, allowed_observers, validator_addresses, .. } =
+            self.home.read_checked_config(&self.overrides, &self.genesis)?.network;
+        let network = NetworkConfig {
+            public_address,
+            allowed_observers,
+            validator_addresses,
+            ..self.config.network.clone()
+        };
+        Ok(std::mem::replace(&mut self.config.network, network) != self.config.network)
+    }
+}
+
+impl ValidatorSeeds {
+    /// Reads the two key files in `directory`.
+    pub fn read_files(directory: &Path) -> Result<Self, FileError> {
+        let read_file = |name| KeySeed::read_file(&directory.join(name));
+        Ok(Self {
+            network: read_file(NETWORK_KEY_NAME)?,
+            consensus: read_file(CONSENSUS_KEY_NAME)?,
+        })
+    }
+
+    /// Creates the two key files in `directory`.
+    pub fn create_files(&self, directory: &Path) -> Result<(), FileError> {
+        self.network.create_file(&directory.join(NETWORK_KEY_NAME))?;
+        self.consensus.create_file(&directory.join(CONSENSUS_KEY_NAME))
     }
 }

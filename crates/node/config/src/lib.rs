@@ -10,5 +10,5 @@ pub use config::{
     NetworkConfig, NodeConfig, ObserverConfig, PeerTransport, ThreadConfig,
 };
 pub use error::ConfigError;
-pub use home::{GENESIS_FILE_NAME, Home, LoadedHome, NodeRole};
+pub use home::{GENESIS_FILE_NAME, Home, LoadedHome, NodeRole, ValidatorSeeds};
 pub use lock::ProcessLock;

@@ -44,11 +44,11 @@ pub enum Transport {
 /// The identity and location of a validator.
 #[derive(Clone, Debug)]
 pub struct ValidatorEndpoint {
-    /// The network key from the genesis.
+    /// The network key.
     pub public_key: PublicKey,
     /// `host:port`, resolved again while dials fail.
     pub address: String,
-    /// The region label from the genesis. Traffic is paced per region, and repaired between regions.
+    /// The region label. Traffic is paced per region, and repaired between regions.
     pub region: String,
     /// The weight of what the validator reports about its packet loss.
     pub stake: u64,

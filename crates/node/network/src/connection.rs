@@ -46,6 +46,8 @@ pub(crate) enum ConnectionError {
     Replaced,
     #[error("the peer held too much of an exhausted memory budget")]
     Evicted,
+    #[error("the key of the peer is no longer allowed")]
+    Revoked,
     #[error("the peer acknowledges pings, but almost no data")]
     Lossy,
     #[error(transparent)]
@@ -65,6 +67,7 @@ impl ConnectionError {
             Self::Closed | Self::Io(_) => "closed",
             Self::Replaced => "replaced",
             Self::Evicted => "evicted",
+            Self::Revoked => "revoked",
             Self::Lossy => "lossy",
             Self::Tls(_) | Self::Frame(_) | Self::Record(_) => "malformed",
         }

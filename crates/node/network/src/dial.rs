@@ -103,7 +103,9 @@ impl DialTarget {
         dial_time: Instant,
         is_retry: bool,
     ) -> io::Result<Dialed> {
-        let retries = &mesh.dial_limits.retries_by_region[self.region_index];
+        // A region that appears after the start shares the limit of another.
+        let throttles = &mesh.dial_limits.retries_by_region;
+        let retries = &throttles[self.region_index % throttles.len()];
         sleep_until(dial_time).await;
         if is_retry {
             retries.wait_for_turn().await;

@@ -52,8 +52,15 @@ pub(crate) struct InboundQueue {
 }
 
 impl InboundQueue {
+    #[cfg(test)]
     pub fn new(peers: &[PeerId]) -> Self {
-        Self { peers: PeerMap::new(peers, |_| PeerMessages::default()), ..Self::default() }
+        let mut queue = Self::default();
+        peers.iter().for_each(|&peer| queue.add_peer(peer));
+        queue
+    }
+
+    pub fn add_peer(&mut self, peer: PeerId) {
+        self.peers.push(peer, PeerMessages::default());
     }
 
     /// Is ready when the connection to `peer` may be read.

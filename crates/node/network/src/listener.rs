@@ -53,8 +53,9 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
 }
 
 async fn run_handshake(mesh: Arc<Mesh>, connection: Accepted, source: SocketAddr) {
+    let started_at = tokio::time::Instant::now();
     match connection.authenticate(&mesh).await {
-        Ok((peer, session)) => mesh.peers[peer].offer_session(session),
+        Ok((peer, session)) => mesh.peers[peer].offer_session((session, started_at)),
         Err(error) => {
             mesh.metrics.handshake_failures.inc();
             tracing::debug!(%source, %error, "inbound handshake failed");

@@ -16,14 +16,15 @@ use tokio::{sync::Notify, task::JoinSet};
 
 use crate::{
     config::{NetworkConfig, Priority, Transport},
-    dial::{DialLimits, DialTarget},
+    dial::DialLimits,
     frame::{FrameDecoder, FrameError, FrameKind, Header},
     inbound::{InboundMessage, InboundQueue},
     listener::run_listener,
+    membership::Membership,
     metrics::NetworkMetrics,
     outbound::OutboundBudget,
-    peer::{Peer, PeerRegion, is_primary_dialer, run_peer},
-    peer_map::PeerMap,
+    peer::{Peer, run_peer},
+    peer_table::PeerTable,
     quic::{self, QuicEndpoint},
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
@@ -52,7 +53,8 @@ pub enum NetworkError {
 
 pub(crate) struct Mesh {
     /// The entry of the local node is unused.
-    pub peers: PeerMap<Peer>,
+    pub peers: PeerTable,
+    pub membership: Mutex<Membership>,
     pub max_message_bytes: u32,
     pub authenticator: Authenticator,
     pub transport: Transport,
@@ -66,7 +68,7 @@ pub(crate) struct Mesh {
     pub dial_limits: DialLimits,
     pub unreachable_warnings: WarningLimit,
     pub fallback_warnings: WarningLimit,
-    local_id: Option<PeerId>,
+    pub local_id: Option<PeerId>,
     outbound_budget: OutboundBudget,
     message_arrived: Notify,
     handshake_warnings: WarningLimit,
@@ -87,21 +89,21 @@ impl Mesh {
                 None => NetworkError::Quic(source),
             })?
             .unzip();
-        let peer_ids = list_peer_ids(config);
-        let regions = config.validators.iter().map(|validator| &*validator.region).collect();
+        let membership = Membership::new(&config.validators);
         let mesh = Arc::new_cyclic(|mesh| Self {
-            peers: PeerMap::new(&peer_ids, |id| build_peer(config, &regions, local_id, id)),
+            peers: PeerTable::new(),
             max_message_bytes: config.max_message_bytes,
             authenticator,
             transport: config.transport,
             sends_repair_packets: config.sends_repair_packets,
             quic_endpoint,
-            inbound: Mutex::new(InboundQueue::new(&peer_ids)),
-            reassembly_budget: Mutex::new(ReassemblyBudget::new(&peer_ids)),
+            inbound: Mutex::default(),
+            reassembly_budget: Mutex::default(),
             pending_requests: PendingRequests::new(),
-            request_inbox: RequestInbox::new(mesh.clone(), &peer_ids),
+            request_inbox: RequestInbox::new(mesh.clone()),
             metrics: NetworkMetrics::default(),
-            dial_limits: DialLimits::new(regions.len()),
+            dial_limits: DialLimits::new(membership.count_regions()),
+            membership: membership.into(),
             unreachable_warnings: WarningLimit::default(),
             fallback_warnings: WarningLimit::default(),
             local_id,
@@ -109,6 +111,7 @@ impl Mesh {
             message_arrived: Notify::new(),
             handshake_warnings: WarningLimit::default(),
         });
+        mesh.update_peers(&config.validators, &BTreeSet::new(), &config.observers)?;
         Ok((mesh, quic_driver))
     }
 
@@ -149,10 +152,9 @@ impl Mesh {
     /// their stake. Peers that stop reading can therefore cause no loss of messages to others.
     fn discard_largest_backlogs(&self, priority: Priority) {
         let compute_share = |peer: &Peer| {
-            peer.outbound.lock().count_bytes(priority) as f64 / peer.weight.max(1) as f64
+            peer.outbound.lock().count_bytes(priority) as f64 / peer.get_weight() as f64
         };
-        let mut shares =
-            Vec::from_iter(self.peers.iter().map(|(_, peer)| (compute_share(peer), peer)));
+        let mut shares = Vec::from_iter(self.peers.iter().map(|peer| (compute_share(peer), peer)));
         shares.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
         for (_, peer) in shares.iter().take_while(|_| !self.outbound_budget.has_slack(priority)) {
             if peer.outbound.lock().discard_backlog(priority, Instant::now(), &self.metrics) {
@@ -224,16 +226,18 @@ impl Mesh {
 
 /// Owns the tasks of a mesh. Dropping it closes the listener and all connections.
 pub struct NetworkDriver {
-    tasks: JoinSet<()>,
+    tasks: Arc<Mutex<JoinSet<()>>>,
     mesh: Arc<Mesh>,
 }
 
 impl NetworkDriver {
     /// Closes the listener and all connections, and waits until they are closed.
-    pub async fn shut_down(mut self) {
-        self.tasks.shutdown().await;
+    pub async fn shut_down(self) {
+        self.mesh.membership.lock().tasks = None;
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
         self.mesh.metrics.connected_peers.set(0);
-        self.mesh.peers.iter().for_each(|(_, peer)| peer.drop_offered_session());
+        self.mesh.peers.iter().for_each(Peer::drop_offered_session);
         if let Some(endpoint) = &self.mesh.quic_endpoint {
             endpoint.shut_down().await;
         }
@@ -266,9 +270,12 @@ impl Network {
             // It outlives the other tasks, to tell the peers that their connections are closed.
             tokio::spawn(driver.drive_connections(Arc::downgrade(&mesh)));
         }
-        for &(id, _) in mesh.peers.iter().filter(|(id, _)| Some(*id) != mesh.local_id) {
-            tasks.spawn(run_peer(mesh.clone(), id));
+        for peer in mesh.peers.iter().filter(|peer| Some(peer.id) != mesh.local_id) {
+            tasks.spawn(run_peer(mesh.clone(), peer.id));
         }
+        let tasks = Arc::new(Mutex::new(tasks));
+        mesh.membership.lock().tasks =
+            Some((tokio::runtime::Handle::current(), Arc::downgrade(&tasks)));
         Ok((Self { mesh: mesh.clone() }, NetworkDriver { tasks, mesh }))
     }
 
@@ -318,13 +325,18 @@ impl Network {
     }
 }
 
+pub(crate) fn check_peer_count(peer_count: usize) -> Result<(), NetworkError> {
+    if peer_count > MAX_PEER_COUNT {
+        return Err(NetworkError::TooManyPeers { peer_count });
+    }
+    Ok(())
+}
+
 pub(crate) fn index_peer_keys(
     config: &NetworkConfig,
 ) -> Result<HashMap<PublicKey, PeerId>, NetworkError> {
     let peer_count = config.validators.len() + config.observers.len();
-    if peer_count > MAX_PEER_COUNT {
-        return Err(NetworkError::TooManyPeers { peer_count });
-    }
+    check_peer_count(peer_count)?;
     let validator_keys = config.validators.iter().map(|validator| &validator.public_key);
     let mut peers_by_key = HashMap::with_capacity(peer_count);
     for (&public_key, id) in validator_keys.chain(&config.observers).zip(list_peer_ids(config)) {
@@ -339,25 +351,4 @@ pub(crate) fn index_peer_keys(
 fn list_peer_ids(config: &NetworkConfig) -> Vec<PeerId> {
     let observers = (0..config.observers.len() as u16).map(PeerId::from_observer_index);
     (0..config.validators.len() as u16).map(PeerId).chain(observers).collect()
-}
-
-fn build_peer(
-    config: &NetworkConfig,
-    regions: &BTreeSet<&str>,
-    local_id: Option<PeerId>,
-    id: PeerId,
-) -> Peer {
-    let local_validator = local_id.filter(|local| local.as_index() < config.validators.len());
-    let get_label = |id: PeerId| Some(&*config.validators.get(id.as_index())?.region);
-    let (label, local_label) = (get_label(id), local_id.and_then(get_label));
-    let region = PeerRegion {
-        index: regions.iter().take_while(|&&other| Some(other) != label).count(),
-        is_remote: label.zip(local_label).is_some_and(|(label, local_label)| label != local_label),
-    };
-    let dial_target = config.validators.get(id.as_index()).map(|validator| {
-        let is_primary = local_validator.is_none_or(|local| is_primary_dialer(local, id));
-        DialTarget::new(validator.address.clone(), is_primary, region.index)
-    });
-    let weight = config.validators.get(id.as_index()).map_or(1, |validator| validator.stake);
-    Peer::new(id, region, weight, dial_target)
 }

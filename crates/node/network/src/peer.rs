@@ -12,7 +12,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -20,7 +20,7 @@ use std::{
 use basalt_types::PeerId;
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, sleep},
 };
 
@@ -52,44 +52,54 @@ pub(crate) fn is_primary_dialer(local: PeerId, remote: PeerId) -> bool {
     (local < remote) == (local.0 % 2 == remote.0 % 2)
 }
 
+/// An authenticated session, and the time at which its handshake started.
+type TimedSession = (Session, Instant);
+
 pub(crate) struct Peer {
     pub id: PeerId,
     pub region: PeerRegion,
-    /// The stake, or 1 for an observer.
-    pub weight: u64,
+    /// The stake, or 1 for a peer without any.
+    pub weight: AtomicU64,
     pub outbound: Mutex<OutboundQueue>,
     pub is_connected: AtomicBool,
     /// Ends the current connection.
     pub eviction: Notify,
-    /// `None` for an observer.
-    dial_target: Option<DialTarget>,
+    /// `None` for an observer, and for a validator that is excluded or has no known address.
+    pub dial_target: Mutex<Option<Arc<DialTarget>>>,
+    /// When a key of the peer was last revoked. An earlier handshake may have used that key.
+    revoked_at: watch::Sender<Option<Instant>>,
     /// The newest authenticated inbound session that the task has not taken.
-    offered_session: Mutex<Option<Session>>,
+    offered_session: Mutex<Option<TimedSession>>,
     session_offered: Notify,
 }
 
 impl Peer {
-    pub fn new(
-        id: PeerId,
-        region: PeerRegion,
-        weight: u64,
-        dial_target: Option<DialTarget>,
-    ) -> Self {
+    pub fn new(id: PeerId, region: PeerRegion) -> Self {
         Self {
             id,
             region,
-            weight,
+            weight: AtomicU64::new(1),
             outbound: Mutex::default(),
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
-            dial_target,
+            dial_target: Mutex::default(),
+            revoked_at: watch::Sender::new(None),
             offered_session: Mutex::default(),
             session_offered: Notify::new(),
         }
     }
 
+    pub fn get_weight(&self) -> u64 {
+        self.weight.load(Ordering::Relaxed)
+    }
+
+    /// Ends every session whose handshake has started by now.
+    pub fn revoke_sessions(&self) {
+        self.revoked_at.send_replace(Some(Instant::now()));
+    }
+
     /// Hands an authenticated inbound session to the task, which replaces its connection with it.
-    pub fn offer_session(&self, session: Session) {
+    pub fn offer_session(&self, session: TimedSession) {
         *self.offered_session.lock() = Some(session);
         self.session_offered.notify_one();
     }
@@ -99,20 +109,22 @@ impl Peer {
     }
 
     /// Waits for an inbound session that its dialer has not abandoned. This is cancel safe.
-    async fn take_offered_session(&self) -> Session {
+    async fn take_offered_session(&self) -> TimedSession {
         loop {
             self.session_offered.notified().await;
             let session = self.offered_session.lock().take();
-            if let Some(session) = session.filter(Session::is_awaiting_confirmation) {
+            if let Some(session) = session.filter(|(session, _)| session.is_awaiting_confirmation())
+            {
                 return session;
             }
         }
     }
 
     /// Dials once, unless an inbound session arrives first.
-    async fn obtain_session(&self, mesh: &Mesh, schedule: &DialSchedule) -> Option<Session> {
+    async fn obtain_session(&self, mesh: &Mesh, schedule: &DialSchedule) -> Option<TimedSession> {
+        let (started_at, dial_target) = (Instant::now(), self.dial_target.lock().clone());
         let connect = async {
-            let Some(target) = &self.dial_target else {
+            let Some(target) = &dial_target else {
                 sleep(MAX_DIAL_INTERVAL).await;
                 return None;
             };
@@ -134,7 +146,7 @@ impl Peer {
         if let Err(error) = &result {
             mesh.report_handshake_failure(self.id, &target.address, error);
         }
-        result.ok()
+        Some((result.ok()?, started_at))
     }
 
     fn report_dial_failure(
@@ -157,7 +169,11 @@ impl Peer {
     }
 
     /// Runs one connection to its end. Returns the session that replaced it, if any.
-    async fn serve_session(&self, mesh: &Mesh, mut session: Session) -> Option<Session> {
+    async fn serve_session(
+        &self,
+        mesh: &Mesh,
+        (mut session, started_at): TimedSession,
+    ) -> Option<TimedSession> {
         session.confirm().await.ok()?;
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();
@@ -166,8 +182,12 @@ impl Peer {
             sleep(replacement_delay).await;
             self.take_offered_session().await
         };
+        let mut revoked_at = self.revoked_at.subscribe();
+        let revocation =
+            async { drop(revoked_at.wait_for(|&time| time >= Some(started_at)).await) };
         let (cause, replacement) = tokio::select! {
             biased;
+            () = revocation => (ConnectionError::Revoked, None),
             error = session.exchange_messages(mesh, self) => (error, None),
             session = take_replacement => (ConnectionError::Replaced, Some(session)),
             () = self.eviction.notified() => (ConnectionError::Evicted, None),
@@ -210,7 +230,7 @@ fn choose_first_dial_delay(peer_count: usize, is_primary: bool) -> Duration {
 
 pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
     let peer = &mesh.peers[id];
-    let is_primary = peer.dial_target.as_ref().is_some_and(|target| target.is_primary);
+    let is_primary = peer.dial_target.lock().as_ref().is_some_and(|target| target.is_primary);
     let drop_unsendable =
         || peer.outbound.lock().drop_unsendable(Instant::now().into_std(), &mesh.metrics);
     let first_dial_delay = choose_first_dial_delay(mesh.peers.iter().count(), is_primary);

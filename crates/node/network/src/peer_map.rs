@@ -5,8 +5,13 @@ use std::ops::{Index, IndexMut};
 use basalt_types::PeerId;
 
 /// Holds validators and observers in separate vectors, because their id ranges are far apart.
-#[derive(Default)]
 pub(crate) struct PeerMap<T>([Vec<(PeerId, T)>; 2]);
+
+impl<T> Default for PeerMap<T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
 
 /// Returns the vector of `peer` and its index there.
 fn locate_peer(peer: PeerId) -> (usize, usize) {
@@ -14,15 +19,11 @@ fn locate_peer(peer: PeerId) -> (usize, usize) {
 }
 
 impl<T> PeerMap<T> {
-    /// `peers` must list each id range from its start, without gaps.
-    pub fn new(peers: &[PeerId], create_value: impl Fn(PeerId) -> T) -> Self {
-        let mut ranges = [Vec::new(), Vec::new()];
-        for &peer in peers {
-            let (range, index) = locate_peer(peer);
-            assert_eq!(index, ranges[range].len(), "peer {peer} follows a gap in its id range");
-            ranges[range].push((peer, create_value(peer)));
-        }
-        Self(ranges)
+    /// `peer` must be the lowest id of its range without a value.
+    pub fn push(&mut self, peer: PeerId, value: T) {
+        let (range, index) = locate_peer(peer);
+        assert_eq!(index, self.0[range].len(), "peer {peer} follows a gap in its id range");
+        self.0[range].push((peer, value));
     }
 
     pub fn get(&self, peer: PeerId) -> Option<&T> {

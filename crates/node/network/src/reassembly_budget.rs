@@ -20,15 +20,15 @@ struct Usage {
     released_at: Instant,
 }
 
+#[derive(Default)]
 pub(crate) struct ReassemblyBudget {
     usage_by_peer: PeerMap<Usage>,
     total_bytes: usize,
 }
 
 impl ReassemblyBudget {
-    pub fn new(peers: &[PeerId]) -> Self {
-        let usage = Usage { byte_count: 0, released_at: Instant::now() };
-        Self { usage_by_peer: PeerMap::new(peers, |_| usage), total_bytes: 0 }
+    pub fn add_peer(&mut self, peer: PeerId) {
+        self.usage_by_peer.push(peer, Usage { byte_count: 0, released_at: Instant::now() });
     }
 
     pub fn set_usage(&mut self, peer: PeerId, byte_count: usize, now: Instant) {
@@ -59,7 +59,8 @@ mod tests {
 
     #[test]
     fn evicts_largest_holder_above_the_limit() {
-        let (mut budget, now) = (ReassemblyBudget::new(&[0, 1, 2].map(PeerId)), Instant::now());
+        let (mut budget, now) = (ReassemblyBudget::default(), Instant::now());
+        (0..3).for_each(|id| budget.add_peer(PeerId(id)));
         budget.set_usage(PeerId(1), MAX_REASSEMBLY_BYTES, now);
         assert_eq!(budget.find_peer_to_evict(now), None);
         budget.set_usage(PeerId(2), 1, now);
@@ -72,7 +73,8 @@ mod tests {
     fn evicts_no_honest_peer_while_faulty_peers_fill_the_budget() {
         const FAULTY_COUNT: u16 = 129;
         let peers = Vec::from_iter((0..=FAULTY_COUNT).map(PeerId));
-        let (mut budget, honest_peer) = (ReassemblyBudget::new(&peers), PeerId(FAULTY_COUNT));
+        let (mut budget, honest_peer) = (ReassemblyBudget::default(), PeerId(FAULTY_COUNT));
+        peers.iter().for_each(|&peer| budget.add_peer(peer));
         let faulty_bytes = MAX_REASSEMBLY_BYTES / usize::from(FAULTY_COUNT);
         let times = [0, 1000, 1500, 1900].map(|ms| Instant::now() + Duration::from_millis(ms));
         for peer in (0..FAULTY_COUNT).map(PeerId) {

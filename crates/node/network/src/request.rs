@@ -150,27 +150,31 @@ impl Drop for InboundRequest {
 pub(crate) struct RequestInbox {
     mesh: Weak<Mesh>,
     shared_budget: Arc<Semaphore>,
-    reserved_budgets: PeerMap<Arc<Semaphore>>,
-    peer_budgets: PeerMap<Arc<Semaphore>>,
+    /// Each peer's reserved budget and its limit.
+    peer_budgets: Mutex<PeerMap<[Arc<Semaphore>; 2]>>,
     sender: mpsc::Sender<InboundRequest>,
     receiver: tokio::sync::Mutex<mpsc::Receiver<InboundRequest>>,
 }
 
 impl RequestInbox {
-    pub fn new(mesh: Weak<Mesh>, peers: &[PeerId]) -> Self {
-        let create_budget = |byte_count| Arc::new(Semaphore::new(byte_count));
+    pub fn new(mesh: Weak<Mesh>) -> Self {
         let (sender, receiver) =
             mpsc::channel((SHARED_REQUEST_BYTES + RESERVED_REQUEST_BYTES) / MIN_REQUEST_BYTES);
         Self {
             mesh,
-            shared_budget: create_budget(SHARED_REQUEST_BYTES),
-            reserved_budgets: PeerMap::new(peers, |_| {
-                create_budget(RESERVED_REQUEST_BYTES / peers.len())
-            }),
-            peer_budgets: PeerMap::new(peers, |_| create_budget(MAX_PEER_REQUEST_BYTES)),
+            shared_budget: Arc::new(Semaphore::new(SHARED_REQUEST_BYTES)),
+            peer_budgets: Mutex::default(),
             sender,
             receiver: receiver.into(),
         }
+    }
+
+    /// Gives `peer` its budgets as one of `peer_count` peers.
+    pub fn add_peer(&self, peer: PeerId, peer_count: usize) {
+        let byte_counts = [RESERVED_REQUEST_BYTES / peer_count, MAX_PEER_REQUEST_BYTES];
+        self.peer_budgets
+            .lock()
+            .push(peer, byte_counts.map(|count| Arc::new(Semaphore::new(count))));
     }
 
     /// Queues a request, or refuses it if a budget is exhausted.
@@ -178,9 +182,9 @@ impl RequestInbox {
         let charged_bytes = header.message_bytes.max(MIN_REQUEST_BYTES as u32);
         let acquire =
             |budget: &Arc<Semaphore>| budget.clone().try_acquire_many_owned(charged_bytes).ok();
-        let peer_permit = acquire(&self.peer_budgets[from]);
-        let total_permit =
-            acquire(&self.reserved_budgets[from]).or_else(|| acquire(&self.shared_budget));
+        let [reserved_budget, peer_budget] = self.peer_budgets.lock()[from].clone();
+        let peer_permit = acquire(&peer_budget);
+        let total_permit = acquire(&reserved_budget).or_else(|| acquire(&self.shared_budget));
         let permits = peer_permit.zip(total_permit).map(Into::into);
         let mesh = self.mesh.clone();
         let request = InboundRequest { from, payload, header, mesh, response: None, permits };

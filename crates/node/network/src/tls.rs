@@ -9,11 +9,12 @@ use std::{
 };
 
 use basalt_types::{Hash, PeerId, PublicKey};
+use parking_lot::RwLock;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
     client::{
-        AlwaysResolvesClientRawPublicKeys, Resumption,
+        ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{
@@ -21,7 +22,7 @@ use rustls::{
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys,
+        ClientHello, ResolvesServerCert,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
@@ -52,15 +53,16 @@ pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 /// Accepts exactly the keys of the configured peers.
 #[derive(Debug)]
 struct PinnedKeys {
-    peers_by_key: HashMap<PublicKey, PeerId>,
+    peers_by_key: RwLock<HashMap<PublicKey, PeerId>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PinnedKeys {
     fn find_peer(&self, encoded_key: &[u8]) -> Result<PeerId, Error> {
         let key = encoded_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-        let peer = self.peers_by_key.get(&PublicKey(key.ok_or(CertificateError::BadEncoding)?));
-        Ok(*peer.ok_or(CertificateError::ApplicationVerificationFailure)?)
+        let key = PublicKey(key.ok_or(CertificateError::BadEncoding)?);
+        let peer = self.peers_by_key.read().get(&key).copied();
+        Ok(peer.ok_or(CertificateError::ApplicationVerificationFailure)?)
     }
 
     fn identify_peer(&self, session: &CommonState) -> Result<PeerId, Error> {
@@ -135,8 +137,45 @@ impl ClientCertVerifier for PinnedKeys {
     }
 }
 
+/// The key with which the local node signs its next handshake.
+#[derive(Debug)]
+struct LocalKey(RwLock<Arc<CertifiedKey>>);
+
+fn certify_key(secret_seed: &[u8; 32], public_key: PublicKey) -> Result<Arc<CertifiedKey>, Error> {
+    let secret_key = [SECRET_KEY_PREFIX, secret_seed].concat();
+    Ok(Arc::new(CertifiedKey::new(
+        vec![[PUBLIC_KEY_PREFIX, &public_key.0].concat().into()],
+        aws_lc_rs::sign::any_eddsa_type(&secret_key.into())?,
+    )))
+}
+
+impl ResolvesClientCert for LocalKey {
+    fn resolve(&self, _hints: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl ResolvesServerCert for LocalKey {
+    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+}
+
 /// Authenticates the peers of connections.
 pub(crate) struct Authenticator {
+    local_key: Arc<LocalKey>,
     pinned_keys: Arc<PinnedKeys>,
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
@@ -155,32 +194,28 @@ impl Authenticator {
             ..aws_lc_rs::default_provider()
         });
         let algorithms = provider.signature_verification_algorithms;
-        let pinned_keys = Arc::new(PinnedKeys { peers_by_key, algorithms });
-        let secret_key = [SECRET_KEY_PREFIX, &config.secret_seed].concat();
-        let identity = Arc::new(CertifiedKey::new(
-            vec![[PUBLIC_KEY_PREFIX, &local_key.0].concat().into()],
-            aws_lc_rs::sign::any_eddsa_type(&secret_key.into())?,
-        ));
+        let pinned_keys = Arc::new(PinnedKeys { peers_by_key: peers_by_key.into(), algorithms });
+        let identity = Arc::new(LocalKey(certify_key(&config.secret_seed, local_key)?.into()));
         let protocols = list_protocol_names(WIRE_VERSIONS, &config.chain_id);
 
-        let client_identity = AlwaysResolvesClientRawPublicKeys::new(identity.clone());
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(pinned_keys.clone())
-            .with_client_cert_resolver(Arc::new(client_identity));
+            .with_client_cert_resolver(identity.clone());
         client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(pinned_keys.clone())
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+            .with_cert_resolver(identity.clone());
         server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
 
         Ok(Self {
             pinned_keys,
+            local_key: identity,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             socket_options: socket::SocketOptions {
@@ -188,6 +223,19 @@ impl Authenticator {
                 is_observer: config.validators.iter().all(|entry| entry.public_key != local_key),
             },
         })
+    }
+
+    pub fn set_peer_keys(&self, peers_by_key: HashMap<PublicKey, PeerId>) {
+        *self.pinned_keys.peers_by_key.write() = peers_by_key;
+    }
+
+    pub fn set_local_key(
+        &self,
+        secret_seed: &[u8; 32],
+        public_key: PublicKey,
+    ) -> Result<(), Error> {
+        *self.local_key.0.write() = certify_key(secret_seed, public_key)?;
+        Ok(())
     }
 
     /// Authenticates `expected_peer` and waits until it calls [`confirm_stream`].

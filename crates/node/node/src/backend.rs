@@ -80,7 +80,7 @@ pub(crate) struct NodeBackend {
     pub client_requests: mpsc::Sender<ClientRequest>,
     pub network: Network,
     /// The observers that may connect.
-    pub observers: Vec<PeerId>,
+    pub observers: crate::membership::SharedObservers,
     pub shard_views: SharedShardViews,
     pub phase: Arc<Mutex<Phase>>,
     /// Set once the gateway has registered its metrics.
@@ -128,7 +128,12 @@ impl Backend for NodeBackend {
     }
 
     fn list_connected_observers(&self) -> Vec<PeerId> {
-        self.observers.iter().copied().filter(|&peer| self.network.is_connected(peer)).collect()
+        self.observers
+            .read()
+            .iter()
+            .copied()
+            .filter(|&peer| self.network.is_connected(peer))
+            .collect()
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {

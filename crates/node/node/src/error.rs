@@ -4,7 +4,6 @@ use std::{io, net::SocketAddr, path::PathBuf};
 
 use basalt_network::NetworkError;
 use basalt_store::StoreError;
-use basalt_types::GenesisError;
 
 /// A failure that ends the node.
 #[derive(Debug, thiserror::Error)]
@@ -12,8 +11,10 @@ use basalt_types::GenesisError;
 pub enum NodeError {
     #[error("the [protocol] table of the configuration is invalid")]
     ProtocolConfig(#[source] Box<toml::de::Error>),
-    #[error("the genesis is invalid")]
-    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    File(#[from] basalt_files::FileError),
+    #[error(transparent)]
+    Config(#[from] basalt_config::ConfigError),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

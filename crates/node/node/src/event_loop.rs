@@ -18,6 +18,8 @@ use tokio::time::{Interval, Sleep};
 use crate::{MessageFilter, backend::SharedShardViews};
 use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
+use crate::membership::{MAX_ADDRESS_MESSAGE_BYTES, MembershipHandle};
+
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
 const MAX_UNANSWERED_REQUESTS: usize = 16_384;
 /// Time for which further inputs may delay a message. The transport shares the event loop's thread,
@@ -80,6 +82,9 @@ pub(crate) struct EventLoop {
     pub client_requests: mpsc::Receiver<ClientRequest>,
     pub pending_replies: PendingReplies,
     pub shard_views: SharedShardViews,
+    pub membership: MembershipHandle,
+    /// The observers that the node was last told about.
+    pub observers: Vec<PeerId>,
     pub filter: Option<Box<dyn MessageFilter>>,
 }
 
@@ -144,7 +149,9 @@ impl EventLoop {
             () = timer => Ok(Some(Input::Timeout)),
             _ = phase_timer.tick() => {
                 self.reporter.update_phase();
-                Ok(None)
+                let observers = self.membership.observers.read().clone();
+                let has_changed = std::mem::replace(&mut self.observers, observers) != self.observers;
+                Ok(has_changed.then(|| Input::SetObservers(self.observers.clone())))
             }
         }
     }
@@ -158,6 +165,12 @@ impl EventLoop {
         InboundMessage { from, payload, .. }: InboundMessage,
     ) -> Option<Input> {
         match encoding::decode(&payload) {
+            Ok(message @ (Message::AddressRequest(_) | Message::Addresses(_))) => {
+                if payload.len() <= MAX_ADDRESS_MESSAGE_BYTES {
+                    self.membership.report_message(from, message);
+                }
+                None
+            }
             Ok(message) => (self.filter.as_mut())
                 .is_none_or(|filter| filter.admit_message(&self.node, &message))
                 .then_some(Input::Message { from, message }),
@@ -219,6 +232,13 @@ impl EventLoop {
                 Action::Report(event) => {
                     if matches!(event, Event::ShardOpened { .. } | Event::ShardClosed { .. }) {
                         *self.shard_views.write() = self.node.get_shard_views();
+                    }
+                    match &event {
+                        Event::BlockFinalized { head, .. } => {
+                            self.membership.report_head(head.clone())
+                        }
+                        Event::EpochLearned { .. } => self.membership.report_epoch(),
+                        _ => {}
                     }
                     self.reporter.report_event(event)
                 }

@@ -12,6 +12,7 @@ mod error;
 mod event_loop;
 mod executor;
 mod filter;
+mod membership;
 mod metrics;
 mod process;
 mod reporter;

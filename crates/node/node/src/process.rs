@@ -28,6 +28,7 @@ use crate::{
     disk_monitor::monitor_disk,
     event_loop::{EventLoop, PendingReplies},
     executor::Executor,
+    membership::Membership,
     metrics::{JobMetrics, ProtocolMetrics, ResourceCollector, TrafficMetrics},
     reporter::Reporter,
     scheduling::SchedulingClass,
@@ -111,13 +112,20 @@ impl RunningNode {
         };
         let observers = setup.observers.clone();
         let node = Node::open(setup, &store, clock.read_time())?;
-        let (network, network_driver) = Network::start(&build_network_config(home, &spec))?;
+        // The store may have had later epochs than the home, in which the node has another key.
+        let home = &mut home.clone();
+        (home.role, home.network_key, _) = home.home.resolve_role(&home.config, &spec)?;
+        let membership = Membership::new(home.clone())?;
+        let (network, network_driver) =
+            Network::start(&build_network_config(home, membership.list_endpoints()))?;
+        let membership =
+            membership.spawn(network.clone(), node.head().clone(), observers.clone())?;
 
         let (request_sender, client_requests) = mpsc::channel(MAX_QUEUED_CLIENT_REQUESTS);
         let backend = Arc::new(NodeBackend {
             client_requests: request_sender,
             network: network.clone(),
-            observers,
+            observers: membership.observers.clone(),
             shard_views: Arc::new(node.get_shard_views().into()),
             phase: Arc::default(),
             registry: OnceLock::new(),
@@ -176,6 +184,8 @@ impl RunningNode {
             pending_replies,
             filter: None,
             shard_views: backend.shard_views.clone(),
+            membership,
+            observers,
         };
         Ok(Self { event_loop, network_driver, api_server })
     }
@@ -239,7 +249,7 @@ fn start_gateway(
         index_directory: path.clone(),
         validator,
         region: validator
-            .map(|id| spec.genesis_validators().get_validator(id).region.clone())
+            .map(|id| spec.get_latest_validators().get_validator(id).region.clone())
             .unwrap_or_default(),
     };
     let result = api_runtime.block_on(api_runtime.spawn_blocking(|| Gateway::start(setup)));
@@ -257,9 +267,15 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         NodeRole::Observer => Role::Observer { shards: home.shards.clone() },
     };
     Ok(NodeSetup {
-        other_keys: Vec::new(),
+        other_keys: home
+            .validator_keys
+            .iter()
+            .map(|keys| {
+                (Arc::new(keys.consensus.to_bls_secret_key()) as _, keys.network.to_secret_key())
+            })
+            .collect(),
         config: config.map_err(|error| NodeError::ProtocolConfig(Box::new(error)))?,
-        spec: Arc::new(ChainSpec::new(home.genesis.clone())?),
+        spec: home.spec.clone(),
         role,
         observers: (0..home.config.network.allowed_observers.len() as u16)
             .map(basalt_types::PeerId::from_observer_index)
@@ -268,21 +284,14 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
     })
 }
 
-fn build_network_config(home: &LoadedHome, spec: &ChainSpec) -> NetworkConfig {
+fn build_network_config(home: &LoadedHome, validators: Vec<ValidatorEndpoint>) -> NetworkConfig {
     let config = &home.config.network;
-    let validators = home.genesis.validators.iter().zip(config.validator_addresses.clone());
+
     NetworkConfig {
-        chain_id: *spec.chain_id(),
+        chain_id: *home.spec.chain_id(),
         secret_seed: home.network_key.0,
         listen_address: home.config.observer.is_none().then_some(config.listen_address),
-        validators: validators
-            .map(|(validator, address)| ValidatorEndpoint {
-                public_key: validator.network_key,
-                address,
-                region: validator.region.clone(),
-                stake: validator.stake,
-            })
-            .collect(),
+        validators,
         observers: config.allowed_observers.clone(),
         max_message_bytes: MAX_MESSAGE_BYTES.max(MAX_PEER_MESSAGE_BYTES) as u32,
         transport: match config.transport {
@@ -305,7 +314,8 @@ fn resolve_thread_count(configured: Option<NonZeroUsize>, max_default: usize) ->
 /// storage, where a failure to open a file stops the node.
 fn build_server_options(home: &LoadedHome) -> ServerOptions {
     let network = &home.config.network;
-    let peer_count = network.validator_addresses.len() + network.allowed_observers.len();
+    let peer_count =
+        home.spec.get_latest_validators().validator_count() + network.allowed_observers.len();
     let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let reserved_count = DESCRIPTORS_PER_PEER * peer_count + RESERVED_DESCRIPTORS;
     let default_count = ServerOptions::default().max_connections;

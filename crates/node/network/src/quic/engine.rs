@@ -59,7 +59,7 @@ impl Entry {
 
     fn get_destination(&self, mesh: &Mesh) -> Option<Destination> {
         let (peer, host) = (self.link.get_peer()?, self.link.connection.remote_address().ip());
-        Some(Destination { peer, host, weight: mesh.peers[peer].weight })
+        Some(Destination { peer, host, weight: mesh.peers[peer].get_weight() })
     }
 }
 

@@ -66,11 +66,11 @@ impl LossEstimator {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
         let mut weighted_by_region = Vec::new();
-        for (counts, (_, peer)) in self.counts_by_validator.iter_mut().zip(mesh.peers.iter()) {
+        for (counts, peer) in self.counts_by_validator.iter_mut().zip(mesh.peers.iter()) {
             let region_count = weighted_by_region.len().max(peer.region.index + 1);
             weighted_by_region.resize(region_count, PacketCounts::default());
             if counts.total > 0.0 {
-                let weight = peer.weight as f64 * counts.total.min(FULL_WEIGHT_PACKETS);
+                let weight = peer.get_weight() as f64 * counts.total.min(FULL_WEIGHT_PACKETS);
                 let weighted = &mut weighted_by_region[peer.region.index];
                 weighted.lost += weight * MAX_PEER_LOSS_RATE.min(counts.lost / counts.total);
                 weighted.total += weight;

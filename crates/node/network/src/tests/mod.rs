@@ -2,6 +2,7 @@
 
 mod authentication;
 mod delivery;
+mod membership;
 #[cfg(target_os = "linux")]
 pub(crate) mod namespaces;
 mod quic;

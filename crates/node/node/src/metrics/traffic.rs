@@ -38,12 +38,11 @@ impl TrafficMetrics {
     }
 
     pub fn record_message(&self, message: &Message, byte_count: usize, recipients: &[PeerId]) {
-        let find_region = |id: Option<ValidatorId>| {
-            Some(&self.spec.genesis_validators().get_validator(id?).region)
-        };
+        let validators = self.spec.get_latest_validators();
+        let find_region = |id: Option<ValidatorId>| Some(&validators.get_validator(id?).region);
         let is_remote = |&&peer: &&PeerId| {
-            let regions = find_region(self.own_id)
-                .zip(find_region(self.spec.genesis_validators().find_validator(peer)));
+            let regions =
+                find_region(self.own_id).zip(find_region(validators.find_validator(peer)));
             regions.is_some_and(|(own_region, region)| own_region != region)
         };
         let remote_count = recipients.iter().filter(is_remote).count();

@@ -58,6 +58,7 @@ impl Node {
             context.chain.find_any_validator(peer).filter(|_| message.is_valid_across_epochs())
         });
         match (message, sender) {
+            (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
             (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),

@@ -250,6 +250,10 @@ pub enum Message {
     Change(Arc<SignedChange>),
     /// Answers a [`Request::EpochProofs`].
     EpochProofs(Vec<EpochProof>),
+    /// Asks for the address records of these validators. The driver handles it.
+    AddressRequest(Vec<basalt_types::ValidatorId>),
+    /// The sender's own record, or an answer to an `AddressRequest`. The driver handles it.
+    Addresses(Vec<basalt_types::AddressRecord>),
 }
 
 impl Message {
@@ -312,6 +316,8 @@ impl Message {
             | Self::Checkpoint { .. }
             | Self::ChunkHeaders(_)
             | Self::EpochProofs(_)
+            | Self::AddressRequest(_)
+            | Self::Addresses(_)
             | Self::History { .. }
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }

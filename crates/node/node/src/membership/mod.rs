@@ -1,0 +1,323 @@
+//! Keeps the mesh in line with the validator set, the announced addresses and `config.toml`.
+//!
+//! It has a thread of its own, because it reads and writes files in the home.
+
+mod addresses;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant, SystemTime};
+
+use basalt_chain::ChainHead;
+use basalt_config::{LoadedHome, NodeRole};
+use basalt_files::{KeySeed, save_epochs};
+use basalt_network::{Network, Priority, ValidatorEndpoint};
+use basalt_protocol::Message;
+use basalt_types::{Height, PeerId, PublicKey, ValidatorId, ValidatorSet, encoding::encode};
+use parking_lot::{Mutex, RwLock};
+use rand::seq::IteratorRandom;
+
+use self::addresses::{AddressBook, MAX_RECORDS_PER_MESSAGE};
+use crate::NodeError;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const ADDRESS_REQUEST_INTERVAL: Duration = Duration::from_secs(3);
+const MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
+/// A validator whose head stays the same for this long tries another of its keys. It exceeds the
+/// time between two dials.
+const KEY_TRIAL_TIME: Duration = Duration::from_secs(4);
+const MAX_QUEUED_MESSAGES: usize = 4096;
+/// A longer address message is dropped before it is queued.
+pub(crate) const MAX_ADDRESS_MESSAGE_BYTES: usize = 512 * MAX_RECORDS_PER_MESSAGE;
+
+/// The observers that may connect.
+pub(crate) type SharedObservers = Arc<RwLock<Vec<PeerId>>>;
+
+/// The event loop's end of the thread, which ends when this is dropped.
+pub(crate) struct MembershipHandle {
+    head: Arc<Mutex<Arc<ChainHead>>>,
+    /// `None` only wakes the thread.
+    sender: mpsc::SyncSender<Option<(PeerId, Message)>>,
+    pub observers: SharedObservers,
+}
+
+impl MembershipHandle {
+    pub fn report_head(&self, head: Arc<ChainHead>) {
+        let is_changing = head.following_duties().validators().epoch() != head.validators().epoch();
+        *self.head.lock() = head;
+        if is_changing {
+            self.report_epoch();
+        }
+    }
+
+    pub fn report_epoch(&self) {
+        let _ = self.sender.try_send(None);
+    }
+
+    /// Passes on a [`Message::Addresses`] or a [`Message::AddressRequest`].
+    pub fn report_message(&self, from: PeerId, message: Message) {
+        let _ = self.sender.try_send(Some((from, message)));
+    }
+}
+
+pub(crate) struct Membership {
+    home: LoadedHome,
+    config_modified_at: Option<SystemTime>,
+    /// The latest set that a proof shows.
+    validators: Arc<ValidatorSet>,
+    /// The latest epoch in the home's file, if this process has written it.
+    stored_epoch: u32,
+    released: BTreeSet<PeerId>,
+    book: AddressBook,
+    /// This validator's network keys, oldest first.
+    keys: Vec<(PublicKey, KeySeed)>,
+    presented_key: PublicKey,
+    /// The connected peers that have been sent this validator's record.
+    informed_peers: BTreeSet<PeerId>,
+    /// The peers of which a request, or a list of records, has been handled in this interval.
+    heard_peers: BTreeSet<(PeerId, bool)>,
+    /// The head's height, and since when it has that height.
+    progress: (Height, Instant),
+    next_request_at: Instant,
+}
+
+/// Returns the retired validators on which no shard depends any longer: they are no replica, and
+/// were retired before the snapshot from which each shard would be recovered.
+fn list_released_validators(head: &ChainHead) -> BTreeSet<PeerId> {
+    let cycles = head.state().snapshot_cycles();
+    let starts =
+        head.spec().iter_shards().filter_map(|shard| Some(cycles.find_oldest(shard)?.start_height));
+    let pending_heights = head.ledger().iter_pending_chunks().map(|(height, _)| height);
+    let oldest_set =
+        head.spec().get_validator_set(starts.chain(pending_heights).fold(head.height(), Ord::min));
+    let retired = oldest_set.config().retired.iter().copied();
+    retired
+        .filter(|&id| head.placement().iter_followed_shards(id).next().is_none())
+        .map(PeerId::from)
+        .collect()
+}
+
+fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
+    home.home.config_path().metadata().and_then(|metadata| metadata.modified()).ok()
+}
+
+impl Membership {
+    /// `home.spec` must have the epochs of the store.
+    pub fn new(home: LoadedHome) -> Result<Self, NodeError> {
+        let validators = home.spec.get_latest_validators();
+        let book =
+            AddressBook::load(*home.spec.chain_id(), home.home.addresses_path(), &validators)?;
+        let seeds = home.validator_keys.iter().map(|keys| keys.network.clone());
+        Ok(Self {
+            // The first poll reads the file again, which may have changed since it was loaded.
+            config_modified_at: None,
+            stored_epoch: 0,
+            released: BTreeSet::new(),
+            keys: seeds.map(|seed| (seed.to_secret_key().get_public_key(), seed)).collect(),
+            presented_key: home.network_key.to_secret_key().get_public_key(),
+            informed_peers: BTreeSet::new(),
+            heard_peers: BTreeSet::new(),
+            progress: (Height(0), Instant::now()),
+            next_request_at: Instant::now(),
+            home,
+            validators,
+            book,
+        })
+    }
+
+    /// Returns every validator id of the latest set, with its announced or else configured address.
+    pub fn list_endpoints(&self) -> Vec<ValidatorEndpoint> {
+        let configured = &self.home.config.network.validator_addresses;
+        let build_endpoint = |(id, member): (ValidatorId, &basalt_types::GenesisValidator)| {
+            let announced = self.book.find_record(id).map(|record| &record.address);
+            ValidatorEndpoint {
+                public_key: member.network_key,
+                address: announced.or(configured.get(id.as_index())).cloned().unwrap_or_default(),
+                region: member.region.clone(),
+                stake: member.stake,
+            }
+        };
+        (0..).map(ValidatorId).zip(self.validators.members()).map(build_endpoint).collect()
+    }
+
+    /// Starts the thread. The mesh must have started with `observers`.
+    pub fn spawn(
+        mut self,
+        network: Network,
+        head: Arc<ChainHead>,
+        observers: Vec<PeerId>,
+    ) -> Result<MembershipHandle, NodeError> {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_MESSAGES);
+        let (head, observers) = (Arc::new(Mutex::new(head)), Arc::new(RwLock::new(observers)));
+        let handle = MembershipHandle { head: head.clone(), sender, observers: observers.clone() };
+        let run_thread = move || {
+            let mut next_poll_at = Instant::now();
+            loop {
+                match receiver.recv_timeout(next_poll_at.saturating_duration_since(Instant::now()))
+                {
+                    Ok(Some((from, message))) if Instant::now() < next_poll_at => {
+                        self.handle_message(&network, from, message)
+                    }
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                    result => {
+                        let head = head.lock().clone();
+                        self.poll(&network, &head, &observers);
+                        next_poll_at = Instant::now() + POLL_INTERVAL;
+                        if let Ok(Some((from, message))) = result {
+                            self.handle_message(&network, from, message);
+                        }
+                    }
+                }
+            }
+        };
+        std::thread::Builder::new()
+            .name("membership".into())
+            .spawn(run_thread)
+            .map_err(NodeError::Threads)?;
+        Ok(handle)
+    }
+
+    fn handle_message(&mut self, network: &Network, from: PeerId, message: Message) {
+        if !self.heard_peers.insert((from, matches!(message, Message::Addresses(_)))) {
+            return;
+        }
+        match message {
+            Message::Addresses(records) => {
+                for record in records.into_iter().take(MAX_RECORDS_PER_MESSAGE) {
+                    self.book.insert_record(record, &self.validators);
+                }
+            }
+            Message::AddressRequest(validators) => {
+                let records = self.book.list_records(&validators);
+                if !records.is_empty() {
+                    send_message(network, &[from], &Message::Addresses(records));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, network: &Network, head: &ChainHead, observers: &SharedObservers) {
+        self.heard_peers.clear();
+        let (latest, released) =
+            (self.home.spec.get_latest_validators(), list_released_validators(head));
+        let is_new_epoch =
+            std::mem::replace(&mut self.validators, latest).epoch() != self.validators.epoch();
+        if is_new_epoch {
+            self.book.remove_revoked(&self.validators);
+        }
+        self.select_key(network, head);
+        let has_released = std::mem::replace(&mut self.released, released) != self.released;
+        // A revocation does not wait for the disk.
+        if is_new_epoch || has_released {
+            self.update_peers(network, observers);
+        }
+        self.exchange_addresses(network, &observers.read().clone());
+        if self.reload_config() | self.book.save_changes() {
+            self.update_peers(network, observers);
+        }
+        if self.stored_epoch < self.validators.epoch() {
+            match save_epochs(&self.home.home.genesis_path(), &self.home.spec) {
+                Ok(()) => self.stored_epoch = self.validators.epoch(),
+                Err(error) => tracing::warn!(%error, "cannot store the epoch proofs"),
+            }
+        }
+    }
+
+    fn update_peers(&self, network: &Network, observers: &SharedObservers) {
+        let allowed_keys = &self.home.config.network.allowed_observers;
+        match network.update_peers(&self.list_endpoints(), &self.released, allowed_keys) {
+            Ok(ids) => *observers.write() = ids,
+            Err(error) => tracing::error!(%error, "cannot update the peers"),
+        }
+    }
+
+    /// Returns whether the peers in `config.toml` have changed.
+    fn reload_config(&mut self) -> bool {
+        let modified_at = read_modification_time(&self.home);
+        if std::mem::replace(&mut self.config_modified_at, modified_at) == modified_at {
+            return false;
+        }
+        match self.home.reload_peer_settings() {
+            Ok(false) => return false,
+            Ok(true) => tracing::info!("peer settings reloaded"),
+            Err(error) => tracing::warn!(%error, "keeping the previous peer settings"),
+        }
+        true
+    }
+
+    fn find_own_id(&self) -> Option<ValidatorId> {
+        match self.home.role {
+            NodeRole::Validator { id, .. } => Some(id),
+            NodeRole::Observer => None,
+        }
+    }
+
+    fn find_key_index(&self, validators: &ValidatorSet) -> Option<usize> {
+        let member = validators.members().get(self.find_own_id()?.as_index())?;
+        self.keys.iter().position(|(key, _)| *key == member.network_key)
+    }
+
+    /// Presents the new key from one block before its epoch, because the peers then close the
+    /// connections of the old one. A validator that has missed that block has no other way to learn
+    /// of it than to try its newer keys.
+    fn select_key(&mut self, network: &Network, head: &ChainHead) {
+        if self.progress.0 != head.height() {
+            self.progress = (head.height(), Instant::now());
+        }
+        let following = head.following_duties().validators();
+        let latest = std::cmp::max_by_key(following, &self.validators, |set| set.epoch());
+        let Some(known_index) = self.find_key_index(latest) else { return };
+        let block_interval =
+            Duration::from_millis(head.spec().parameters().block_interval_ms.into());
+        let trial_count =
+            self.progress.1.elapsed().div_duration_f64(KEY_TRIAL_TIME.max(2 * block_interval))
+                as usize;
+        let (public_key, seed) =
+            &self.keys[known_index + trial_count % (self.keys.len() - known_index)];
+        if std::mem::replace(&mut self.presented_key, *public_key) != *public_key
+            && let Err(error) = network.set_local_key(&seed.0)
+        {
+            tracing::error!(%error, "cannot switch the network key");
+        }
+    }
+
+    fn exchange_addresses(&mut self, network: &Network, observers: &[PeerId]) {
+        let own_id = self.find_own_id();
+        let ids = (0..self.validators.validator_count() as u16).map(ValidatorId);
+        let (connected, unreachable): (Vec<_>, Vec<_>) = ids
+            .filter(|&id| Some(id) != own_id && !self.released.contains(&id.into()))
+            .partition(|&id| network.is_connected(id.into()));
+        let connected = Vec::from_iter(connected.into_iter().map(PeerId::from));
+        if !unreachable.is_empty() && Instant::now() >= self.next_request_at {
+            self.next_request_at = Instant::now() + ADDRESS_REQUEST_INTERVAL;
+            let ids = unreachable.into_iter().sample(&mut rand::rng(), MAX_RECORDS_PER_MESSAGE);
+            let recipient = connected.iter().copied().choose(&mut rand::rng());
+            send_message(network, recipient.as_slice(), &Message::AddressRequest(ids));
+        }
+        let (Some(own_id), Some(key_index), Some(address)) = (
+            own_id,
+            self.find_key_index(&self.validators),
+            &self.home.config.network.public_address,
+        ) else {
+            return;
+        };
+        if self.book.announce_address(own_id, &self.keys[key_index].1.to_secret_key(), address) {
+            self.informed_peers.clear();
+        }
+        let observers = observers.iter().copied().filter(|&peer| network.is_connected(peer));
+        let peers = BTreeSet::from_iter(connected.into_iter().chain(observers));
+        let recipients = Vec::from_iter(peers.difference(&self.informed_peers).copied());
+        send_message(network, &recipients, &Message::Addresses(self.book.list_records(&[own_id])));
+        self.informed_peers = peers;
+    }
+}
+
+fn send_message(network: &Network, recipients: &[PeerId], message: &Message) {
+    network.send_message(
+        recipients,
+        Priority::Sync,
+        encode(message).into(),
+        Instant::now() + MESSAGE_LIFETIME,
+    );
+}
