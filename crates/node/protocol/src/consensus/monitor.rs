@@ -33,7 +33,6 @@ const MAX_DISTANCE: Duration = Duration::from_millis(160);
 const SILENT_MARGIN_MS: u32 = 1000;
 /// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
 const MAX_SPARE_BIAS_LEVEL: u16 = 40;
-const MIN_CHECK_INTERVAL_MS: u32 = 25;
 
 /// Returns whether a running proposer may be skipped. Each missing seed reveal enlarges the
 /// committees, which in an overloaded network would make further proposers slow.
@@ -160,13 +159,13 @@ impl MonitoredPeers {
             if should_refresh || !is_available || !self.start_times.contains_key(&proposer) {
                 self.ping_once(context, proposer);
             }
-            let (latency, timers) = (self.measure_peer(context, proposer).0, &mut context.timers);
-            let fast_latency = timers.scale_ms(FAST_LATENCY_MS);
-            let is_fast = latency < fast_latency;
-            if is_available && context.peers.pings.has_pending_ping(proposer) {
-                let delay =
-                    if is_fast { fast_latency } else { max_latency }.saturating_sub(latency);
-                timers.arm_timer(timers.now() + delay.max(timers.scale_ms(MIN_CHECK_INTERVAL_MS)));
+            let fast_latency = context.timers.scale_ms(FAST_LATENCY_MS);
+            let is_fast = self.measure_peer(context, proposer).0 < fast_latency;
+            if let Some(sent_at) = context.peers.pings.get_unanswered_since(proposer)
+                && let Some(&start_time) = self.start_times.get(&proposer)
+            {
+                let due_at = sent_at.max(start_time) + self.get_distance(context, proposer);
+                context.timers.arm_timer(due_at + if is_fast { fast_latency } else { max_latency });
             }
             if is_available && context.chain.head.following_duties().is_present(proposer) {
                 available_count += 1;
@@ -177,14 +176,18 @@ impl MonitoredPeers {
         }
     }
 
+    fn get_distance(&self, context: &Context, peer: ValidatorId) -> Duration {
+        let region_index = context.chain.head.topology().get_region_index(peer);
+        self.region_round_trips.get(&region_index).copied().unwrap_or_default()
+    }
+
     /// Returns the latency of `peer`, and whether it can propose if it has replied.
     fn measure_peer(&self, context: &Context, peer: ValidatorId) -> (Duration, Option<bool>) {
         let Some(&start_time) = self.start_times.get(&peer) else { return (Duration::ZERO, None) };
         let (pings, now) = (&context.peers.pings, context.timers.now());
         let reply = pings.get_latest_reply(peer).filter(|reply| reply.received_at >= start_time);
         let can_propose = reply.map(|reply| reply.can_propose || self.ignores_declines);
-        let region_index = context.chain.head.topology().get_region_index(peer);
-        let distance = self.region_round_trips.get(&region_index).copied().unwrap_or_default();
+        let distance = self.get_distance(context, peer);
         (pings.get_latency(peer, now).min(now - start_time).saturating_sub(distance), can_propose)
     }
 
