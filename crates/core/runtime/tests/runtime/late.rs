@@ -4,7 +4,7 @@ use basalt_runtime::testing::{
     OPENING_BALANCE, TestConfig, TestLedger, build_transfer, derive_account_key,
 };
 use basalt_runtime::{BuiltChunk, ExecutionError, HeaderError, TransactionError, validate_witness};
-use basalt_types::{AccountId, Amount, Height, ShardId, Transaction};
+use basalt_types::{AccountId, Amount, Height, Nonce, ProtocolVersion, ShardId, Transaction};
 
 const SOURCE: ShardId = ShardId(0);
 const DESTINATION: ShardId = ShardId(1);
@@ -105,6 +105,22 @@ fn executes_no_transaction_that_expires_before_the_last_inclusion_height() {
     let error = TransactionError::Expired { expiry_height: Height(3), height: Height(4) };
     let expected = ExecutionError::Transaction { index: 0, error };
     assert_eq!(validate_witness(&fixture.context, &built.witness), Err(expected.into()));
+}
+
+#[test]
+fn a_chunk_from_before_version_3_keeps_the_deadlines_of_its_own_height() {
+    for (version, last_height) in
+        [(ProtocolVersion::V1, 1), (ProtocolVersion::V2, 1), (ProtocolVersion::V3, 3)]
+    {
+        let mut fixture = TestLedger::from_version(&TestConfig::default(), version);
+        let transaction = fixture.build_transaction(SENDER, 1, build_transfer(RECIPIENT, 1));
+        let transaction = Transaction { expiry_height: Height(last_height), ..transaction };
+        fixture.advance(&[fixture.sign_with_key(transaction, &derive_account_key(SENDER))]);
+        assert_eq!(fixture.get_balance(SENDER), Amount(OPENING_BALANCE.0 - 1));
+        let nonces = &fixture.get_account(SENDER).authority.nonces;
+        let is_gap_open = |height| nonces.validate(Nonce(0), Height(height), 4).is_ok();
+        assert_eq!([last_height + 4, last_height + 5].map(is_gap_open), [true, false]);
+    }
 }
 
 #[test]

@@ -9,7 +9,9 @@ use basalt_runtime::{
     count_snapshot_parts, validate_witness, verify_payment_records, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
-use basalt_types::{AccountId, DeclineReason, Outcome, Parameters, PaymentId, ShardId};
+use basalt_types::{
+    AccountId, DeclineReason, Outcome, Parameters, PaymentId, ProtocolVersion, ShardId,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -19,12 +21,17 @@ const WINDOW_MS: u64 = 30_000;
 const START_MS: u64 = 1_800_000_000_000;
 
 fn create_ledger() -> TestLedger {
+    create_versioned_ledger(ProtocolVersion::LATEST)
+}
+
+fn create_versioned_ledger(version: ProtocolVersion) -> TestLedger {
     let parameters = Parameters {
         payment_id_window_ms: Some(WINDOW_MS),
         max_expiry_blocks: 4,
         ..Parameters::default()
     };
-    let mut ledger = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let mut ledger =
+        TestLedger::from_version(&TestConfig { parameters, ..TestConfig::default() }, version);
     ledger.context.parent_timestamp_ms = START_MS;
     ledger
 }
@@ -82,9 +89,15 @@ fn committee_rejects_a_repeat_within_a_chunk_or_across_chunks() {
 
 #[test]
 fn accepts_ids_only_inside_the_window_of_the_parent_timestamp() {
-    let ledger = create_ledger();
+    check_window_bounds(ProtocolVersion::V2, 0);
     // The chunk may become final five block intervals later.
-    let (oldest_ms, newest_ms) = (START_MS + 5000 - WINDOW_MS, START_MS + MAX_PAYMENT_ID_LEAD_MS);
+    check_window_bounds(ProtocolVersion::V3, 5000);
+}
+
+fn check_window_bounds(version: ProtocolVersion, delay_ms: u64) {
+    let ledger = create_versioned_ledger(version);
+    let (oldest_ms, newest_ms) =
+        (START_MS + delay_ms - WINDOW_MS, START_MS + MAX_PAYMENT_ID_LEAD_MS);
     let candidates = [oldest_ms, newest_ms, oldest_ms - 1, newest_ms + 1]
         .map(|created_ms| sign_payment(&ledger, build_id(created_ms, 0), 1));
     let built = ledger.build_chunk(SHARD, &candidates, usize::MAX);

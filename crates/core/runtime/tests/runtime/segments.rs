@@ -97,7 +97,7 @@ fn every_credit_lands_in_time_unless_its_destination_stalled_after_its_debit() {
             if has_chunk {
                 let mut producer = fixture.clone();
                 let mut mandatory_count = ledger.count_mandatory_credits(&spec, DESTINATION);
-                assert!(mandatory_count <= 300 + 200 / 2, "seed={seed}");
+                assert!(mandatory_count < 300 + SEGMENT_CREDITS, "seed={seed}");
                 for entry in ledger.get_inbox(DESTINATION) {
                     producer.batches.retain(|&id, _| id != entry.id || mandatory_count > 0);
                     mandatory_count = mandatory_count.saturating_sub(entry.credit_count.into());

@@ -80,7 +80,7 @@ proptest! {
             let (context, state) = (&fixture.context, &fixture.states[0]);
             let built = build_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
             // The first transfer shares no hash, so it needs more than any later one.
-            let max_unused_bytes = if built.chunk.body.transactions.is_empty() { 480 } else { 400 };
+            let max_unused_bytes = if built.chunk.body.transactions.is_empty() { 460 } else { 180 };
             let min_bytes = byte_budget.saturating_sub(max_unused_bytes);
             prop_assert!((min_bytes..=byte_budget).contains(&built.witness.len()));
         }

@@ -16,6 +16,17 @@ async fn dial_raw_connection(config: NetworkConfig) -> io::Result<(Session, Netw
 }
 
 #[tokio::test]
+async fn sends_one_packet_per_dial_to_dead_peer() {
+    let mesh = TestMesh::new(1, Quic);
+    let node = TestNode::start(&mesh.build_config(0));
+    let dead_peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let result = Reached::probe_address(&node.network.mesh, dead_peer.local_addr().unwrap()).await;
+    assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::TimedOut));
+    dead_peer.set_nonblocking(true).unwrap();
+    assert_eq!(std::iter::from_fn(|| dead_peer.recv(&mut [0; 2000]).ok()).count(), 1);
+}
+
+#[tokio::test]
 async fn rejects_unknown_key_other_chain_and_unexpected_listener() {
     let mesh = TestMesh::new(3, Quic);
     let node = TestNode::start(&mesh.build_config(0));
