@@ -51,6 +51,9 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         duration_ms: schedule.get_duration().as_millis() as u64,
         partition_count: partition.count,
     };
+    for path in arguments.report.iter().chain(&arguments.history) {
+        basalt_files::refuse_key_file(path)?;
+    }
     if let Some(path) = &arguments.report {
         // An unwritable path must fail before the run, and a failed run must leave no old report.
         File::create(path).with_path(path)?;

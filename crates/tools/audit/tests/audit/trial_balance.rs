@@ -39,6 +39,33 @@ async fn lists_balances_and_credits_in_flight_that_add_up_to_the_supply() {
 }
 
 #[tokio::test]
+async fn counts_a_late_chunk_from_the_block_that_included_it() {
+    let mut chain = TestChain::with_blocks(1);
+    chain.advance(&[], &[]);
+    let mut late_chunks = chain.build_chunks(&[], &chain.sign_transfers());
+    late_chunks.truncate(1);
+    chain.advance(&[ShardId(0)], &[]);
+    chain.include_chunks(&late_chunks);
+    chain.advance(&[], &[]);
+    let (pool, directory) =
+        (start_nodes(&[MockNode::new(&chain.into_shared())]).await, TempDir::new().unwrap());
+    let path = directory.path().join("trial.csv");
+    for (height, in_flight, expected_rows) in [
+        (3, 0, ["balance,BP86-4,USD,9999.95,", "balance,BP83-5,USD,10000.00,"]),
+        (4, 5, ["balance,BP86-4,USD,9999.90,", "in_flight,BP83-5,USD,0.05,4"]),
+        (5, 0, ["balance,BP86-4,USD,9999.90,", "balance,BP83-5,USD,10000.05,"]),
+    ] {
+        let totals = export_trial_balance(&pool, Some(Height(height)), &path).await.unwrap();
+        assert_eq!(totals.supply[0].in_flight.0, in_flight, "height={height}");
+        let csv = fs::read_to_string(&path).unwrap();
+        assert!(
+            expected_rows.iter().all(|expected| csv.lines().any(|row| row == *expected)),
+            "{csv}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn keeps_the_previous_file_if_the_sum_differs_from_the_supply() {
     let states = TestLedger::default().states;
     let mut genesis = TestConfig::default().build_genesis(&states);
