@@ -1,0 +1,57 @@
+# Trials from the manual
+
+A model that wrote none of the code used the manual as a wallet team, a payroll clerk and an operator would. It read the source only
+after it had found faults. All verdicts are model-labelled. Each trial ran once, on `localnet` with 4 validators, 2 shards and blocks
+of 200 or 300 ms. Two networks had an id window of 20 s.
+
+## Faults that were fixed
+
+| Trial | Result | Fix |
+|---|---|---|
+| Finish a payout of 0.2.0, then pass the `unnamed-…` name that the wallet prints, without the journal | All rows paid again, exit 0 | The prefix is reserved |
+| Open an account with `--shard 0`, and repeat it after the window with `--shard 1 --use-successor` | Two accounts | A successor of an opening needs the id to have expired under every registrar |
+| `payout --results KEY_FILE`, `trial-balance --output KEY_FILE` | The secret key was replaced, exit 0 | No output replaces a key file |
+| A secret key as the value of `--key`, `key show` or `SigningKey.from_file` | The error quoted it | Redacted |
+| Restart all validators after 7 minutes, and pay at once | A fresh id was "too early", and a generated one was dated at the halt | [Nodes wait for the step](chain-time.md). After a halt of 2 hours they were ready in 23 s instead of 7, and both payments had the right time |
+| The titles `Amounts in euros` and `Payroll (USD k)` with `--currency USD` | Read as dollars | Currency names of ISO 4217 and scale letters are refused. This remains a list of forms |
+| Repeat an order without `--use-successor` after its successor has paid | "Never used", which invites a new id | The answer names the successor as the only way |
+| Next month's file beside last month's journal, without a name | Refused, but the message blamed the row's id | It names the reference too |
+
+## Trials with the expected result
+
+| Kind | Trials |
+|---|---|
+| Names | Trailing space, carriage return and empty name: refused. Another case: a new payout, as documented. Two names on one file and journal, then the first again. Another sender with that journal: refused |
+| Rows | Ids that lose their zeros, `--ignore-column id` after a run with ids, ids that differ by a space, an unknown `Order ID` column, a row to the sender, no rows: all refused |
+| Kills and concurrency | 3,000 rows in 50 groups of equal ones. Five pairs of shuffled copies under a kill timer, of which two runs were killed, with a deleted journal. Then the file and a copy with one more row at once, and again in the next window. The balance fell by exactly 3,001 |
+| Journals | Truncated, lost, and the CSV file as the journal. A finished one of 0.2.0 with and without a name. `--unpaid-below-height` in the future: refused |
+| Upgrade | A 0.2.0 payout of 20,000 rows was killed with 5,549 paid. After the upgrade, two copies of its journal ran at once. The balance fell by exactly 20,000 |
+| Two programs | The Python example and the wallet at once, with the name in NFD and NFC and differently saved files: paid once |
+| Amounts | 47 small files with split amounts, units, signs, exponents, repeated headers, totals and stray quotes. Apart from the two titles, each was refused or read as its header says |
+| Saved files | 66 variants of one file. None was misread; `9.5050E+02` is refused |
+| Ids | Three concurrent workers with `--use-successor`, and one a window later: paid once. Other terms: a conflict. UUIDv4, nil, 7 minutes ahead, in seconds, upper case, cut check digits, the recipient as the sender: right in the wallet, and where tried over HTTP and in Python |
+| Python amounts | A float, a bool, a string, zero, negative and 2^64: refused |
+| Keys | A secret as `--public-key`, and a public key file as `--key` or `--new-key`: refused |
+| Statements | 12 malformed, reversed, future and mixed periods |
+| Outdated observer | With only a disconnected observer listed, `trial-balance`, `balance`, `statement` and `payout` failed and named the read barrier |
+| Backups | Each of 9 files deleted, halved and overwritten in the middle. `export` repaired 25 cases, and refused the two corrupt manifests. Another chain and a lower height: refused. A backup of 0.2.0 was extended, and 0.2.0 then refused it. A restore into a new observer home succeeded |
+| Retention | A new backup of a network that had pruned its genesis state was refused, and worked with `--skip-history` |
+| Old binaries | 0.1.0 and 0.2.0 exited on an upgraded home, and changed no file |
+| Clocks | All validators restarted 2 hours ahead for 12 s: the chain time did not move |
+| Declines | A payout took about 1 s beside 5,000 declines a second on its shard. The shard refused nothing, so a full mempool is untried |
+
+Not reached: the network with a retention of 128 blocks still had every statement entry at height 968, so no payout met pruned
+history.
+
+## Left as it is
+
+| Observation | Reason |
+|---|---|
+| The digits of 1 in 16 unprefixed secret keys pass as `--public-key` | No test can tell them from a public key. A marked public key would break every stored one, and new secret files are marked |
+| Concurrent openings under one id with different `--shard` open two accounts (reproduced) | Two shards cannot exclude each other without a further transaction for each opening. Both accounts have the owner's key, and the default shard is safe |
+| A payout of 0.2.0 is paid again under a new name without its journal | It equals next month's identical payroll. Refusing it would be matching on other payments again |
+| A reused name with other references pays nothing, warns and exits with 0 | It equals a copy whose references a spreadsheet has converted |
+| A period that ends before the first block has the genesis balances | The genesis has no time, and those are the balances before any entry |
+| `verify` passed with four overwritten bytes in the log of a mostly idle shard | An empty chunk follows from its block, so its record is not needed. A restore of that backup succeeded |
+| `verify` of a backup without its block log aborted once, with status 134 | 61 further runs gave the right error |
+| `network.json` is absent while `localnet` resumes | Test networks only; commands fail without an effect |
