@@ -1,5 +1,6 @@
 //! The `basalt` command line.
 
+mod change;
 mod home_setup;
 mod node;
 mod options;
@@ -49,6 +50,9 @@ enum Command {
     /// Set up a production validator
     #[command(subcommand)]
     Validator(production::ValidatorCommand),
+    /// Change the validator set
+    #[command(subcommand)]
+    Change(change::ChangeCommand),
     /// Set up a gateway or an archive
     #[command(subcommand)]
     Observer(production::ObserverCommand),
@@ -67,6 +71,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(command) => command.run()?,
         Command::Genesis(command) => command.run()?,
         Command::Validator(command) => command.run()?,
+        Command::Change(command) => block_on(command.run())??,
         Command::Observer(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -8,6 +8,7 @@ mod observer;
 mod opening_balances;
 mod validator;
 
+pub use descriptor::Descriptor;
 pub use genesis::GenesisCommand;
 pub use observer::ObserverCommand;
 pub use validator::ValidatorCommand;

@@ -1,0 +1,115 @@
+//! The file that carries a change from its proposer to the validators and back.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use basalt_files::{check_version, read_json};
+use basalt_types::bls::{AggregateClaim, ShareSigner};
+use basalt_types::{
+    AggregateSignature, Bitmap, BlsPublicKey, BlsSecretKey, Change, Edit, Hash, SignatureShare,
+    ValidatorSet,
+};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::output::print_line;
+
+const CHANGE_FILE_VERSION: u16 = 1;
+
+/// A change with the signatures that it has so far. It holds no secret.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeFile {
+    version: u16,
+    pub chain_id: Hash,
+    pub change: Change,
+    pub approvals: Vec<Approval>,
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    consensus_key: BlsPublicKey,
+    signature: SignatureShare,
+}
+
+impl ChangeFile {
+    pub fn new(chain_id: Hash, change: Change) -> Self {
+        Self { version: CHANGE_FILE_VERSION, chain_id, change, approvals: Vec::new() }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let file: Self = read_json(path)?;
+        check_version(path, file.version, CHANGE_FILE_VERSION)?;
+        Ok(file)
+    }
+
+    fn compute_digest(&self) -> Hash {
+        self.change.to_payload().compute_digest(&self.chain_id)
+    }
+
+    pub fn add_approval(&mut self, key: &BlsSecretKey) {
+        let (consensus_key, signature) =
+            (key.get_public_key(), key.sign_share(&self.compute_digest()));
+        self.approvals.retain(|approval| approval.consensus_key != consensus_key);
+        self.approvals.push(Approval { consensus_key, signature });
+    }
+
+    /// Aggregates the valid approvals of `validators`, which must hold over two-thirds of its stake.
+    pub fn aggregate_approvals(&self, validators: &ValidatorSet) -> Result<AggregateSignature> {
+        let (scheme, digest) = (validators.scheme(), self.compute_digest());
+        let verify_approval = |approval: &Approval| {
+            let mut ids = validators.iter_validators();
+            let id = ids
+                .find(|&id| validators.get_validator(id).consensus_key == approval.consensus_key)?;
+            let is_valid = scheme.aggregate_shares(&[approval.signature]).is_some_and(|signature| {
+                scheme.verify_claims(&[AggregateClaim { digest, signers: vec![id], signature }])
+            });
+            if !is_valid {
+                eprintln!("warning: an approval of validator {id} does not sign this change");
+            }
+            is_valid.then_some((id, approval.signature))
+        };
+        let shares: BTreeMap<_, _> = self.approvals.par_iter().filter_map(verify_approval).collect();
+        let (stake, total_stake) =
+            (validators.sum_stake(shares.keys().copied()), validators.total_stake());
+        ensure!(
+            stake >= validators.quorum_stake(),
+            "{} validators with stake {stake} of {total_stake} have approved, expected a stake of at least {}",
+            shares.len(),
+            validators.quorum_stake()
+        );
+        let indexes = shares.keys().map(|id| id.as_index());
+        Ok(AggregateSignature {
+            signers: Bitmap::from_indexes(validators.validator_count(), indexes),
+            signature: scheme
+                .aggregate_shares(&Vec::from_iter(shares.into_values()))
+                .context("the approvals cannot be aggregated")?,
+        })
+    }
+}
+
+/// Prints what an approval of `change` agrees to.
+pub fn print_change(change: &Change) {
+    let Change { epoch, expiry_height, edits } = change;
+    let hash = change.compute_hash();
+    print_line!("Change {hash} to epoch {epoch}, valid through height {expiry_height}:");
+    for edit in edits {
+        let description = match edit {
+            Edit::AddValidator { keys, region } => {
+                format!("add a validator in region {region:?} with key {}", keys.consensus_key)
+            }
+            Edit::RemoveValidator { validator } => format!("remove validator {validator}"),
+            Edit::SetStake { validator, stake } => {
+                format!("set the stake of validator {validator} to {stake}")
+            }
+            Edit::SetRegion { validator, region } => {
+                format!("move validator {validator} to region {region:?}")
+            }
+            Edit::RotateKeys { validator, keys } => {
+                format!("replace the keys of validator {validator} by {}", keys.consensus_key)
+            }
+        };
+        print_line!("  {description}");
+    }
+}

@@ -1,0 +1,135 @@
+//! `basalt change`: the commands that change the validator set.
+
+mod file;
+mod propose;
+mod submit;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use basalt_client::{Client, ClientOptions};
+use basalt_config::Home;
+use basalt_files::{NetworkFile, WithPath, read_genesis, save_epochs, write_json};
+use clap::{Args, Subcommand};
+
+use crate::output::print_line;
+use file::{ChangeFile, print_change};
+
+#[derive(Subcommand)]
+pub enum ChangeCommand {
+    /// Write a change file, or refuse a change that is invalid or too large for one step
+    Propose(propose::ProposeArguments),
+    /// Add validators' signatures to a change file. It needs no running node
+    Approve(ApproveArguments),
+    /// Send an approved change, and wait until it is active
+    Submit(submit::SubmitArguments),
+    /// Show the validators and the pending change, and save the epoch proofs beside the genesis
+    Status(NetworkArguments),
+}
+
+#[derive(Args)]
+pub struct NetworkArguments {
+    /// The file that names the genesis and the nodes
+    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK")]
+    network: PathBuf,
+}
+
+#[derive(Args)]
+pub struct ApproveArguments {
+    /// The change file
+    #[arg(value_name = "CHANGE")]
+    path: PathBuf,
+    /// The homes of the validators that approve
+    #[arg(long = "home", value_name = "HOME", num_args = 1.., required = true)]
+    homes: Vec<PathBuf>,
+}
+
+/// A client that saves the epochs that it learns.
+struct Session {
+    client: Client,
+    genesis_path: PathBuf,
+}
+
+impl Session {
+    async fn open(arguments: &NetworkArguments) -> Result<Self> {
+        let network = NetworkFile::read(&arguments.network)?;
+        let urls = network.nodes.iter().map(|node| node.api_url.as_str());
+        let client = Client::new(network.read_spec()?.into(), urls, ClientOptions::default())?;
+        let session = Self { client, genesis_path: network.genesis };
+        // The nodes that list the epochs may be behind the head.
+        session.client.get_head_height().await?;
+        session.save_epochs();
+        Ok(session)
+    }
+
+    fn save_epochs(&self) {
+        if let Err(error) = save_epochs(&self.genesis_path, self.client.spec()) {
+            eprintln!("warning: cannot save the validator sets: {error}");
+        }
+    }
+}
+
+impl ChangeCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Propose(arguments) => propose::propose_change(arguments).await,
+            Self::Approve(arguments) => approve_change(&arguments),
+            Self::Submit(arguments) => submit::submit_change(arguments).await,
+            Self::Status(arguments) => show_validators(&arguments).await,
+        }
+    }
+}
+
+fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result<()> {
+    // A write replaces the file, so concurrent commands lock its directory.
+    let absolute_path = std::path::absolute(path).with_path(path)?;
+    let directory = absolute_path.parent().context("CHANGE must be a file")?;
+    let lock = std::fs::File::open(directory).with_path(directory)?;
+    lock.lock().with_path(directory)?;
+
+    let mut file = ChangeFile::read(path)?;
+    for home in homes.iter().map(Home::new) {
+        let (chain_id, expected) =
+            (read_genesis(&home.genesis_path())?.compute_chain_id(), file.chain_id);
+        ensure!(
+            chain_id == expected,
+            "{} has chain id {chain_id}, but the change has {expected}",
+            home.path().display()
+        );
+        // During a rotation, only the network knows which of the keys is the current one.
+        for keys in home.read_validator_keys()? {
+            
+            file.add_approval(&keys.consensus.to_bls_secret_key());
+        }
+    }
+    write_json(path, &file)?;
+    print_change(&file.change);
+    print_line!("Approved. {} has {} signatures", path.display(), file.approvals.len());
+    Ok(())
+}
+
+async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
+    let Session { client, .. } = Session::open(arguments).await?;
+    let listing = client.list_validators().await?;
+    let validators = client.spec().get_latest_validators();
+    let (epoch, total_stake) = (validators.epoch(), validators.total_stake());
+    print_line!("Epoch {epoch} since height {}, total stake {total_stake}", validators.first_height());
+    print_line!("{:>5} {:>16} {:>7}  {:<7} region", "id", "stake", "share", "state");
+    for id in validators.iter_validators() {
+        let member = validators.get_validator(id);
+        let is_online = listing.validators.get(id.as_index()).is_some_and(|entry| entry.is_online);
+        print_line!(
+            "{:>5} {:>16} {:>6.2}%  {:<7} {}",
+            id.0,
+            member.stake,
+            100.0 * member.stake as f64 / total_stake as f64,
+            if is_online { "online" } else { "offline" },
+            member.region.escape_debug()
+        );
+    }
+    if let Some(pending) = listing.pending_change {
+        print_line!("Pending: {}", submit::describe_schedule(pending.first_height));
+        print_change(&pending.change);
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! `basalt change propose`.
+
+use std::{fmt::Display, path::Path, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use basalt_files::write_json;
+use basalt_genesis::Host;
+use basalt_types::{Change, Edit, EpochConfig, ValidatorId, ValidatorKeys};
+use clap::Args;
+
+use super::file::{ChangeFile, print_change};
+use super::{NetworkArguments, Session};
+use crate::{home_setup::parse_region, output::print_line, production::Descriptor};
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    #[command(flatten)]
+    network: NetworkArguments,
+    /// The change file to create
+    #[arg(long, value_name = "CHANGE")]
+    output: PathBuf,
+    /// Number of blocks after which no block may include the change
+    #[arg(long, value_name = "N", default_value_t = 604_800)]
+    expiry_blocks: u64,
+    #[command(flatten)]
+    edits: EditArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Edits (each may be repeated)")]
+#[group(required = true, multiple = true)]
+struct EditArguments {
+    /// Add a validator without stake, from the descriptor of `validator init`
+    #[arg(long, value_name = "REGION=FILE", value_parser = parse_pair::<String, PathBuf>)]
+    add_validator: Vec<(String, PathBuf)>,
+    /// Remove a validator for good
+    #[arg(long, value_name = "ID")]
+    remove_validator: Vec<u16>,
+    /// Set a validator's stake. It can rise only while the validator is online
+    #[arg(long, value_name = "ID=STAKE", value_parser = parse_pair::<u16, u64>)]
+    set_stake: Vec<(u16, u64)>,
+    /// Set a validator's region
+    #[arg(long, value_name = "ID=REGION", value_parser = parse_pair::<u16, String>)]
+    set_region: Vec<(u16, String)>,
+    /// Replace a validator's keys, from the descriptor of `validator rotate-keys`
+    #[arg(long, value_name = "ID=FILE", value_parser = parse_pair::<u16, PathBuf>)]
+    rotate_keys: Vec<(u16, PathBuf)>,
+}
+
+fn parse_pair<K: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) -> Result<(K, V)> {
+    let (key, value) = text.split_once('=').context("expected two values with = between them")?;
+    Ok((
+        key.parse().map_err(|error| anyhow!("{key:?}: {error}"))?,
+        value.parse().map_err(|error| anyhow!("{value:?}: {error}"))?,
+    ))
+}
+
+fn read_keys(path: &Path) -> Result<ValidatorKeys> {
+    let Descriptor { consensus_key, possession_proof, network_key, .. } =
+        Descriptor::read(path).with_context(|| format!("descriptor {}", path.display()))?;
+    Ok(ValidatorKeys { consensus_key, possession_proof, network_key })
+}
+
+impl EditArguments {
+    fn build_edits(self, config: &EpochConfig) -> Result<Vec<Edit>> {
+        let create_host = |region: &String| Host { name: String::new(), region: region.clone() };
+        let members = config.iter_validators().map(|id| &config.members[id.as_index()]);
+        let mut hosts = Vec::from_iter(members.map(|member| create_host(&member.region)));
+        let mut check_region = |text: &str| {
+            let region = parse_region(text, &hosts).with_context(|| format!("region {text:?}"))?;
+            hosts.push(create_host(&region));
+            anyhow::Ok(region)
+        };
+        let mut edits = Vec::new();
+        for (region, path) in self.add_validator {
+            edits.push(Edit::AddValidator { keys: read_keys(&path)?, region: check_region(&region)? });
+        }
+        for id in self.remove_validator {
+            edits.push(Edit::RemoveValidator { validator: ValidatorId(id) });
+        }
+        for (id, stake) in self.set_stake {
+            edits.push(Edit::SetStake { validator: ValidatorId(id), stake });
+        }
+        for (id, region) in self.set_region {
+            edits.push(Edit::SetRegion { validator: ValidatorId(id), region: check_region(&region)? });
+        }
+        for (id, path) in self.rotate_keys {
+            edits.push(Edit::RotateKeys { validator: ValidatorId(id), keys: read_keys(&path)? });
+        }
+        Ok(edits)
+    }
+}
+
+pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
+    let ProposeArguments { network, output, expiry_blocks, edits } = arguments;
+    ensure!(!output.exists(), "{} exists, and may hold approvals", output.display());
+    let Session { client, .. } = Session::open(&network).await?;
+    let (validators, height) = (client.spec().get_latest_validators(), client.get_verified_height());
+    let change = Change {
+        epoch: validators.epoch() + 1,
+        expiry_height: height.saturating_add(expiry_blocks),
+        edits: edits.build_edits(validators.config())?,
+    };
+    let next = validators.config().apply_change(&change, height).context("refused")?;
+    // The limits of one step depend on the chain state, which nodes have.
+    client.submit_change(&change, None).await?.map_err(super::submit::describe_refusal)?;
+
+    let file = ChangeFile::new(*client.spec().chain_id(), change);
+    write_json(&output, &file)?;
+    print_change(&file.change);
+    for (id, member) in next.members.iter().enumerate().skip(validators.validator_count()) {
+        print_line!("Key {} gets validator id {id}", member.consensus_key);
+    }
+    print_line!(
+        "Wrote {}. It needs the approvals of stake {} of {}",
+        output.display(),
+        validators.quorum_stake(),
+        validators.total_stake()
+    );
+    Ok(())
+}

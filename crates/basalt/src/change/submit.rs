@@ -1,0 +1,121 @@
+//! `basalt change submit`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use basalt_api::{ChangeResponse, ChangeState, Problem};
+use basalt_client::{Client, ClientError};
+use basalt_types::{AggregateSignature, ChainSpec, Change, Height};
+use clap::Args;
+use tokio::time::{sleep, timeout};
+
+use super::{NetworkArguments, Session, file::ChangeFile};
+use crate::output::print_line;
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    /// The change file, or several copies whose approvals are combined
+    #[arg(value_name = "CHANGE", required = true)]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+    /// Stop waiting after this many seconds. Repeating the command is safe
+    #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
+    timeout: u32,
+}
+
+pub fn describe_refusal(problem: Problem) -> anyhow::Error {
+    anyhow!("refused: {}", problem.detail.replace(char::is_control, " "))
+}
+
+pub fn describe_schedule(first_height: Option<Height>) -> String {
+    first_height.map_or("waiting for the seed reveals of a third of stake".to_owned(), |height| {
+        format!("the epoch starts at height {height}")
+    })
+}
+
+fn merge_files(paths: &[PathBuf], spec: &ChainSpec) -> Result<ChangeFile> {
+    let mut merged = ChangeFile::new(*spec.chain_id(), ChangeFile::read(&paths[0])?.change);
+    for path in paths {
+        let ChangeFile { chain_id, change, approvals, .. } = ChangeFile::read(path)?;
+        let (name, expected) = (path.display(), merged.chain_id);
+        ensure!(chain_id == expected, "{name} has chain id {chain_id}, expected {expected}");
+        ensure!(change == merged.change, "{name} has another change than {}", paths[0].display());
+        for approval in approvals {
+            if !merged.approvals.contains(&approval) {
+                merged.approvals.push(approval);
+            }
+        }
+    }
+    Ok(merged)
+}
+
+/// Returns the proved first height of the epoch of `change`, or `None` if `spec` lacks that epoch.
+fn find_first_height(spec: &ChainSpec, change: &Change) -> Result<Option<Height>> {
+    let Some(proof) = spec.list_epoch_proofs(change.epoch.saturating_sub(1), 1).pop() else {
+        return Ok(None);
+    };
+    ensure!(
+        proof.change == *change,
+        "another change has started epoch {}; propose this one again",
+        change.epoch
+    );
+    Ok(Some(proof.last_header.header.height.next()))
+}
+
+/// Returns once a block of the change's epoch is final.
+async fn wait_for_epoch(
+    client: &Client,
+    change: &Change,
+    approvals: &AggregateSignature,
+) -> Result<Height> {
+    let (spec, mut last_message) = (client.spec(), String::new());
+    loop {
+        // The call verifies a head, and with it any new epoch.
+        let result = client.submit_change(change, Some(approvals)).await;
+        if let Some(first_height) = find_first_height(spec, change)? {
+            client.wait_for_height(first_height).await?;
+            return Ok(first_height);
+        }
+        let message = match result {
+            Ok(Ok(ChangeResponse { state: ChangeState::Valid | ChangeState::Accepted, .. })) => {
+                "Submitted".to_owned()
+            }
+            Ok(Ok(response)) => format!("Included: {}", describe_schedule(response.first_height)),
+            Ok(Err(problem)) => bail!(describe_refusal(problem)),
+            Err(error @ ClientError::Unavailable { .. }) if !client.has_conflicting_epochs() => {
+                format!("Retrying: {error}")
+            }
+            Err(error) => bail!(error),
+        };
+        if message != last_message {
+            print_line!("{message}");
+            last_message = message;
+        }
+        sleep(Duration::from_millis(spec.parameters().block_interval_ms.into())).await;
+    }
+}
+
+pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
+    let session = Session::open(&arguments.network).await?;
+    let spec = session.client.spec();
+    let file = merge_files(&arguments.paths, spec)?;
+    let Change { epoch, expiry_height, .. } = file.change;
+    let first_height = match find_first_height(spec, &file.change)? {
+        Some(first_height) => first_height,
+        None => {
+            let approvals = file.aggregate_approvals(&spec.get_latest_validators())?;
+            let activation = wait_for_epoch(&session.client, &file.change, &approvals);
+            let seconds = arguments.timeout;
+            timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(|| {
+                format!(
+                    "the change is not active after {seconds} s, but a block through height \
+                     {expiry_height} may include it; repeat the command to keep waiting"
+                )
+            })??
+        }
+    };
+    session.save_epochs();
+    print_line!("Epoch {epoch} is active since height {first_height}");
+    Ok(())
+}
