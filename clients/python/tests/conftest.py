@@ -83,6 +83,7 @@ def start_mock_node(vectors):
     def start_node(routes=None):
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), MockHandler))
         server.routes, server.paths = dict(routes or {}), []
+        server.routes.setdefault("epochs", {"epochs": []})
         server.routes.setdefault("head", vectors["head"])
         server.routes.setdefault("accounts/", vectors["accounts"][0])
         server.url = f"http://127.0.0.1:{server.server_port}"

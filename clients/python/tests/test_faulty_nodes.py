@@ -133,7 +133,7 @@ def test_signs_with_the_chain_time_and_without_barrier_or_account(
     attempt = create_client(node).prepare_attempt(SENDER, SigningKey(bytes(32)), TRANSFER)
     assert attempt.payment_id.version == 7
     assert get_created_ms(attempt.payment_id) == chain_ms + expected_ms
-    assert all("min_height=" in path for path in node.paths)
+    assert all("min_height=" in path for path in node.paths if path != "epochs?after=0")
 
 
 def test_statement_is_complete_or_names_the_missing_heights(start_mock_node, create_client):

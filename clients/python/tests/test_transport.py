@@ -51,7 +51,7 @@ def test_avoids_a_slow_node_after_one_request(start_mock_node, create_client):
     slow_node = start_mock_node({"": build_endless_reply(RESPONSE_PREFIXES[1], b" ", 0.05)})
     client = create_client(slow_node, start_mock_node(), start_mock_node())
     assert [client.get_account(ACCOUNT).height for _ in range(8)] == [4] * 8
-    assert len(slow_node.paths) == 1
+    assert [path.partition("?")[0] for path in slow_node.paths] == ["head", "epochs"]
 
 
 def test_refuses_compressed_and_oversized_responses(start_mock_node, create_client):

@@ -16,7 +16,7 @@ from .encoding import Json
 from .errors import BasaltError, OutcomeUnknownError, RejectedError, UnavailableError
 from .event_loop import get_event_loop, run_coroutine
 from .events import BlockEvents, EventIterator, EventStream
-from .genesis import Genesis
+from .genesis import EPOCHS_FILE_VERSION, Genesis
 from .keys import has_prime_order
 from .node import Endpoint, Node, create_ssl_context, parse_api_url
 from .node_pool import NodePool, apply_deadline, system_random
@@ -102,6 +102,12 @@ class Client:
     def verified_timestamp_ms(self) -> int:
         """The chain's time: the timestamp of the block at `verified_height`."""
         return self._verifier.latest_header.timestamp_ms
+
+    def export_epochs(self) -> str:
+        """Return the verified epochs as the content of `genesis.epochs.json`."""
+        self._verifier.check_conflict()
+        document = {"version": EPOCHS_FILE_VERSION, "proofs": self._verifier.epoch_proofs}
+        return json.dumps(document, indent=2)
 
     def get_head_height(self) -> int:
         """Return the finalized height according to two nodes, or one if no other answers."""

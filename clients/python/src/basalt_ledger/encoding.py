@@ -32,6 +32,8 @@ class Domain(IntEnum):
     PAYMENT_KEY = 40
     PAYMENT_LEAF = 41
     PAYMENT_BRANCH = 42
+    CHANGE = 96
+    EPOCH_END = 97
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:

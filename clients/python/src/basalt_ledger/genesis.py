@@ -3,6 +3,7 @@
 import json
 import re
 import struct
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self
 from uuid import UUID
@@ -12,13 +13,16 @@ from .payment_ids import get_created_ms
 from .transactions import format_account_id, parse_account_id
 
 GENESIS_VERSIONS = (1, 2, 3)
+EPOCHS_FILE_VERSION = 1
 VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
 
 
 class Genesis:
     """The definition of a chain."""
 
-    def __init__(self, document: dict[str, Any]) -> None:
+    def __init__(self, document: dict[str, Any], epoch_proofs: Sequence[str] = ()) -> None:
+        self.epoch_proofs = list(epoch_proofs)
+        """The trusted proofs of later validator sets, in hexadecimal."""
         if document["version"] not in GENESIS_VERSIONS:
             raise ValueError(f"version is {document['version']}, expected 1 to 3")
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
@@ -40,7 +44,15 @@ class Genesis:
 
     @classmethod
     def from_file(cls, path: str | Path) -> Self:
-        return cls(json.loads(Path(path).read_bytes()))
+        """Read `genesis.json`, and the `genesis.epochs.json` beside it if that exists."""
+        document = json.loads(Path(path).read_bytes())
+        epochs_path = Path(path).with_suffix(".epochs.json")
+        if not epochs_path.exists():
+            return cls(document)
+        epochs = json.loads(epochs_path.read_bytes())
+        if epochs["version"] != EPOCHS_FILE_VERSION:
+            raise ValueError(f"{epochs_path} has version {epochs['version']}, expected 1")
+        return cls(document, epochs["proofs"])
 
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count

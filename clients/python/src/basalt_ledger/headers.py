@@ -1,30 +1,15 @@
-"""Block headers, shard summaries and chunk headers, verified from the genesis."""
+"""Shard summaries and chunk headers, verified from a finalized block."""
 
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Self
 
-from py_arkworks_bls12381 import GT, G1Point, G2Point
-
-from .encoding import HASH_BYTES, Domain, Json, Reader, compute_hash, encode_varint, verify_path
+from .commits import BlockHeader, CommitVerifier
+from .encoding import HASH_BYTES, Domain, Json, Reader, compute_hash, verify_path
 from .errors import ProofError
-from .genesis import Genesis
 from .payment_set import PaymentSet
 
-SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER_V2, 3: Domain.BLOCK_HEADER_V3}
 # Set in the account count of a summary that ends with a payment set.
 PAYMENTS_FLAG = 1 << 31
-
-
-@dataclass(frozen=True, order=True)
-class BlockHeader:
-    """The fields of a finalized block's header that a client needs."""
-
-    height: int = 0
-    timestamp_ms: int = 0
-    version: int = 0
-    shards_root: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -126,22 +111,8 @@ class ChunkHeader:
         return age > 0 and self.execution_height - age >= source.execution_height
 
 
-class HeaderVerifier:
-    """Links headers and summaries to a commit of more than two-thirds of stake."""
-
-    def __init__(self, genesis: Genesis) -> None:
-        self._genesis = genesis
-        # The genesis is trusted, and its keys were checked with their proofs of possession.
-        self._keys = [
-            G2Point.from_compressed_bytes_unchecked(key) for key in genesis.consensus_keys
-        ]
-        self._verify_cached_commit = lru_cache(maxsize=256)(self._verify_commit)
-        self.latest_header = BlockHeader()
-        """The highest header that this verifier has accepted."""
-
-    def verify_header(self, proof: Json) -> int:
-        """Return the height of `proof["header"]`, which `proof["commit"]` must finalize."""
-        return self._verify_block(proof).height
+class HeaderVerifier(CommitVerifier):
+    """Links summaries and chunk headers to a commit of more than two-thirds of stake."""
 
     def verify_shard(self, shard: int, proof: Json) -> ShardSummary:
         block = self._verify_block(proof)
@@ -158,43 +129,3 @@ class HeaderVerifier:
         summary = self.verify_shard(chunk.shard, proof["shard"])
         chunk.check_pointer(summary.last_chunk)
         return chunk, summary.block
-
-    def _verify_block(self, proof: Json) -> BlockHeader:
-        header = self._verify_cached_commit(
-            bytes.fromhex(proof["header"]), bytes.fromhex(proof["commit"])
-        )
-        self.latest_header = max(self.latest_header, header)
-        return header
-
-    def _verify_commit(self, header: bytes, commit: bytes) -> BlockHeader:
-        reader = Reader(header)
-        version, _epoch = reader.read_integer(2), reader.read_integer(4)
-        if version not in HEADER_DOMAINS:
-            raise ProofError(f"the header has version {version}, which this SDK does not support")
-        height, _parent_hash = reader.read_varint(), reader.read_hash()
-        timestamp_ms, _proposer = reader.read_integer(8), reader.read_varint()
-        _body_hash, shards_root = reader.read_hash(), reader.read_hash()
-        reader = Reader(commit)
-        round_number = reader.read_varint()
-        bitmap_length = reader.read_integer(4)
-        bitmap, signature = reader.read_integer(bitmap_length), reader.read_bytes(48)
-        reader.check_end()
-        if bitmap >> len(self._keys) or bitmap_length > len(self._keys):
-            raise ProofError("the commit names an unknown validator")
-        signers = [index for index in range(len(self._keys)) if bitmap >> index & 1]
-        signed_stake = sum(self._genesis.stakes[index] for index in signers)
-        total_stake = sum(self._genesis.stakes)
-        if 3 * signed_stake <= 2 * total_stake:
-            raise ProofError(f"signed_stake {signed_stake} must exceed 2/3 of {total_stake}")
-        precommit = b"\x01" + compute_hash(HEADER_DOMAINS[version], header)
-        vote = b"\x00" + encode_varint(height) + encode_varint(round_number) + precommit
-        digest = compute_hash(Domain.STATEMENT, self._genesis.chain_id + vote)
-        aggregate_key = sum((self._keys[index] for index in signers), G2Point.identity())
-        try:
-            signature_point = G1Point.from_compressed_bytes(signature)
-        except ValueError as error:
-            raise ProofError("the commit's signature is not a point of G1") from error
-        message_point = G1Point.hash_to_curve(digest, SIGNATURE_SUITE)
-        if not GT.pairing_check([signature_point, -message_point], [G2Point(), aggregate_key]):
-            raise ProofError(f"the commit of height {height} has an invalid signature")
-        return BlockHeader(height, timestamp_ms, version, shards_root)

@@ -50,12 +50,13 @@ class NodeError(Exception):
         is_temporary: bool = False,
         retry_after_seconds: float | None = None,
         problem: Json | None = None,
+        status: int | None = None,
     ) -> None:
         characters = message[:MAX_CAUSE_CHARACTERS]
         super().__init__("".join(item if item.isprintable() else " " for item in characters))
         self.is_temporary = is_temporary
         self.retry_after_seconds = retry_after_seconds
-        self.problem = problem or {}
+        self.problem, self.status = problem or {}, status
         self.code = str(problem["code"]) if problem else None
 
     @classmethod
@@ -75,6 +76,7 @@ class NodeError(Exception):
             f"HTTP {status} {httpx.codes.get_reason_phrase(status)}: {hint}",
             is_temporary=status >= 500 or status in (408, 429),
             retry_after_seconds=PROXY_RETRY_AFTER_SECONDS if status in (429, 503) else None,
+            status=status,
         )
 
     @classmethod

@@ -73,6 +73,12 @@ class NodePool:
             raise call.build_error()
         return call.responses[0]
 
+    def copy_pool(self) -> "NodePool":
+        """Return a pool for a request within another call, which must change no node's rank."""
+        pool = NodePool(self.nodes)
+        pool._failures = dict(self._failures)
+        return pool
+
     async def close_connections(self) -> None:
         for node in self.nodes:
             await node.close_connections()

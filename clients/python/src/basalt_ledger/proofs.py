@@ -99,7 +99,13 @@ class ProofVerifier(HeaderVerifier):
         """Return the proved terms and outcome of a saved receipt, which must state no others."""
         try:
             document = json.loads(text)
-            receipt = self.verify_transaction(document["id"], document["proof"])
+            verifier = self
+            if "epoch_proofs" in document:
+                # A receipt must not teach this verifier an epoch.
+                verifier = type(self)(self._genesis)
+                for proof in [*self.epoch_proofs, *document["epoch_proofs"]]:
+                    verifier.add_epoch(proof)
+            receipt = verifier.verify_transaction(document["id"], document["proof"])
         except SHAPE_ERRORS as error:
             raise ProofError(f"the receipt is malformed or has no proof: {error}") from error
         proved_fields = {

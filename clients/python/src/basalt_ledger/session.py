@@ -6,11 +6,14 @@ import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 from time import monotonic
 from typing import TypeVar
 from uuid import UUID
 
-from .encoding import Json
+from .commits import BlockHeader
+from .encoding import Json, Reader
+from .epochs import EpochFollower
 from .errors import ProofError, UnavailableError
 from .genesis import Genesis
 from .keys import KeyChecks
@@ -50,6 +53,9 @@ class Session:
         self.genesis, self.verifier, self.pool = genesis, verifier, pool
         self.read_timeout_seconds = read_timeout_seconds
         self.block_interval_seconds = genesis.block_interval_ms / 1000
+        trusted_epoch = len(genesis.epoch_proofs)
+        epochs = EpochFollower(verifier, trusted_epoch, pool, read_timeout_seconds)
+        self.verify_response = epochs.verify_response
         self.key_checks = KeyChecks()
         self._head_lock = asyncio.Lock()
         self._confirmation_locks: dict[Node, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -118,7 +124,8 @@ class Session:
         head = await node.fetch_json("head", min_height=min_height, timeout_ms=timeout_ms)
         if head["chain_id"] != (expected := self.genesis.chain_id.hex()):
             raise ProofError(f"chain_id is {head['chain_id']}, expected {expected}")
-        check_min_height(self.verifier.verify_header(head), min_height or 1)
+        height = await self.verify_response(node, partial(self.verifier.verify_header, head))
+        check_min_height(height, min_height or 1)
 
     async def fetch_account(self, account_id: str, height: int | None = None) -> Account | None:
         min_height = self.min_height
@@ -127,13 +134,16 @@ class Session:
         async def fetch_from_node(node: Node) -> Account | None:
             try:
                 response = await node.fetch_json(f"accounts/{account_id}", proof=True, **query)
-                account = self.verifier.verify_account(account_id, response["proof"])
+                verify = partial(self.verifier.verify_account, account_id, response["proof"])
+                account = await self.verify_response(node, verify)
                 proved_height = account.height
             except NodeError as error:
                 if error.code != "account_not_found":
                     raise
                 account, proof = None, error.problem["proof"]
-                proved_height = self.verifier.verify_unopened_account(account_id, proof)
+                proved_height = await self.verify_response(
+                    node, partial(self.verifier.verify_unopened_account, account_id, proof)
+                )
             if height not in (None, proved_height):
                 raise ProofError(f"height is {proved_height}, expected {height}")
             check_min_height(proved_height, height or min_height)
@@ -154,7 +164,8 @@ class Session:
             payments = [{"from": key[0], "payment_id": str(key[1])} for key in open_keys]
             request, query = {"payments": payments}, {"min_height": min_height, "proof": True}
             response = await node.fetch_json("payments/status", request, MAX_BULK_BYTES, **query)
-            proved = self.verifier.verify_payments(open_keys, response)
+            verify = partial(self.verifier.verify_payments, open_keys, response)
+            proved = await self.verify_response(node, verify)
             for index, status in zip(indexes, proved, strict=True):
                 if status.state == "pending":
                     check_min_height(status.height, min_height)
@@ -187,10 +198,17 @@ class Session:
             if "proof" not in response:
                 detail = "the node has no proof that the transaction executed"
                 raise NodeError.from_problem({"code": "transaction_not_found", "detail": detail})
-            receipt = self.verifier.verify_transaction(transaction_id, response["proof"])
+            verify = partial(self.verifier.verify_transaction, transaction_id, response["proof"])
+            receipt = await self.verify_response(node, verify)
             if receipt.state == "debited":
                 raise NodeError("the credit is not final", is_temporary=True)
-            return self.verifier.verify_receipt(json.dumps(response)), response
+            response.pop("epoch_proofs", None)
+            receipt = self.verifier.verify_receipt(json.dumps(response))
+            chunks = filter(None, map(response["proof"].get, ("debit", "credit")))
+            headers = [bytes.fromhex(chunk["shard"]["header"]) for chunk in chunks]
+            if epoch := max(BlockHeader.from_reader(Reader(header)).epoch for header in headers):
+                response["epoch_proofs"] = self.verifier.epoch_proofs[:epoch]
+            return receipt, response
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
 

@@ -111,7 +111,9 @@ class Submission:
         if "proof" in response:
             first_id = format_transaction_id(*parse_transaction_id(response["id"]))
             transaction_id = first_id if self.payment_id else attempt.id
-            receipt = session.verifier.verify_transaction(transaction_id, response["proof"])
+            receipt = await session.verify_response(
+                node, lambda: session.verifier.verify_transaction(transaction_id, response["proof"])
+            )
             if (receipt.sender, receipt.payment_id) != (self.sender, self.payment_id):
                 raise ProofError("the proof is that of another payment")
             if not self.payment_id and receipt.debit_height <= attempt.created_after:

@@ -62,15 +62,17 @@ impl ChangeFile {
             let mut ids = validators.iter_validators();
             let id = ids
                 .find(|&id| validators.get_validator(id).consensus_key == approval.consensus_key)?;
-            let is_valid = scheme.aggregate_shares(&[approval.signature]).is_some_and(|signature| {
-                scheme.verify_claims(&[AggregateClaim { digest, signers: vec![id], signature }])
-            });
+            let is_valid =
+                scheme.aggregate_shares(&[approval.signature]).is_some_and(|signature| {
+                    scheme.verify_claims(&[AggregateClaim { digest, signers: vec![id], signature }])
+                });
             if !is_valid {
                 eprintln!("warning: an approval of validator {id} does not sign this change");
             }
             is_valid.then_some((id, approval.signature))
         };
-        let shares: BTreeMap<_, _> = self.approvals.par_iter().filter_map(verify_approval).collect();
+        let shares: BTreeMap<_, _> =
+            self.approvals.par_iter().filter_map(verify_approval).collect();
         let (stake, total_stake) =
             (validators.sum_stake(shares.keys().copied()), validators.total_stake());
         ensure!(

@@ -98,7 +98,6 @@ fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result
         );
         // During a rotation, only the network knows which of the keys is the current one.
         for keys in home.read_validator_keys()? {
-            
             file.add_approval(&keys.consensus.to_bls_secret_key());
         }
     }
@@ -113,7 +112,10 @@ async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
     let listing = client.list_validators().await?;
     let validators = client.spec().get_latest_validators();
     let (epoch, total_stake) = (validators.epoch(), validators.total_stake());
-    print_line!("Epoch {epoch} since height {}, total stake {total_stake}", validators.first_height());
+    print_line!(
+        "Epoch {epoch} since height {}, total stake {total_stake}",
+        validators.first_height()
+    );
     print_line!("{:>5} {:>16} {:>7}  {:<7} region", "id", "stake", "share", "state");
     for id in validators.iter_validators() {
         let member = validators.get_validator(id);

@@ -73,7 +73,10 @@ impl EditArguments {
         };
         let mut edits = Vec::new();
         for (region, path) in self.add_validator {
-            edits.push(Edit::AddValidator { keys: read_keys(&path)?, region: check_region(&region)? });
+            edits.push(Edit::AddValidator {
+                keys: read_keys(&path)?,
+                region: check_region(&region)?,
+            });
         }
         for id in self.remove_validator {
             edits.push(Edit::RemoveValidator { validator: ValidatorId(id) });
@@ -82,7 +85,10 @@ impl EditArguments {
             edits.push(Edit::SetStake { validator: ValidatorId(id), stake });
         }
         for (id, region) in self.set_region {
-            edits.push(Edit::SetRegion { validator: ValidatorId(id), region: check_region(&region)? });
+            edits.push(Edit::SetRegion {
+                validator: ValidatorId(id),
+                region: check_region(&region)?,
+            });
         }
         for (id, path) in self.rotate_keys {
             edits.push(Edit::RotateKeys { validator: ValidatorId(id), keys: read_keys(&path)? });
@@ -95,7 +101,8 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     let ProposeArguments { network, output, expiry_blocks, edits } = arguments;
     ensure!(!output.exists(), "{} exists, and may hold approvals", output.display());
     let Session { client, .. } = Session::open(&network).await?;
-    let (validators, height) = (client.spec().get_latest_validators(), client.get_verified_height());
+    let (validators, height) =
+        (client.spec().get_latest_validators(), client.get_verified_height());
     let change = Change {
         epoch: validators.epoch() + 1,
         expiry_height: height.saturating_add(expiry_blocks),

@@ -78,9 +78,9 @@ async fn wait_for_epoch(
             return Ok(first_height);
         }
         let message = match result {
-            Ok(Ok(ChangeResponse { state: ChangeState::Valid | ChangeState::Accepted, .. })) => {
-                "Submitted".to_owned()
-            }
+            Ok(Ok(ChangeResponse {
+                state: ChangeState::Valid | ChangeState::Accepted, ..
+            })) => "Submitted".to_owned(),
             Ok(Ok(response)) => format!("Included: {}", describe_schedule(response.first_height)),
             Ok(Err(problem)) => bail!(describe_refusal(problem)),
             Err(error @ ClientError::Unavailable { .. }) if !client.has_conflicting_epochs() => {
@@ -107,12 +107,14 @@ pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
             let approvals = file.aggregate_approvals(&spec.get_latest_validators())?;
             let activation = wait_for_epoch(&session.client, &file.change, &approvals);
             let seconds = arguments.timeout;
-            timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(|| {
-                format!(
-                    "the change is not active after {seconds} s, but a block through height \
+            timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(
+                || {
+                    format!(
+                        "the change is not active after {seconds} s, but a block through height \
                      {expiry_height} may include it; repeat the command to keep waiting"
-                )
-            })??
+                    )
+                },
+            )??
         }
     };
     session.save_epochs();

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use basalt_runtime::build_shards_trie;
-use basalt_runtime::testing::{TestLedger, derive_consensus_key};
+use basalt_runtime::testing::{TestLedger, derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSignature, ChainSpec, Chunk,
-    Commit, FinalizedBlock, Hash, IncludedChunk, Round, Seed, SigningPayload, ValidatorId, Vote,
-    VoteKind,
+    AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSecretKey, BlsSignature,
+    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, IncludedChunk, Round, Seed, SigningPayload,
+    ValidatorId, ValidatorKeys, Vote, VoteKind,
 };
+
+const LATER_KEY_OFFSET: u16 = 100;
 
 /// Builds the block of `chunks`, which `ledger` has just included, and makes it the parent of the
 /// next chunks. The first `signer_count` validators sign it.
@@ -35,7 +37,7 @@ pub fn finalize_chunks<'a>(
     let height = ledger.ledger().height();
     let header = BlockHeader {
         version: body.version,
-        epoch: 0,
+        epoch: ledger.spec().get_validator_set(height).epoch(),
         height,
         parent_hash,
         timestamp_ms: ledger.context.parent_timestamp_ms,
@@ -49,14 +51,36 @@ pub fn finalize_chunks<'a>(
     FinalizedBlock { block: Arc::new(Block { header, body }), commit }
 }
 
-fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) -> Commit {
+/// Returns the keys that a change gives to `validator`.
+pub fn derive_later_keys(validator: ValidatorId) -> ValidatorKeys {
+    let key = derive_later_key(validator);
+    ValidatorKeys {
+        consensus_key: key.get_public_key(),
+        possession_proof: key.prove_possession(),
+        network_key: derive_network_key(ValidatorId(validator.0 + LATER_KEY_OFFSET))
+            .get_public_key(),
+    }
+}
+
+fn derive_later_key(validator: ValidatorId) -> BlsSecretKey {
+    derive_consensus_key(ValidatorId(validator.0 + LATER_KEY_OFFSET))
+}
+
+/// Returns the commit of the first `signer_count` validators of the epoch of `header`'s height.
+pub fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) -> Commit {
     let (height, round) = (header.height, Round(0));
     let vote = Vote { height, round, kind: VoteKind::Precommit(header.compute_hash()) };
     let digest = SigningPayload::Vote(vote).compute_digest(spec.chain_id());
-    let signers = spec.genesis_validators().iter_validators().take(signer_count);
-    let shares = Vec::from_iter(signers.map(|id| derive_consensus_key(id).sign_share(&digest)));
-    let signers =
-        Bitmap::from_indexes(spec.genesis_validators().validator_count(), 0..signer_count);
+    let validators = spec.get_validator_set(height);
+    let ids = validators.iter_validators().take(signer_count);
+    let derive_key = |id: ValidatorId| match spec.genesis().validators.get(id.as_index()) {
+        Some(entry) if entry.consensus_key == validators.get_validator(id).consensus_key => {
+            derive_consensus_key(id)
+        }
+        _ => derive_later_key(id),
+    };
+    let shares = Vec::from_iter(ids.clone().map(|id| derive_key(id).sign_share(&digest)));
+    let signers = Bitmap::from_indexes(validators.validator_count(), ids.map(|id| id.as_index()));
     let signature =
         spec.genesis_validators().scheme().aggregate_shares(&shares).expect("the shares are valid");
     Commit { round, precommits: AggregateSignature { signers, signature } }

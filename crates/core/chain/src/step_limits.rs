@@ -55,7 +55,7 @@ impl ChainState {
         spec: &ChainSpec,
         change: &Change,
     ) -> Result<EpochConfig, ChangeError> {
-        if self.version() < ProtocolVersion::V3 || !spec.accepts_changes() {
+        if self.version() < ProtocolVersion::V3 {
             return Err(ChangeError::Unsupported);
         }
         let next = self.epochs().build_config(spec, self.height().next(), change)?;

@@ -27,7 +27,6 @@ pub struct ChainSpec {
     placement: Arc<Placement>,
     /// Epoch `n` is at index `n - 1`.
     later_epochs: RwLock<Vec<ProvenEpoch>>,
-    accepts_changes: bool,
 }
 
 impl fmt::Debug for ChainSpec {
@@ -63,7 +62,6 @@ impl ChainSpec {
             validators,
             placement,
             later_epochs: RwLock::default(),
-            accepts_changes: false,
         })
     }
 
@@ -82,16 +80,6 @@ impl ChainSpec {
     pub fn clone_through_epoch(&self, epoch: u32) -> Self {
         let epochs = self.read_epochs().iter().take(epoch as usize).cloned().collect();
         Self { later_epochs: RwLock::new(epochs), ..self.clone_without_epochs() }
-    }
-
-    /// Lets blocks include changes. Only tests call it, until nodes and clients follow epochs.
-    pub fn enable_changes(self) -> Self {
-        Self { accepts_changes: true, ..self }
-    }
-
-    /// Returns whether blocks may include changes.
-    pub fn accepts_changes(&self) -> bool {
-        self.accepts_changes
     }
 
     fn read_epochs(&self) -> RwLockReadGuard<'_, Vec<ProvenEpoch>> {

@@ -115,8 +115,7 @@ impl TestChain {
         genesis.version = scenario.genesis_version;
         genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
         let scheme = Arc::new(LinearScheme::new(scenario.stakes.len()));
-        let spec =
-            ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid").enable_changes();
+        let spec = ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid");
         Self { spec: Arc::new(spec), opening_states }
     }
 

@@ -36,12 +36,7 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new((genesis, states): (Genesis, Vec<ShardState>)) -> Self {
-        Self {
-            head: ChainHead::from_genesis(Arc::new(
-                ChainSpec::new(genesis).unwrap().enable_changes(),
-            )),
-            states,
-        }
+        Self { head: ChainHead::from_genesis(Arc::new(ChainSpec::new(genesis).unwrap())), states }
     }
 
     pub fn sign_payload(&self, payload: SigningPayload, signers: &[ValidatorId]) -> BlsSignature {

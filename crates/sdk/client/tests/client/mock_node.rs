@@ -97,10 +97,20 @@ impl MockNetwork {
         behaviors: &[Behavior],
         options: ClientOptions,
     ) -> Client {
+        let api_urls = self.start_nodes(behaviors).await;
+        let options =
+            ClientOptions { shuffle_endpoints: false, max_staleness: Duration::ZERO, ..options };
+        let spec = self.chain.lock().ledger.spec().clone_without_epochs();
+        Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap()
+    }
+
+    /// Starts one node for each of `behaviors`, and returns their URLs.
+    pub async fn start_nodes(self: &Arc<Self>, behaviors: &[Behavior]) -> Vec<String> {
         let mut api_urls = Vec::new();
         for &behavior in behaviors {
             let router = Router::new()
                 .route(routes::HEAD, get(get_head))
+                .route(routes::EPOCHS, get(list_epochs))
                 .route(routes::ACCOUNT, get(get_account))
                 .route(routes::BLOCK, get(get_block))
                 .route(routes::CHUNK, get(get_chunk))
@@ -111,10 +121,7 @@ impl MockNetwork {
                 .with_state((self.clone(), behavior));
             api_urls.push(start_server(router).await);
         }
-        let options =
-            ClientOptions { shuffle_endpoints: false, max_staleness: Duration::ZERO, ..options };
-        let spec = self.chain.lock().ledger.spec().clone();
-        Client::new(spec, api_urls.iter().map(String::as_str), options).unwrap()
+        api_urls
     }
 
     /// Returns what [`RECIPIENT`] has received once every queued transfer is credited.
@@ -173,6 +180,15 @@ impl IntoResponse for MockError {
         problem.retry_after_ms = problem.retryable.then_some(RETRY_AFTER.as_millis() as u32);
         (StatusCode::from_u16(problem.status).unwrap(), Json(problem)).into_response()
     }
+}
+
+async fn list_epochs(
+    State((network, _)): Node,
+    Query(query): Query<EpochQuery>,
+) -> Json<EpochListResponse> {
+    let spec = network.chain.lock().ledger.spec().clone();
+    let proofs = spec.list_epoch_proofs(query.after, limits::MAX_LISTED_EPOCHS);
+    Json(EpochListResponse { epochs: proofs.into_iter().map(Into::into).collect() })
 }
 
 async fn get_head(

@@ -96,6 +96,7 @@ fn build_vectors() -> Value {
             "registrar": select_registrar(&spec, keys[0].payment_id),
         },
         "divided_batch": { "genesis": divided_chain.ledger.spec().genesis(), "answers": divided_answers },
+        "epochs": crate::epochs::build_epoch_vectors(),
         "late_chunk": build_late_vectors(),
         "same_block_credits": build_credit_vectors(),
     })

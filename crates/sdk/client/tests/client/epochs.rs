@@ -1,0 +1,220 @@
+//! Changes of the validator set, and nodes that hold the retired keys.
+
+use std::{sync::Arc, time::Duration};
+
+use basalt_api::testing::{derive_later_keys, sign_commit};
+use basalt_api::{Encoded, ProofVerifier, TransactionState, limits};
+use basalt_client::{Client, ClientOptions, ReceiptError, SavedReceipt, verify_receipt};
+use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
+use basalt_types::*;
+use serde_json::{Value, json};
+
+use crate::mock_chain::MockChain;
+use crate::mock_node::{Behavior::Honest, MockNetwork, RECIPIENT, SENDER, create_sender};
+
+/// Finalizes a block that ends an epoch, and the first block of the next one.
+fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
+    chain.finalize_blocks(1);
+    let spec = chain.ledger.spec().clone();
+    let epoch = spec.get_latest_validators().epoch() + 1;
+    let (change, state_hash) = (Change { epoch, expiry_height: Height(900), edits }, Hash([7; 32]));
+    let finalized = &mut chain.heights.last_mut().unwrap().block;
+    let header = &mut Arc::make_mut(&mut finalized.block).header;
+    header.chain_state_hash = EpochProof::compute_commitment(&state_hash, &change);
+    chain.ledger.context.parent_hash = header.compute_hash();
+    finalized.commit = sign_commit(&spec, header, chain.signer_count);
+    let last_header = finalized.to_finalized_header();
+    spec.add_epoch(EpochProof { last_header, state_hash, change }).unwrap();
+    chain.finalize_blocks(1);
+}
+
+fn rotate_keys(ids: &[u16]) -> Vec<Edit> {
+    let rotate = |validator| Edit::RotateKeys { validator, keys: derive_later_keys(validator) };
+    ids.iter().copied().map(ValidatorId).map(rotate).collect()
+}
+
+fn move_validator() -> Vec<Edit> {
+    vec![Edit::SetRegion { validator: ValidatorId(2), region: "north".into() }]
+}
+
+fn execute_transfer(chain: &mut MockChain, amount: u64) -> TransactionId {
+    let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, amount, 0);
+    chain.mempool.push(transfer.clone());
+    chain.finalize_blocks(2);
+    transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id())
+}
+
+/// Returns a client with one node of each of `networks`, which knows the epochs of `spec`.
+async fn create_client(spec: ChainSpec, networks: &[&Arc<MockNetwork>]) -> Client {
+    let mut api_urls = Vec::new();
+    for network in networks {
+        api_urls.extend(network.start_nodes(&[Honest]).await);
+    }
+    let options = ClientOptions {
+        shuffle_endpoints: false,
+        max_staleness: Duration::ZERO,
+        ..Default::default()
+    };
+    Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap()
+}
+
+fn copy_spec(network: &MockNetwork, epoch: u32) -> ChainSpec {
+    network.chain.lock().ledger.spec().clone_through_epoch(epoch)
+}
+
+async fn get_received_amount(client: &Client) -> u64 {
+    let account = client.get_account(RECIPIENT).await.unwrap().unwrap();
+    account.balances["USD"].0 - OPENING_BALANCE.0
+}
+
+#[tokio::test]
+async fn follows_changes_between_calls_and_over_several_pages() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    assert_eq!(get_received_amount(&client).await, 0);
+    start_epoch(&mut network.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+    client.execute_operation(&create_sender(), build_transfer(RECIPIENT, 7)).await.unwrap();
+    for _ in 0..limits::MAX_LISTED_EPOCHS {
+        start_epoch(&mut network.chain.lock(), move_validator());
+    }
+    assert_eq!(get_received_amount(&client).await, 7);
+    assert_eq!(client.spec().get_latest_validators().epoch(), 65);
+}
+
+#[tokio::test]
+async fn refuses_later_heights_that_retired_keys_sign() {
+    let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+    start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+    execute_transfer(&mut forged.chain.lock(), 500);
+    forged.chain.lock().finalize_blocks(5);
+
+    let client = create_client(copy_spec(&honest, 0), &[&forged, &forged, &honest]).await;
+    assert_eq!(get_received_amount(&client).await, 0);
+    assert_eq!(client.get_verified_height(), Height(3));
+    let client = create_client(copy_spec(&honest, 1), &[&forged]).await;
+    let error = client.get_head_height().await.unwrap_err().to_string();
+    assert!(error.contains("its height 8 belongs to epoch 1"), "{error}");
+}
+
+#[tokio::test]
+async fn accepts_an_old_block_of_retired_keys_only_if_nodes_agree() {
+    let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+    let id = execute_transfer(&mut honest.chain.lock(), 7);
+    let forged_id = execute_transfer(&mut forged.chain.lock(), 500);
+    start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+
+    let client = create_client(copy_spec(&honest, 0), &[&honest, &honest]).await;
+    assert_eq!(client.get_transaction(id).await.unwrap().status.state, TransactionState::Credited);
+    let client = create_client(copy_spec(&honest, 0), &[&forged, &forged, &honest]).await;
+    assert_eq!(client.get_transaction(forged_id).await.unwrap().proof, None);
+}
+
+#[tokio::test]
+async fn stops_at_two_histories_unless_it_trusts_one() {
+    for forged_end_blocks in [0, 1, 2] {
+        let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+        honest.chain.lock().finalize_blocks(1);
+        start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+        forged.chain.lock().finalize_blocks(forged_end_blocks);
+        start_epoch(&mut forged.chain.lock(), move_validator());
+        execute_transfer(&mut forged.chain.lock(), 500);
+
+        let client = create_client(copy_spec(&honest, 0), &[&forged, &honest]).await;
+        let error = client.get_account(RECIPIENT).await.unwrap_err().to_string();
+        assert!(error.contains("two valid proofs of epoch 1"), "{error}");
+        let client = create_client(copy_spec(&honest, 1), &[&forged, &honest]).await;
+        assert_eq!(get_received_amount(&client).await, 0);
+    }
+}
+
+/// Returns a chain with every kind of edit in two changes, and a receipt from each epoch.
+fn build_changed_chain() -> (MockChain, [SavedReceipt; 3]) {
+    let mut chain = MockChain::new();
+    let (joiner, stake) = (ValidatorId(4), chain.ledger.spec().genesis().validators[0].stake);
+    let add_joiner = Edit::AddValidator { keys: derive_later_keys(joiner), region: "new".into() };
+    let replacement = vec![
+        Edit::RemoveValidator { validator: ValidatorId(1) },
+        Edit::SetStake { validator: joiner, stake },
+    ];
+    let mut changes = [
+        [vec![add_joiner], rotate_keys(&[0])].concat(),
+        [replacement, move_validator(), rotate_keys(&[3])].concat(),
+    ]
+    .into_iter();
+    let receipts = [0, 1, 2].map(|nonce| {
+        let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, 7, nonce);
+        chain.mempool.push(transfer.clone());
+        chain.finalize_blocks(2);
+        let id = transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id());
+        let receipt = SavedReceipt::new(chain.ledger.spec(), chain.get_transaction(id));
+        changes.next().into_iter().for_each(|edits| start_epoch(&mut chain, edits));
+        receipt
+    });
+    (chain, receipts)
+}
+
+/// Returns headers for a verifier that knows every epoch of `chain`, each with a part of its error.
+fn list_header_cases(chain: &MockChain) -> Vec<(FinalizedHeader, Option<&'static str>)> {
+    let spec = chain.ledger.spec();
+    let get_header = |index: usize| chain.heights[index].block.to_finalized_header();
+    let latest = get_header(chain.heights.len() - 1);
+    let sign_with_epoch = |signing_epoch, epoch| {
+        let header = BlockHeader { epoch, timestamp_ms: 1, ..latest.header.clone() };
+        let commit = sign_commit(&spec.clone_through_epoch(signing_epoch), &header, 4);
+        FinalizedHeader { header, commit }
+    };
+    vec![
+        (latest.clone(), None),
+        // Signers 0 and 2 of epoch 1 still have their keys, but only signer 2 of epoch 0 does.
+        (get_header(5), None),
+        (get_header(1), Some("retired keys could have forged it")),
+        (sign_with_epoch(0, 0), Some("belongs to epoch 2")),
+        (sign_with_epoch(1, 2), Some("removed")),
+        (sign_with_epoch(2, 3), Some("the header has epoch 3, above")),
+    ]
+}
+
+pub fn build_epoch_vectors() -> Value {
+    let (chain, receipts) = build_changed_chain();
+    let cases = list_header_cases(&chain).into_iter().map(|(finalized, error)| {
+        json!({"header": Encoded(finalized.header), "commit": Encoded(finalized.commit), "error": error})
+    });
+    let mut fork = MockChain::new();
+    start_epoch(&mut fork, move_validator());
+    let list_proofs = |chain: &MockChain| {
+        Vec::from_iter(chain.ledger.spec().list_epoch_proofs(0, 2).into_iter().map(Encoded))
+    };
+    json!({
+        "proofs": list_proofs(&chain),
+        "head": chain.get_head(),
+        "headers": Vec::from_iter(cases),
+        "receipts": receipts,
+        "fork": {"proofs": list_proofs(&fork), "head": fork.get_head()},
+    })
+}
+
+#[test]
+fn verifies_each_header_by_its_epoch() {
+    let (chain, _) = build_changed_chain();
+    let verifier = ProofVerifier::new(chain.ledger.spec().clone());
+    for (FinalizedHeader { header, commit }, expected) in list_header_cases(&chain) {
+        let error = verifier.verify_header(&header, &commit).err().map(|error| error.to_string());
+        assert_eq!(error.is_some(), expected.is_some(), "{error:?}");
+        assert!(error.clone().unwrap_or_default().contains(expected.unwrap_or("")), "{error:?}");
+    }
+}
+
+#[test]
+fn verifies_a_receipt_by_its_own_proofs_unless_its_signers_have_retired() {
+    let (chain, receipts) = build_changed_chain();
+    let genesis_spec = Arc::new(chain.ledger.spec().clone_without_epochs());
+    for (epoch, receipt) in receipts.iter().enumerate() {
+        let text = serde_json::to_string(receipt).unwrap();
+        assert_eq!(receipt.epoch_proofs.len(), epoch);
+        assert_eq!(verify_receipt(genesis_spec.clone(), &text).unwrap().id, receipt.response.id);
+        let result = verify_receipt(chain.ledger.spec().clone(), &text);
+        assert_eq!(matches!(result, Err(ReceiptError::RetiredKeys(_))), epoch == 0, "{result:?}");
+        assert_eq!(result.is_ok(), epoch > 0);
+    }
+    assert_eq!(genesis_spec.get_latest_validators().epoch(), 0);
+}
