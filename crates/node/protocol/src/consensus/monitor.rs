@@ -167,7 +167,11 @@ impl MonitoredPeers {
                 let due_at = sent_at.max(start_time) + self.get_distance(context, proposer);
                 context.timers.arm_timer(due_at + if is_fast { fast_latency } else { max_latency });
             }
-            if is_available && context.chain.head.following_duties().is_present(proposer) {
+            // A voter skips nobody without another validator's reply, even in favor of itself.
+            if is_available
+                && proposer != context.chain.identity().id
+                && context.chain.head.following_duties().is_present(proposer)
+            {
                 available_count += 1;
                 if is_fast || available_count == AVAILABLE_PROPOSER_COUNT {
                     return;

@@ -230,6 +230,14 @@ fn skips_a_silent_proposer_in_favor_of_one_that_answers() {
 }
 
 #[test]
+fn skips_a_silent_proposer_in_favor_of_itself() {
+    let mut node = TestNode::start_voting(get_proposer(1));
+    node.run_step(AdvanceMs(80));
+    answer_ping(&mut node, 2, true);
+    node.check_steps(describe_action, [(AdvanceMs(160), vec![TimedOut(0)])]);
+}
+
+#[test]
 fn skips_a_proposer_that_declines_unless_all_do() {
     for (can_next_propose, expected) in [(true, vec![TimedOut(0)]), (false, vec![])] {
         let mut node = start_voter();
