@@ -267,8 +267,9 @@ fn get_loaded_lag(context: &Context) -> Duration {
 fn compute_max_lag(context: &Context, chunks: &[IncludedChunk]) -> Duration {
     let max_lag = context.timers.scale_ms(MAX_SCHEDULE_LAG_MS);
     let timeout_ms = f64::from(context.chain.spec.parameters().endorsement_timeout_ms);
+    // The chunks are in their endorsed forms, whose heights are their execution heights.
     let is_slow = |chunk: &&IncludedChunk| {
-        chunk.header.delay_blocks > 0
+        chunk.header.height < context.chain.height()
             || f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIME * timeout_ms
     };
     let is_loaded = 2 * chunks.iter().filter(is_slow).count() > chunks.len();
