@@ -23,7 +23,9 @@ async fn counts_only_the_unapplied_credits_as_in_flight() {
     assert_eq!(audit_network(&pool, None).await.unwrap().credits.applied_count, 130);
     for (height, in_flight) in [(1, 130), (2, 66), (3, 2), (4, 0)] {
         let (directory, height) = (TempDir::new().unwrap(), Some(Height(height)));
-        let (path, options) = (directory.path().join("backup"), ExportOptions::default());
+        let path = directory.path().join("backup");
+        // The audit then starts within the batch.
+        let options = ExportOptions { skip_history: true, ..ExportOptions::default() };
         let totals = export_trial_balance(&pool, height, &directory.path().join("trial.csv")).await;
         assert_eq!(totals.unwrap().supply[0].in_flight.0, in_flight);
 
