@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use basalt_chain::{MIN_CYCLE_BLOCKS, SnapshotCycle};
-use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, Message};
+use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, Message, ProtocolConfig};
 use basalt_sim::{FaultKind, Interceptor, Outage, Recipients, Scenario, Simulation, Violation};
 use basalt_types::{AccountId, Bitmap, Height, PeerId, ShardId, ValidatorId};
 
@@ -251,4 +251,121 @@ fn shard_stays_stalled_while_every_holder_is_lost() -> TestResult {
     assert!(head.spec().iter_shards().all(|shard| ledger.is_stalled(shard) == (shard == SHARD)));
     simulation.set_interceptor(None);
     simulation.run_until_recovered()
+}
+
+/// Runs until the latest chunk of [`SHARD`] is late and leaves the rest of a batch unapplied.
+fn divide_batch(simulation: &mut Simulation) -> TestResult {
+    const BYTES_PER_SECOND: u32 = 30_000;
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
+        let witness_bytes = manifest.map(|manifest| manifest.layout.witness_bytes);
+        let delay = witness_bytes.map(|bytes| SECOND / 2 + SECOND * bytes / BYTES_PER_SECOND);
+        Some(delay.unwrap_or_default())
+    }));
+    finalize_blocks(simulation, 8)?;
+    let replica = list_replicas(simulation, ShardId(1))[0];
+    for index in 0..2000 {
+        let accounts = [1 + 8 * (index % 32), 8 * (index * 104_729 % 5000)].map(AccountId);
+        simulation.submit_transaction(replica, build_transfer(simulation, accounts, index / 32, 1));
+    }
+    simulation.run_until(60 * SECOND, |state| {
+        let chunks = list_chunks(get_latest_blocks(state, 1), SHARD);
+        chunks.iter().any(|one| one.header.delay_blocks > 0 && one.header.partial_batch.is_some())
+    })
+}
+
+#[test]
+fn recovery_continues_a_batch_that_a_late_chunk_applied_in_part() -> TestResult {
+    for is_in_snapshot in [false, true] {
+        let mut scenario = Scenario { account_count: 40_000, ..build_scenario() };
+        scenario.workload.requests_per_second = 0;
+        let mut simulation = Simulation::new(scenario);
+        certify_new_snapshot(&mut simulation)?;
+        divide_batch(&mut simulation)?;
+        simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
+        if is_in_snapshot {
+            finalize_blocks(&mut simulation, 3)?;
+            certify_new_snapshot(&mut simulation)?;
+        }
+        let snapshot_height = find_certified(&simulation).unwrap().snapshot_height();
+        assert_eq!(snapshot_height == get_last_chunk_height(&simulation, SHARD), is_in_snapshot);
+        let chunks = list_chunks(simulation.blocks(), SHARD);
+        assert!(chunks.last().unwrap().header.partial_batch.is_some());
+        simulation.set_interceptor(None);
+        recover_shard(&mut simulation)?;
+    }
+    Ok(())
+}
+
+/// A replica that is this far behind prefers a snapshot, and no newer one exists.
+#[test]
+fn recovery_replays_more_than_four_default_snapshot_intervals() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    let interval_blocks = ProtocolConfig::default().snapshot_interval_blocks;
+    scenario.config.snapshot_interval_blocks = interval_blocks;
+    let mut simulation = Simulation::new(scenario);
+    let cycle = certify_new_snapshot(&mut simulation)?;
+    let nodes = simulation.scenario().iter_nodes().collect();
+    simulation.set_interceptor(rewrite_messages(nodes, |message| {
+        !matches!(message, Message::SliceShare { slice, .. } if slice.shard == SHARD)
+            && !matches!(message, Message::SnapshotPart { shard: SHARD, .. })
+    }));
+    finalize_blocks(&mut simulation, 4 * interval_blocks.get() as u32 + 64)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    wipe_disks(&mut simulation, &replicas)?;
+    // The holders of later cycles have no parts, so they cannot shorten the replay.
+    simulation.set_interceptor(None);
+    simulation.run_until(60 * SECOND, |state| replicas.iter().any(|&id| is_current(state, id)))?;
+    assert_eq!(find_certified(&simulation), Some(&cycle));
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn holders_in_a_region_without_replicas_store_their_slices() -> TestResult {
+    // Three validators keep the label of the last region, too few for a replica of every shard.
+    let (region, mislabeled_validators) = ([3, 7, 11], (15..32).step_by(4).map(PeerId).collect());
+    let mut simulation = Simulation::new(Scenario {
+        account_count: 40_000,
+        mislabeled_validators,
+        ..build_scenario()
+    });
+    let mut holder_count = 0;
+    for shard in (0..8).map(ShardId) {
+        let find_cycle = |state: &Simulation| {
+            state.head().state().snapshot_cycles().find_certified(shard).cloned()
+        };
+        simulation
+            .run_until(2 * MIN_CYCLE_BLOCKS as u32 * SECOND, |one| find_cycle(one).is_some())?;
+        let cycle = find_cycle(&simulation).unwrap();
+        assert!(cycle.start_height.0 <= MIN_CYCLE_BLOCKS, "the first cycle of {shard} failed");
+        if list_replicas(&simulation, shard).iter().any(|replica| region.contains(&replica.0)) {
+            continue;
+        }
+        let holders = simulation.head().draw_holders(&cycle, 0);
+        for &holder in holders.initial_members().iter().filter(|id| region.contains(&id.0)) {
+            let store = simulation.copy_store(holder.into());
+            let has_part =
+                |index| store.slice_parts().contains(&(shard, cycle.snapshot_height(), index));
+            assert!(cycle.get_slice_parts(0).all(has_part), "shard {shard}, holder {holder}");
+            holder_count += 1;
+        }
+    }
+    println!("{holder_count} holders had no replica in their region");
+    recover_shard(&mut simulation)
+}
+
+#[test]
+fn next_cycle_restores_the_copies_of_wiped_holders() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    // Every cycle of a stopped shard has the same parts, which a holder must not assume it has.
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
+    finalize_blocks(&mut simulation, 4)?;
+    for _ in 0..3 {
+        let cycle = certify_new_snapshot(&mut simulation)?;
+        let holders = select_faulty_holders(&simulation, &cycle);
+        wipe_disks(&mut simulation, &holders[..6])?;
+    }
+    finalize_blocks(&mut simulation, 10)?;
+    simulation.set_interceptor(None);
+    recover_shard(&mut simulation)
 }
