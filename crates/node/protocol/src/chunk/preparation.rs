@@ -136,8 +136,7 @@ impl ChunkSetup {
         if has_exchange {
             offers = build_offers(&self.context.spec, &self.identity.network_key, &built);
         }
-        let awaits_credits = has_exchange
-            && payload.bytes.len() + byte_budget / MIN_CREDIT_BUDGET_DIVISOR < byte_budget;
+        let awaits_credits = has_exchange && has_credit_budget(payload.bytes.len(), byte_budget);
         let mut parts = Vec::new();
         if !awaits_credits || payload.bytes.len() >= self.config.min_pipelined_bytes {
             let kind = if awaits_credits { PayloadKind::Transfers } else { PayloadKind::default() };
@@ -155,6 +154,11 @@ impl ChunkSetup {
             awaits_credits,
         }
     }
+}
+
+/// Returns whether a transfer witness of `transfer_bytes` leaves enough of `byte_budget` for credits.
+fn has_credit_budget(transfer_bytes: usize, byte_budget: usize) -> bool {
+    transfer_bytes + byte_budget / MIN_CREDIT_BUDGET_DIVISOR < byte_budget
 }
 
 fn spawn_build(
@@ -241,5 +245,22 @@ impl PreparedChunk {
             let parts = setup.encode_payload(allowance, build_kind(payload.credit_bytes), unsent);
             Some(Ok(Self { parts, awaits_credits: false, ..self }))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_credit_budget;
+
+    /// Members would ban a producer whose empty credit witness took the chunk over the limit.
+    #[test]
+    fn transfer_witness_near_the_size_limit_gets_no_credit_witness() {
+        const EMPTY_CREDIT_WITNESS_BYTES: usize = 33;
+        for max_bytes in [4096, 100_000, 1 << 21] {
+            assert!(has_credit_budget(max_bytes / 2, max_bytes));
+            for transfer_bytes in max_bytes - EMPTY_CREDIT_WITNESS_BYTES..=max_bytes {
+                assert!(!has_credit_budget(transfer_bytes, max_bytes), "{transfer_bytes} bytes");
+            }
+        }
     }
 }

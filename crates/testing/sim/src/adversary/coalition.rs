@@ -70,6 +70,7 @@ impl Adversary {
         // The search repeats the body in later blocks, where these are invalid.
         body.readiness.clear();
         body.slice_certificates.clear();
+        body.change = None;
         // Every copy of a proposal must get the same absences.
         let mut rng = ChaCha8Rng::from_seed(head.hash().0);
         let mut candidates = Vec::from_iter(self.validators.iter_validators());

@@ -125,9 +125,20 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
     let mut result = simulation.run_for(2 * SECOND);
     // The model stops at the forged chunk, so it lacks the later chunks of that block.
     let mut differing_shards = Vec::new();
-    while let Err(Violation::WrongAccount { account, height, .. }) = result {
+    let shard_count = simulation.head().spec().shard_count();
+    loop {
+        let (shard, height) = match result {
+            Err(Violation::WrongAccount { account, height, .. }) => {
+                (account.get_shard(shard_count), height)
+            }
+            Err(
+                Violation::WrongStateRoot { shard, height, .. }
+                | Violation::WrongCreditDetails { shard, height, .. },
+            ) => (shard, height),
+            _ => break,
+        };
         assert_eq!(height, forged_height);
-        differing_shards.push(account.get_shard(simulation.head().spec().shard_count()));
+        differing_shards.push(shard);
         result = simulation.run_for(deadline - simulation.now());
     }
     let Err(Violation::InvalidChunkReported { height, shard: forged_shard, .. }) = result else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use basalt_chain::MAX_SEED_BIAS_LEVEL;
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
-use basalt_types::{PeerId, ShardId};
+use basalt_types::{PeerId, ShardId, ValidatorId};
 
 use crate::support::*;
 
@@ -79,8 +79,11 @@ fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_n
     let mut simulation = start_simulation(Scenario::new(get_seed(), 48, 4))?;
     let healthy_count = compute_mean_count(&list_recipients(&mut simulation, 5, |_, _| false)?);
     drop_messages(&mut simulation, is_dropped);
-    finalize_blocks(&mut simulation, 5)?;
-    assert!(!simulation.head().duties().is_present(basalt_types::ValidatorId(0)));
+    let records = finalize_blocks(&mut simulation, 5)?.iter();
+    let proposers = Vec::from_iter(records.map(|record| record.finalized.block.header.proposer));
+    // A proposer includes its own acknowledgement.
+    let mut missing = (0..12).map(ValidatorId).filter(|id| !proposers.contains(id));
+    assert_eq!(missing.find(|&id| simulation.head().duties().is_present(id)), None);
     let recipients = list_recipients(&mut simulation, 10, is_dropped)?;
     assert_eq!(compute_mean_count(&recipients), healthy_count);
     // They hold a quarter of the stake, so they get about a quarter of the copies.

@@ -203,9 +203,9 @@ fn the_credit_window_of_a_shard_grows_with_its_same_block_credits() -> TestResul
     Ok(())
 }
 
-/// Members would ban a producer whose empty credit witness took the chunk over the limit.
+/// Members would ban a producer whose credit witness took the chunk over the limit.
 #[test]
-fn a_transfer_witness_at_the_size_limit_gets_no_credit_witness() -> TestResult {
+fn full_chunks_stay_within_the_size_limit() -> TestResult {
     let mut scenario = Scenario { account_count: 64, ..Scenario::new(get_seed(), 4, 2) };
     scenario.workload.requests_per_second = 60;
     let parameters = &mut scenario.parameters;
@@ -214,6 +214,6 @@ fn a_transfer_witness_at_the_size_limit_gets_no_credit_witness() -> TestResult {
     let mut simulation = start_simulation(scenario)?;
     let chunks = list_chunks(finalize_blocks(&mut simulation, 30)?, ShardId(0));
     assert_eq!(chunks.len(), 30);
-    assert!(chunks.iter().any(|chunk| chunk.witness_bytes > 4096 - 33));
+    assert!(chunks.iter().any(|chunk| chunk.witness_bytes > 4096 * 31 / 32));
     Ok(())
 }
