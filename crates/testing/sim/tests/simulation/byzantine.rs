@@ -123,7 +123,7 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
     let forged_height = simulation.head().height();
     let deadline = simulation.now() + 2 * SECOND;
     let mut result = simulation.run_for(2 * SECOND);
-    // The model stops at the forged chunk, so it lacks the later chunks of that block.
+    // The model stops at the forged chunk, so it lacks that block's later chunks and same-block credits.
     let mut differing_shards = Vec::new();
     let shard_count = simulation.head().spec().shard_count();
     loop {
@@ -145,7 +145,12 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
         panic!("{result:?}")
     };
     assert_eq!(height, forged_height);
-    assert!(differing_shards.iter().all(|&shard| shard > forged_shard), "{differing_shards:?}");
+    let body = &simulation.blocks()[forged_height.0 as usize - 1].finalized.block.body;
+    for shard in differing_shards {
+        let header = &body.find_chunk(shard).unwrap().header;
+        let is_credited = header.same_block_credits.is_some();
+        assert!(shard > forged_shard || (shard < forged_shard && is_credited), "shard {shard}");
+    }
 }
 
 #[test]

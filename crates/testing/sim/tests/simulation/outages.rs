@@ -38,7 +38,8 @@ fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult
             start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
         simulation.set_interceptor(delay_endorsements(0, delay_ms));
         let start_ms = simulation.head().get_next_timestamp_ms();
-        simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 2 * SECOND);
+        // The next height starts about 0.8 s behind its schedule.
+        simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 27 * SECOND / 10);
         finalize_blocks(&mut simulation, 8)?;
         let elapsed_ms = simulation.head().get_next_timestamp_ms() - start_ms;
         assert_eq!(elapsed_ms == 8000, expected, "delay_ms={delay_ms}, elapsed_ms={elapsed_ms}");
