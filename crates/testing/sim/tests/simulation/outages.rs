@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_sim::{FaultKind, Interceptor, Scenario};
-use basalt_types::PeerId;
+use basalt_sim::{Interceptor, Scenario};
+use basalt_types::VoteKind;
 
 use crate::support::*;
 
@@ -36,10 +36,20 @@ fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult
     for (delay_ms, expected) in [(0, true), (450, false)] {
         let mut simulation =
             start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
-        simulation.set_interceptor(delay_endorsements(0, delay_ms));
-        let start_ms = simulation.head().get_next_timestamp_ms();
-        // The next height starts about 0.8 s behind its schedule.
-        simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 27 * SECOND / 10);
+        let (height, start_ms) =
+            (simulation.head().height().next(), simulation.head().get_next_timestamp_ms());
+        // One slow commit loses time. A pause would also make chunks late, which counts as load.
+        simulation.set_interceptor(build_filter(move |_, _, message| {
+            Some(Duration::from_millis(match message {
+                Message::AtHeight(_, HeightMessage::Endorsement { .. }) => delay_ms,
+                Message::AtHeight(at, HeightMessage::Vote(signed))
+                    if *at == height && matches!(signed.vote.kind, VoteKind::Precommit(_)) =>
+                {
+                    2500
+                }
+                _ => 0,
+            }))
+        }));
         finalize_blocks(&mut simulation, 8)?;
         let elapsed_ms = simulation.head().get_next_timestamp_ms() - start_ms;
         assert_eq!(elapsed_ms == 8000, expected, "delay_ms={delay_ms}, elapsed_ms={elapsed_ms}");
