@@ -36,7 +36,9 @@ def print_commands(seed_count: int) -> None:
         for percent in STAKE_PERCENTS:
             for name, options in CASES.items():
                 command = f"{SIMULATOR} --seed {seed} --coalition {percent} {options}"
-                print(f'echo {name} {percent} {seed} "$({command} 2>&1 | grep -v ^before)" | head -1')
+                print(
+                    f'echo {name} {percent} {seed} "$({command} 2>&1 | grep -v ^before)" | head -1'
+                )
 
 
 def print_table(lines: list[str]) -> None:

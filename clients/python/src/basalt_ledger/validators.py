@@ -23,6 +23,7 @@ class Edit(IntEnum):
     SET_STAKE = 2
     SET_REGION = 3
     ROTATE_KEYS = 4
+    ACTIVATE_VERSION = 5
 
 
 def _read_consensus_key(reader: Reader) -> bytes:
@@ -82,6 +83,9 @@ class ValidatorSet:
                 keys.append(_read_consensus_key(reader))
                 stakes.append(0)
                 reader.read_bytes(reader.read_integer(4))
+                continue
+            if edit == Edit.ACTIVATE_VERSION:
+                _version, _is_forced = reader.read_integer(2), reader.read_integer(1)
                 continue
             index = reader.read_varint()
             if index >= len(self.keys) or index in retired:
