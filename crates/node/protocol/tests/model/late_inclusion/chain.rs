@@ -6,8 +6,8 @@ use basalt_chain::{BlockError, ChainHead};
 use basalt_runtime::testing::{TestConfig, TestLedger, build_block_body, build_transfer};
 use basalt_runtime::{BuiltChunk, VerifiedTransaction, build_chunk, validate_transfer_witness};
 use basalt_types::{
-    AccountId, Block, Chunk, Height, Nonce, Parameters, PaymentId, ReplayKey, ShardId, Signature,
-    SignedTransaction, Transaction, ValidatorId,
+    AccountId, Block, BlockBody, Chunk, Height, Nonce, Parameters, PaymentId, ProtocolVersion,
+    ReplayKey, ShardId, Signature, SignedTransaction, Transaction, ValidatorId,
 };
 
 use super::Scope;
@@ -18,6 +18,17 @@ pub const FIRST_SOURCE: ShardId = ShardId(1);
 const MAX_EXPIRY_BLOCKS: u32 = 4;
 /// The inclusion delay is half of this.
 const PAYMENT_ID_WINDOW_MS: u64 = 6000;
+/// With the block interval, this exceeds the inclusion delay.
+const HALT_MS: u64 = 3000;
+
+/// How a block differs from its parent, apart from its chunks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Transition {
+    Regular,
+    Halt,
+    /// To the latest version, without chunks.
+    Switch,
+}
 
 /// What a source's producer puts into a chunk.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,7 +72,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(scope: &Scope) -> Self {
-        let shards = TestLedger::new(&TestConfig {
+        let config = TestConfig {
             shard_count: scope.source_count + 1,
             accounts_per_shard: scope.max_batch_credits.max(4).into(),
             currency_count: 1,
@@ -73,7 +84,8 @@ impl Chain {
                 ..Parameters::default()
             },
             ..TestConfig::default()
-        });
+        };
+        let shards = TestLedger::from_version(&config, scope.genesis_version);
         Self { head: Arc::new(ChainHead::from_genesis(shards.spec().clone())), shards }
     }
 
@@ -153,24 +165,33 @@ impl Chain {
     }
 
     pub fn accepts_chunk(&self, built: &BuiltChunk) -> bool {
-        self.build_block(std::slice::from_ref(built), 0).is_ok()
+        self.build_block(std::slice::from_ref(built), Transition::Regular).is_ok()
     }
 
-    fn build_block(&self, chunks: &[BuiltChunk], halt_ms: u64) -> Result<Block, BlockError> {
+    fn build_block(
+        &self,
+        chunks: &[BuiltChunk],
+        transition: Transition,
+    ) -> Result<Block, BlockError> {
         // The base proposer would have to sign a reveal.
         let proposer =
             ValidatorId((self.head.duties().get_base_proposer() == ValidatorId(0)).into());
-        let timestamp_ms = self.head.get_next_timestamp_ms() + halt_ms;
-        self.head.build_block(proposer, timestamp_ms, build_block_body(chunks))
+        let (halt_ms, version) = match transition {
+            Transition::Regular => (0, self.head.rules().version),
+            Transition::Halt => (HALT_MS, self.head.rules().version),
+            Transition::Switch => (0, ProtocolVersion::LATEST),
+        };
+        let body = BlockBody { version, ..build_block_body(chunks) };
+        self.head.build_block(proposer, self.head.get_next_timestamp_ms() + halt_ms, body)
     }
 
     /// Returns the chain after a block with `chunks`, and the form of each that took effect.
     pub fn append_block(
         &self,
         chunks: &[BuiltChunk],
-        halt_ms: u64,
+        transition: Transition,
     ) -> Result<(Self, Vec<Chunk>), BlockError> {
-        let block = self.build_block(chunks, halt_ms)?;
+        let block = self.build_block(chunks, transition)?;
         let (head, mut shards) = (self.head.apply_block(&block)?, self.shards.clone());
         let mut forms = Vec::new();
         for (built, included) in chunks.iter().zip(&block.body.chunks) {

@@ -15,19 +15,19 @@ use std::hash::{Hash, Hasher};
 use std::{fmt, sync::Arc};
 
 use basalt_runtime::{BuiltChunk, STALL_BLOCKS};
-use basalt_types::{Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
+use basalt_types::{Height, MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion, ShardId};
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
-use self::chain::{Candidate, Chain, DESTINATION, Drain, Transfers};
+use self::chain::{Candidate, Chain, DESTINATION, Drain, Transfers, Transition};
 use self::observer::{Event, Observer};
 
 /// One more than the rules permit.
 const MAX_TRIED_DELAY_BLOCKS: usize = MAX_INCLUSION_DELAY_BLOCKS as usize + 1;
-/// Exceeds the inclusion delay.
-const HALT_MS: u64 = 3000;
 
 #[derive(Clone)]
 struct Scope {
+    /// After an older version, any block may be the switch block.
+    genesis_version: ProtocolVersion,
     min_applied_credits: u32,
     max_batch_credits: u16,
     source_count: u16,
@@ -48,7 +48,7 @@ struct Scope {
 #[derive(Clone, Debug, PartialEq)]
 struct Step {
     chunks: Vec<Candidate>,
-    halt_ms: u64,
+    transition: Transition,
 }
 
 #[derive(Clone)]
@@ -103,6 +103,7 @@ impl Scope {
                 entry.id.source.0.into(),
                 entry.credit_count.into(),
                 has_deadline.into(),
+                entry.is_divisible().into(),
                 if has_deadline { age } else { age.min(STALL_BLOCKS) },
             ]);
             if !self.offers.is_empty() && count_blocks(entry.id.height) <= omissions[0].min(2) {
@@ -119,6 +120,7 @@ impl Scope {
             let grants =
                 grants.map(|source| chain.head.ledger().get_grants(spec, source)[0].into());
             key.push(grants.collect());
+            key.push(Vec::from_iter(chain.head.rules().is_latest().then_some(delay_blocks)));
             if self.has_deadlines {
                 key.push(vec![chain.head.height().0, chain.shards.context.parent_timestamp_ms]);
             }
@@ -192,9 +194,14 @@ impl Model for Scope {
         if Some(tip.head.height()) == self.max_height {
             return;
         }
-        let halts_ms = [0, HALT_MS].into_iter().take(1 + usize::from(self.has_deadlines));
-        let mut steps =
-            Vec::from_iter(halts_ms.map(|halt_ms| Step { chunks: Vec::new(), halt_ms }));
+        let transitions = [Transition::Regular, Transition::Halt].into_iter();
+        let build_empty_step = |transition| Step { chunks: Vec::new(), transition };
+        let mut steps = Vec::from_iter(
+            transitions.take(1 + usize::from(self.has_deadlines)).map(build_empty_step),
+        );
+        if !tip.head.rules().is_latest() {
+            actions.push(build_empty_step(Transition::Switch));
+        }
         for shard in tip.head.spec().iter_shards() {
             let may_be_late = if shard == DESTINATION {
                 self.has_late_destination
@@ -217,7 +224,7 @@ impl Model for Scope {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let endorsed = Vec::from_iter(step.chunks.iter().map(|chunk| (*chunk.built).clone()));
-        let Ok((chain, chunks)) = state.chains[0].append_block(&endorsed, step.halt_ms) else {
+        let Ok((chain, chunks)) = state.chains[0].append_block(&endorsed, step.transition) else {
             return Some(State { events: [Event::InvalidBlock].into(), ..state.clone() });
         };
         let mut observer = state.observer.clone();
@@ -273,6 +280,7 @@ impl Model for Scope {
 }
 
 const SMALL_SCOPE: Scope = Scope {
+    genesis_version: ProtocolVersion::LATEST,
     min_applied_credits: 4,
     max_batch_credits: 2,
     source_count: 1,
@@ -299,6 +307,7 @@ const DIVISIBLE_SCOPE: Scope = Scope {
 #[test]
 fn no_includable_chunk_contradicts_a_final_answer() {
     Scope {
+        genesis_version: ProtocolVersion::V2,
         transfers: &[Transfers::Empty, Transfers::Full(1)],
         has_late_destination: false,
         drains: &[Drain::All],
@@ -316,8 +325,25 @@ fn no_includable_chunk_contradicts_a_final_answer() {
 }
 
 #[test]
-fn every_credit_applies_within_ten_blocks() {
-    Scope { expected_events: &[Event::CreditAfterTenBlocks], ..SMALL_SCOPE }.check_promises();
+fn every_credit_applies_within_ten_blocks_before_and_after_a_switch() {
+    for genesis_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let expected_events = &[Event::CreditAfterTenBlocks];
+        Scope { genesis_version, expected_events, ..SMALL_SCOPE }.check_promises();
+    }
+}
+
+#[test]
+fn whole_batches_from_before_a_switch_apply_once_and_in_time() {
+    Scope {
+        genesis_version: ProtocolVersion::V2,
+        transfers: &[Transfers::Full(1)],
+        has_late_sources: false,
+        drains: &[Drain::Minimal],
+        offers: &[],
+        expected_events: &[Event::CreditAfterTenBlocks],
+        ..DIVISIBLE_SCOPE
+    }
+    .check_promises();
 }
 
 #[test]
