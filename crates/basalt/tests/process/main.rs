@@ -7,6 +7,7 @@ mod abuse;
 mod audit;
 mod back_ends;
 mod duplicate;
+mod epochs;
 mod faults;
 mod forgery;
 mod harness;

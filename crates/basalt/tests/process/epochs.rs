@@ -1,0 +1,147 @@
+//! Changes of the validator set on running nodes.
+
+use serde_json::Value;
+
+use crate::harness::{Network, NetworkOptions, Process, wait_until};
+
+const NETWORK: &str = "--network net/network.json";
+const INIT_ARGUMENTS: &str = "--block-interval-ms 500 --observer 127.0.0.1 --observer-shards 0";
+const VALIDATOR_COUNT: usize = 8;
+
+/// Proposes `edits` and has all genesis validators approve them. Returns the command that submits them.
+fn approve_change(network: &Network, name: &str, edits: &str) -> String {
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
+    let homes = Vec::from_iter((0..VALIDATOR_COUNT).map(|index| network.get_home(index)));
+    workspace.run_command(&format!("change approve {name} --home {}", homes.join(" ")));
+    format!("change submit {name} {NETWORK}")
+}
+
+async fn wait_for_success(mut process: Process) {
+    assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+}
+
+async fn activate_change(network: &Network, name: &str, edits: &str) {
+    let command = approve_change(network, name, edits);
+    wait_for_success(network.workspace.spawn_command(&format!("submit-{name}"), &command)).await;
+}
+
+async fn get_json(url: String) -> Option<Value> {
+    reqwest::get(url).await.ok()?.text().await.ok()?.parse().ok()
+}
+
+/// Waits until the chain holds an acknowledgement by `validator` from after this call.
+async fn wait_for_acknowledgement(network: &Network, validator: usize) {
+    wait_until("the validator acknowledges a block", async || {
+        let block = network.ledger.get_block(network.ledger.wait_for_blocks(1).await).await;
+        block.body.acknowledgements.as_ref().is_some_and(|record| record.aggregate.signers.contains(validator))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replaces_a_validator_under_load() {
+    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let (api_port, joiner) = (network.get_spare_port(), VALIDATOR_COUNT);
+    let peer_address = format!("127.0.0.1:{}", api_port + 1);
+    network.workspace.run_command(&format!("validator init --home joiner --peer-address {peer_address}"));
+    activate_change(&network, "add.json", "--add-validator local=joiner/descriptor.json").await;
+
+    let stakes = Vec::from_iter(network.ledger.spec.genesis().validators.iter().map(|one| one.stake));
+    let leaving = (0..VALIDATOR_COUNT).max_by_key(|&index| stakes[index]).unwrap();
+    let swap = format!("--remove-validator {leaving} --set-stake {joiner}={}", stakes[leaving]);
+    let propose = format!("change propose {NETWORK} --output early.json {swap}");
+    network.workspace.assert_failure(&propose, "start its node first");
+    network.workspace.run_command(&format!(
+        "validator join --home joiner --bundle net --api-listen 127.0.0.1:{api_port} --peer-listen {peer_address}"
+    ));
+    let mut joiner_process = network.workspace.spawn_command("joiner", "node --home joiner");
+    wait_for_acknowledgement(&network, joiner).await;
+
+    let mut submission = network.workspace.spawn_command("swap", &approve_change(&network, "swap.json", &swap));
+    let load = format!("load {NETWORK} --rate 200 --seconds 40 --report report.json");
+    wait_for_success(network.workspace.spawn_command("load", &load)).await;
+    assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
+    let report: Value = network.workspace.read_file("report.json").parse().unwrap();
+    assert_eq!((&report["unfinished"], &report["credited"]), (&0.into(), &report["scheduled"]));
+
+    // The observer learns the joiner's address, and nobody needs the retired validator.
+    network.kill_nodes([leaving]);
+    let observer_url = &network.ledger.file.nodes[VALIDATOR_COUNT].api_url;
+    let observer_addresses = format!("{}/addresses.json", network.get_home(VALIDATOR_COUNT));
+    assert!(network.workspace.read_file(&observer_addresses).contains(&peer_address));
+    wait_until("successors hold the shards of the retired validator", async || {
+        let Some(listing) = get_json(format!("{observer_url}/v1/shards")).await else { return false };
+        let mut shards = listing["shards"].as_array().into_iter().flatten().peekable();
+        shards.peek().is_some() && shards.all(|shard| !shard["replicas"].as_array().unwrap().contains(&leaving.into()))
+    })
+    .await;
+
+    // The joiner crosses both epochs with an empty disk.
+    joiner_process.assert_running();
+    joiner_process.terminate().await;
+    std::fs::remove_dir_all(network.workspace.resolve_path("joiner/data")).unwrap();
+    network.ledger.wait_for_blocks(3).await;
+    let _joiner_process = network.workspace.spawn_command("joiner-again", "node --home joiner");
+    wait_for_acknowledgement(&network, joiner).await;
+    network.workspace.run_command(&format!("load {NETWORK} --rate 100 --seconds 2"));
+    network.workspace.run_command(&format!("audit {NETWORK}"));
+}
+
+#[tokio::test]
+async fn rotates_the_keys_of_a_running_and_of_a_stopped_validator() {
+    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let mut indexes = Vec::from_iter(0..VALIDATOR_COUNT);
+    indexes.sort_by_key(|&index| network.ledger.spec.genesis().validators[index].stake);
+    let [running, stopped] = [indexes[0], indexes[1]];
+    let mut edits = String::new();
+    for index in [running, stopped] {
+        let home = network.get_home(index);
+        network.workspace.run_command(&format!("validator rotate-keys --home {home}"));
+        edits += &format!(" --rotate-keys {index}={home}/keys/rotation-1/descriptor.json");
+        network.stop_node(index).await;
+    }
+    network.start_nodes([running]).await;
+    activate_change(&network, "rotate.json", &edits).await;
+    wait_for_acknowledgement(&network, running).await;
+    network.start_nodes([stopped]).await;
+    wait_for_acknowledgement(&network, stopped).await;
+
+    network.stop_node(running).await;
+    let keys_directory = network.workspace.resolve_path(&network.get_home(running)).join("keys");
+    for name in ["network.key", "consensus.key"] {
+        std::fs::remove_file(keys_directory.join(name)).unwrap();
+    }
+    network.start_nodes([running]).await;
+    wait_for_acknowledgement(&network, running).await;
+}
+
+#[tokio::test]
+async fn allows_and_excludes_an_observer_without_a_restart() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let api_address = format!("127.0.0.1:{}", network.get_spare_port());
+    let command = format!("observer init --home observer --bundle net --api-listen {api_address}");
+    let output = network.workspace.run_command(&command);
+    let allowed = format!("allowed_observers = [{:?}]", output.lines().last().unwrap());
+    let _observer = network.workspace.spawn_command("observer", "node --home observer");
+    let replace_in_configs = |from: &str, to: &str| {
+        for index in network.list_node_indexes() {
+            let path = format!("{}/config.toml", network.get_home(index));
+            network.workspace.write_file(&path, network.workspace.read_file(&path).replace(from, to));
+        }
+    };
+    let wait_for_peer_count = async |expected: usize| {
+        wait_until("the observer has the expected connections", async || {
+            let Ok(response) = reqwest::get(format!("http://{api_address}/metrics")).await else { return false };
+            let line = format!("basalt_network_connected_peers {expected}\n");
+            response.text().await.is_ok_and(|text| text.contains(&line))
+        })
+        .await
+    };
+    replace_in_configs("allowed_observers = []", &allowed);
+    wait_for_peer_count(VALIDATOR_COUNT).await;
+    replace_in_configs(&allowed, "allowed_observers = []");
+    wait_for_peer_count(0).await;
+}
