@@ -108,6 +108,11 @@ pub fn print_change(change: &Change) {
             Edit::SetRegion { validator, region } => {
                 format!("move validator {validator} to region {region:?}")
             }
+            Edit::ActivateVersion { version, is_forced } => {
+                let suffix =
+                    if *is_forced { ", even if only two-thirds of stake run it" } else { "" };
+                format!("activate protocol version {version}{suffix}")
+            }
             Edit::RotateKeys { validator, keys } => {
                 format!("replace the keys of validator {validator} by {}", keys.consensus_key)
             }

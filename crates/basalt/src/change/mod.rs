@@ -88,6 +88,13 @@ fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result
     lock.lock().with_path(directory)?;
 
     let mut file = ChangeFile::read(path)?;
+    for edit in &file.change.edits {
+        if let &basalt_types::Edit::ActivateVersion { version, .. } = edit {
+            basalt_types::ProtocolVersion::try_from(version).context(
+                "an approval states that the validator runs the new version; upgrade it first",
+            )?;
+        }
+    }
     for home in homes.iter().map(Home::new) {
         let (chain_id, expected) =
             (read_genesis(&home.genesis_path())?.compute_chain_id(), file.chain_id);

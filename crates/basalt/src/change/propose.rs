@@ -45,6 +45,12 @@ struct EditArguments {
     /// Replace a validator's keys, from the descriptor of `validator rotate-keys`
     #[arg(long, value_name = "ID=FILE", value_parser = parse_pair::<u16, PathBuf>)]
     rotate_keys: Vec<(u16, PathBuf)>,
+    /// Require this protocol version from the first height of the epoch. Older releases then halt
+    #[arg(long, value_name = "VERSION")]
+    activate_version: Option<u16>,
+    /// Let two-thirds of stake activate the version, without five-sixths and three replicas per shard
+    #[arg(long, requires = "activate_version")]
+    force_version: bool,
 }
 
 fn parse_pair<K: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) -> Result<(K, V)> {
@@ -93,6 +99,10 @@ impl EditArguments {
         for (id, path) in self.rotate_keys {
             edits.push(Edit::RotateKeys { validator: ValidatorId(id), keys: read_keys(&path)? });
         }
+        edits.extend(
+            self.activate_version
+                .map(|version| Edit::ActivateVersion { version, is_forced: self.force_version }),
+        );
         Ok(edits)
     }
 }

@@ -34,7 +34,11 @@ async fn get_json(url: String) -> Option<Value> {
 async fn wait_for_acknowledgement(network: &Network, validator: usize) {
     wait_until("the validator acknowledges a block", async || {
         let block = network.ledger.get_block(network.ledger.wait_for_blocks(1).await).await;
-        block.body.acknowledgements.as_ref().is_some_and(|record| record.aggregate.signers.contains(validator))
+        block
+            .body
+            .acknowledgements
+            .as_ref()
+            .is_some_and(|record| record.aggregate.signers.contains(validator))
     })
     .await;
 }
@@ -45,10 +49,13 @@ async fn replaces_a_validator_under_load() {
     let mut network = Network::start(options).await;
     let (api_port, joiner) = (network.get_spare_port(), VALIDATOR_COUNT);
     let peer_address = format!("127.0.0.1:{}", api_port + 1);
-    network.workspace.run_command(&format!("validator init --home joiner --peer-address {peer_address}"));
+    network
+        .workspace
+        .run_command(&format!("validator init --home joiner --peer-address {peer_address}"));
     activate_change(&network, "add.json", "--add-validator local=joiner/descriptor.json").await;
 
-    let stakes = Vec::from_iter(network.ledger.spec.genesis().validators.iter().map(|one| one.stake));
+    let stakes =
+        Vec::from_iter(network.ledger.spec.genesis().validators.iter().map(|one| one.stake));
     let leaving = (0..VALIDATOR_COUNT).max_by_key(|&index| stakes[index]).unwrap();
     let swap = format!("--remove-validator {leaving} --set-stake {joiner}={}", stakes[leaving]);
     let propose = format!("change propose {NETWORK} --output early.json {swap}");
@@ -59,7 +66,8 @@ async fn replaces_a_validator_under_load() {
     let mut joiner_process = network.workspace.spawn_command("joiner", "node --home joiner");
     wait_for_acknowledgement(&network, joiner).await;
 
-    let mut submission = network.workspace.spawn_command("swap", &approve_change(&network, "swap.json", &swap));
+    let mut submission =
+        network.workspace.spawn_command("swap", &approve_change(&network, "swap.json", &swap));
     let load = format!("load {NETWORK} --rate 200 --seconds 40 --report report.json");
     wait_for_success(network.workspace.spawn_command("load", &load)).await;
     assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
@@ -72,9 +80,12 @@ async fn replaces_a_validator_under_load() {
     let observer_addresses = format!("{}/addresses.json", network.get_home(VALIDATOR_COUNT));
     assert!(network.workspace.read_file(&observer_addresses).contains(&peer_address));
     wait_until("successors hold the shards of the retired validator", async || {
-        let Some(listing) = get_json(format!("{observer_url}/v1/shards")).await else { return false };
+        let Some(listing) = get_json(format!("{observer_url}/v1/shards")).await else {
+            return false;
+        };
         let mut shards = listing["shards"].as_array().into_iter().flatten().peekable();
-        shards.peek().is_some() && shards.all(|shard| !shard["replicas"].as_array().unwrap().contains(&leaving.into()))
+        shards.peek().is_some()
+            && shards.all(|shard| !shard["replicas"].as_array().unwrap().contains(&leaving.into()))
     })
     .await;
 
@@ -129,12 +140,16 @@ async fn allows_and_excludes_an_observer_without_a_restart() {
     let replace_in_configs = |from: &str, to: &str| {
         for index in network.list_node_indexes() {
             let path = format!("{}/config.toml", network.get_home(index));
-            network.workspace.write_file(&path, network.workspace.read_file(&path).replace(from, to));
+            network
+                .workspace
+                .write_file(&path, network.workspace.read_file(&path).replace(from, to));
         }
     };
     let wait_for_peer_count = async |expected: usize| {
         wait_until("the observer has the expected connections", async || {
-            let Ok(response) = reqwest::get(format!("http://{api_address}/metrics")).await else { return false };
+            let Ok(response) = reqwest::get(format!("http://{api_address}/metrics")).await else {
+                return false;
+            };
             let line = format!("basalt_network_connected_peers {expected}\n");
             response.text().await.is_ok_and(|text| text.contains(&line))
         })

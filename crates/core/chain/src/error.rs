@@ -14,6 +14,8 @@ pub enum BlockError {
     Unsupported { version: ProtocolVersion, epoch: u32 },
     #[error("block has version {version}, below its parent_version {parent_version}")]
     Downgrade { version: ProtocolVersion, parent_version: ProtocolVersion },
+    #[error("block has version {version}, below the min_version {min_version} of its epoch")]
+    OutdatedVersion { version: ProtocolVersion, min_version: u16 },
     #[error("the first block of version {version} has chunk_count {chunk_count}, expected 0")]
     ChunksInSwitchBlock { version: ProtocolVersion, chunk_count: usize },
     #[error("block has height {actual}, expected {expected}")]

@@ -304,6 +304,7 @@ impl ChainHead {
     pub fn verify_change(&self, signed: &SignedChange) -> Result<(), ChangeError> {
         let digest = signed.change.to_payload().compute_digest(self.spec().chain_id());
         self.validators().verify_quorum(digest, &signed.approvals)?;
+        self.state.check_version_readiness(self.spec(), signed)?;
         let scheme = self.validators().scheme();
         let invalid_index = signed.change.edits.iter().position(|edit| {
             edit.find_new_keys().is_some_and(|keys| {

@@ -226,6 +226,10 @@ impl ChainState {
         body: &BlockBody,
     ) -> Result<Self, BlockError> {
         self.check_version(body)?;
+        let min_version = validators.config().min_version;
+        if u16::from(body.version) < min_version {
+            return Err(BlockError::OutdatedVersion { version: body.version, min_version });
+        }
         let headers: Vec<_> = body.chunks.iter().map(|chunk| &chunk.header).collect();
         let mut ledger = self.ledger.apply_headers(spec, &headers)?;
         if body.version > self.version() {
@@ -242,7 +246,7 @@ impl ChainState {
             );
         }
         let included = match &body.change {
-            Some(signed) => Some((&signed.change, self.validate_change(spec, &signed.change)?)),
+            Some(signed) => Some((&signed.change, self.validate_signed_change(spec, signed)?)),
             None => None,
         };
         let revealer = body.seed_reveal.map(|_| proposer);

@@ -2,7 +2,8 @@
 //! a third of the stake is faulty in every epoch.
 
 use basalt_types::{
-    ChainSpec, Change, ChangeError, EpochConfig, Height, ProtocolVersion, ValidatorId,
+    ChainSpec, Change, ChangeError, Edit, EpochConfig, Height, Placement, ProtocolVersion,
+    SignedChange, ValidatorId,
 };
 
 use crate::ChainState;
@@ -11,6 +12,8 @@ use crate::ChainState;
 const MAX_SILENT_BLOCKS: u64 = 32;
 /// One step moves at most one part in this many of the stake.
 const STEP_DIVISOR: u64 = 10;
+/// A new protocol version needs the approval of this many replicas of each shard that has as many.
+const READY_REPLICA_COUNT: usize = 3;
 
 /// Returns the stake that validators lose from `current` to `next`.
 pub(crate) fn sum_retired_stake(current: &EpochConfig, next: &EpochConfig) -> u64 {
@@ -60,10 +63,65 @@ impl ChainState {
         }
         let next = self.epochs().build_config(spec, self.height().next(), change)?;
         let current = self.epochs().get_config(spec);
+        for edit in &change.edits {
+            let current = current.min_version.max(self.version().into());
+            if let &Edit::ActivateVersion { version, .. } = edit
+                && version <= current
+            {
+                return Err(ChangeError::Version { version, current });
+            }
+        }
         check_step_size(current, &next)?;
         self.check_online_stake(current, &next)?;
         self.check_shards(spec, current, &next)?;
         Ok(next)
+    }
+
+    /// Like [`Self::validate_change`], and checks that enough signers are ready for a new protocol
+    /// version. It does not verify their signatures.
+    pub fn validate_signed_change(
+        &self,
+        spec: &ChainSpec,
+        signed: &SignedChange,
+    ) -> Result<EpochConfig, ChangeError> {
+        let next = self.validate_change(spec, &signed.change)?;
+        self.check_version_readiness(spec, signed).map(|()| next)
+    }
+
+    pub(crate) fn check_version_readiness(
+        &self,
+        spec: &ChainSpec,
+        signed: &SignedChange,
+    ) -> Result<(), ChangeError> {
+        let needs_readiness =
+            |edit: &Edit| matches!(edit, Edit::ActivateVersion { is_forced: false, .. });
+        if !signed.change.edits.iter().any(needs_readiness) {
+            return Ok(());
+        }
+        let (config, is_ready) = (self.epochs().get_config(spec), |id: &ValidatorId| {
+            signed.approvals.signers.contains(id.as_index())
+        });
+        let ready_stake: u64 =
+            config.iter_validators().filter(is_ready).map(|id| config.get_stake(id)).sum();
+        let total_stake = config.sum_total_stake();
+        if 6 * ready_stake < 5 * total_stake {
+            return Err(ChangeError::ReadyStake { ready_stake, total_stake });
+        }
+        spec.iter_shards().try_for_each(|shard| {
+            let replicas = self.get_latest_placement(spec).get_replicas(shard);
+            let (ready_count, required_count) = (
+                replicas.iter().copied().filter(is_ready).count(),
+                READY_REPLICA_COUNT.min(replicas.len()),
+            );
+            if ready_count < required_count {
+                return Err(ChangeError::ReadyReplicas { shard, ready_count, required_count });
+            }
+            Ok(())
+        })
+    }
+
+    fn get_latest_placement<'a>(&'a self, spec: &'a ChainSpec) -> &'a Placement {
+        self.draw_inputs[1].placement.as_ref().unwrap_or(spec.genesis_placement())
     }
 
     /// Returns whether the chain holds a recent acknowledgement by `validator`.
@@ -104,7 +162,7 @@ impl ChainState {
     ) -> Result<(), ChangeError> {
         let (leaving_stake, total_stake) =
             (sum_retired_stake(current, next), current.sum_total_stake());
-        let placement = self.draw_inputs[1].placement.as_ref().unwrap_or(spec.genesis_placement());
+        let placement = self.get_latest_placement(spec);
         for shard in spec.iter_shards() {
             let online = placement
                 .get_replicas(shard)
@@ -115,8 +173,13 @@ impl ChainState {
             }
             // A shard without a certified snapshot has no holders to lose.
             let Some(cycle) = self.snapshot_cycles().find_certified(shard) else { continue };
+            // The endorsers of a chunk also keep it for as long as its credits are in an inbox.
+            let pending_chunks =
+                self.ledger().iter_pending_chunks().filter(|chunk| chunk.1 == shard);
+            let oldest_height =
+                pending_chunks.map(|(height, _)| height).fold(cycle.start_height, Ord::min);
             let retirements = self.epochs().retired_stakes.iter();
-            let later = retirements.filter(|(first_height, _)| *first_height > cycle.start_height);
+            let later = retirements.filter(|(first_height, _)| *first_height > oldest_height);
             let earlier_stake = later.map(|(_, stake)| *stake).fold(0, u64::saturating_add);
             let retired_stake = earlier_stake.saturating_add(leaving_stake);
             if earlier_stake > 0 && leaving_stake > 0 && retired_stake > total_stake / STEP_DIVISOR

@@ -51,8 +51,13 @@ impl ChainSpec {
     ) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let members = genesis.validators.clone();
-        let config =
-            EpochConfig { epoch: 0, first_height: Height(0), members, retired: BTreeSet::new() };
+        let config = EpochConfig {
+            epoch: 0,
+            first_height: Height(0),
+            members,
+            retired: BTreeSet::new(),
+            min_version: 0,
+        };
         let validators = Arc::new(ValidatorSet::new(config.into(), scheme));
         let placement =
             Arc::new(Placement::from_genesis(&genesis.validators, genesis.shards.len()));

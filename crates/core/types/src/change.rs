@@ -46,6 +46,10 @@ pub enum Edit {
     SetRegion { validator: ValidatorId, region: String },
     /// Replaces the validator's keys, which revokes the previous ones.
     RotateKeys { validator: ValidatorId, keys: ValidatorKeys },
+    /// Requires blocks of protocol `version` or later from the epoch's first height. An approval states
+    /// that the validator's release supports it. Unless `is_forced`, the change needs approvals by
+    /// five-sixths of stake and by three replicas of each shard.
+    ActivateVersion { version: u16, is_forced: bool },
 }
 
 impl Edit {
@@ -143,6 +147,16 @@ pub enum ChangeError {
         "{retired_stake} of total_stake {total_stake} would have left since the certified snapshot of shard {shard}, above the limit of 10%; wait for its next snapshot"
     )]
     UncoveredSnapshot { shard: ShardId, retired_stake: u64, total_stake: u64 },
+    #[error("version {version} must exceed the chain's version {current}")]
+    Version { version: u16, current: u16 },
+    #[error(
+        "validators with ready_stake {ready_stake} of total_stake {total_stake} approve the new version, expected five-sixths"
+    )]
+    ReadyStake { ready_stake: u64, total_stake: u64 },
+    #[error(
+        "{ready_count} replicas of shard {shard} approve the new version, expected {required_count}"
+    )]
+    ReadyReplicas { shard: ShardId, ready_count: usize, required_count: usize },
     #[error("approvals: {0}")]
     Approvals(#[from] CertificateError),
 }
@@ -158,6 +172,8 @@ pub struct EpochConfig {
     pub members: Vec<GenesisValidator>,
     /// The removed validators. They have no stake, and their signatures are invalid.
     pub retired: BTreeSet<ValidatorId>,
+    /// The lowest protocol version of the epoch's blocks, or 0. A release may not know it yet.
+    pub min_version: u16,
 }
 
 impl EpochConfig {
@@ -253,6 +269,9 @@ impl EpochConfig {
                 let member = self.find_editable_member(previous, validator)?;
                 (member.consensus_key, member.possession_proof, member.network_key) =
                     (keys.consensus_key, keys.possession_proof, keys.network_key);
+            }
+            Edit::ActivateVersion { version, .. } => {
+                self.min_version = self.min_version.max(version)
             }
         }
         Ok(())

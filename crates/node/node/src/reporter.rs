@@ -123,6 +123,12 @@ fn log_event(event: &Event) {
         Event::EpochLearned { epoch, first_height } => {
             info!(epoch, first_height = first_height.0, "validator set changed")
         }
+        Event::Halted(HaltCause::OutdatedRelease { min_version }) => {
+            error!(
+                min_version,
+                "halted: the chain needs a later protocol version; install a newer release"
+            )
+        }
         Event::Halted(HaltCause::StoredConflict) => {
             error!("halted: data/conflicting-commits records a fork that an operator must resolve")
         }

@@ -31,6 +31,7 @@ enum Edit {
     SetStake { validator: usize, stake: u64 },
     SetRegion,
     RotateKeys,
+    ActivateVersion,
 }
 
 /// For each epoch, its first height and the genesis with that epoch's stakes.
@@ -76,7 +77,7 @@ fn apply_edit(validators: &mut Vec<Validator>, edit: Edit) -> Option<()> {
         Edit::AddValidator => validators.push(Validator { stake: 0, shards: Vec::new() }),
         Edit::RemoveValidator { validator } => validators.get_mut(validator)?.stake = 0,
         Edit::SetStake { validator, stake } => validators.get_mut(validator)?.stake = stake,
-        Edit::SetRegion | Edit::RotateKeys => {}
+        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion => {}
     }
     Some(())
 }

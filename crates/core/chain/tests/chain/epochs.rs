@@ -32,13 +32,15 @@ fn remove_validator(id: u16) -> Edit {
 struct Network {
     chain: TestChain,
     silent: Vec<ValidatorId>,
+    certifies_slices: bool,
     last_block: Option<FinalizedBlock>,
 }
 
 impl Network {
     fn new() -> Self {
         let chain = TestChain::new(build_genesis(4, 4));
-        let mut network = Self { chain, silent: Vec::new(), last_block: None };
+        let mut network =
+            Self { chain, silent: Vec::new(), certifies_slices: false, last_block: None };
         network.append_blocks(2);
         network
     }
@@ -74,8 +76,19 @@ impl Network {
 
     fn append_block(&mut self, proposer: ValidatorId, change: Option<SignedChange>) {
         let acknowledgements = self.chain.acknowledge_without(&self.silent);
-        let body =
-            BlockBody { acknowledgements, change: change.map(Box::new), ..BlockBody::default() };
+        let slices = self.chain.head.state().snapshot_cycles().iter_uncertified_slices();
+        let certify_slice = |(slice, _)| SliceCertificate {
+            slice,
+            holders: self.sign_by_all(SigningPayload::Slice(slice)),
+        };
+        let slice_certificates =
+            slices.filter(|_| self.certifies_slices).map(certify_slice).collect();
+        let body = BlockBody {
+            acknowledgements,
+            change: change.map(Box::new),
+            slice_certificates,
+            ..BlockBody::default()
+        };
         let block = self.chain.propose_block(proposer, body);
         let finalized =
             FinalizedBlock { commit: self.sign_commit(&block.header), block: block.into() };
@@ -278,4 +291,65 @@ fn checkpoints_restore_every_height_of_a_change_and_commit_to_its_configuration(
         network.append_blocks(1);
     }
     assert_eq!(network.last_block.unwrap().block.header.epoch, 1);
+}
+
+#[test]
+fn new_version_needs_five_sixths_of_stake_and_three_replicas_of_each_shard() {
+    let mut network = Network::new();
+    let activate_version = |version, is_forced| vec![Edit::ActivateVersion { version, is_forced }];
+    assert_eq!(
+        network.validate_edits(activate_version(3, false)),
+        Err(ChangeError::Version { version: 3, current: 3 })
+    );
+    let validate_without = |is_forced, silent: &[u16]| {
+        let (head, mut signed) =
+            (&network.chain.head, network.sign_change(activate_version(4, is_forced)));
+        let silent = Vec::from_iter(silent.iter().copied().map(ValidatorId));
+        signed.approvals = network.chain.sign_without(signed.change.to_payload(), &silent);
+        head.state().validate_signed_change(head.spec(), &signed).map(drop)
+    };
+    assert_eq!(validate_without(false, &[0, 1]), Ok(()));
+    assert!(matches!(validate_without(false, &[0, 1, 2]), Err(ChangeError::ReadyStake { .. })));
+    assert!(matches!(validate_without(false, &[0, 4]), Err(ChangeError::ReadyReplicas { .. })));
+    assert_eq!(validate_without(true, &[0, 1, 2, 4]), Ok(()));
+
+    network.activate_change(activate_version(4, false));
+    let head = &network.chain.head;
+    let proposer = ValidatorId((head.duties().get_base_proposer().0 + 1) % 16);
+    let result = head.build_block(proposer, head.get_next_timestamp_ms(), BlockBody::default());
+    assert_eq!(
+        result,
+        Err(BlockError::OutdatedVersion { version: ProtocolVersion::V3, min_version: 4 })
+    );
+}
+
+#[test]
+fn further_removal_waits_for_a_snapshot_of_the_remaining_validators() {
+    let mut network = Network::new();
+    network.certifies_slices = true;
+    network.append_blocks(24);
+    network.activate_change(vec![remove_validator(0)]);
+    let result = network.validate_edits(vec![remove_validator(1)]);
+    assert!(matches!(result, Err(ChangeError::UncoveredSnapshot { .. })), "{result:?}");
+    network.append_blocks(24);
+    assert_eq!(network.validate_edits(vec![remove_validator(1)]), Ok(()));
+}
+
+#[test]
+fn edit_of_a_learner_leaves_it_a_learner() {
+    let mut network = Network::new();
+    network.activate_change(vec![remove_validator(0)]);
+    let learner = *network.chain.head.placement().get_learners(ShardId(0)).last().unwrap();
+    let replicas = network.chain.head.placement().get_replicas(ShardId(0)).to_vec();
+    let get_durable_height = |network: &Network| {
+        network.chain.head.state().get_durable_height(network.chain.head.spec(), ShardId(0))
+    };
+    network.include_change(vec![Edit::SetRegion { validator: learner, region: "moved".into() }]);
+    network.silent = replicas[2..].to_vec();
+    let durable_height = get_durable_height(&network);
+    while network.chain.head.validators().epoch() < 2 {
+        network.append_blocks(1);
+    }
+    assert_eq!(network.chain.head.placement().get_replicas(ShardId(0)), replicas);
+    assert_eq!(get_durable_height(&network), durable_height);
 }

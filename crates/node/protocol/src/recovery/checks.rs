@@ -48,6 +48,8 @@ pub enum HaltCause {
     /// A peer supplied the proof of an epoch that contradicts the finalized block at `height`.
     #[strum(serialize = "conflicting_commits")]
     ConflictingEpoch { height: Height },
+    /// The next block must have `min_version`, which this release does not support.
+    OutdatedRelease { min_version: u16 },
     /// An earlier process stored such a pair of commits.
     #[strum(serialize = "conflicting_commits")]
     StoredConflict,

@@ -246,6 +246,10 @@ impl Recovery {
     }
 
     pub fn poll(&mut self, context: &mut Context, record: &VoteRecord, consensus: &mut Consensus) {
+        let min_version = context.chain.head.validators().config().min_version;
+        if min_version > basalt_types::ProtocolVersion::LATEST.into() {
+            self.halt_node(context, HaltCause::OutdatedRelease { min_version });
+        }
         if self.is_halted {
             return;
         }

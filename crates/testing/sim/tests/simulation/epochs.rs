@@ -1,8 +1,8 @@
 //! Changes of the validator set.
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
-use basalt_protocol::VotingState;
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation, build_rotation};
+use basalt_protocol::{HaltCause, Message, VotingState};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
 use basalt_types::{ChangeError, Edit, Height, PeerId, Round, ShardId, ValidatorId};
 
 use crate::support::*;
@@ -28,7 +28,7 @@ fn get_voting_state(simulation: &Simulation, node: impl Into<PeerId>) -> Option<
 
 #[test]
 fn replaces_a_validator_under_load_without_a_late_block_or_a_missing_chunk() -> TestResult {
-    let mut scenario = Scenario::new(1, 8, 4);
+    let mut scenario = Scenario::new(get_seed(), 8, 4);
     scenario.workload.requests_per_second = 10;
     scenario.observers = vec![vec![ShardId(0)]];
     let joiner = scenario.plan_replacement(LEAVING);
@@ -57,7 +57,7 @@ fn replaces_a_validator_under_load_without_a_late_block_or_a_missing_chunk() -> 
 
 #[test]
 fn survives_a_loss_of_all_power_at_each_height_around_an_activation() -> TestResult {
-    let mut scenario = Scenario::new(2, 5, 2);
+    let mut scenario = Scenario::new(get_seed(), 5, 2);
     scenario.plan_replacement(LEAVING);
     scenario.changes[1]
         .edits
@@ -76,7 +76,7 @@ fn survives_a_loss_of_all_power_at_each_height_around_an_activation() -> TestRes
 
 #[test]
 fn validator_that_restarts_during_its_rotation_votes_with_the_new_key() -> TestResult {
-    let mut scenario = Scenario::new(3, 4, 2);
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
     scenario.plan_change(vec![build_rotation(LEAVING)]);
     let mut simulation = start_simulation(scenario)?;
     approach_epoch(&mut simulation, 1, 2)?;
@@ -92,7 +92,7 @@ fn validator_that_restarts_during_its_rotation_votes_with_the_new_key() -> TestR
 
 #[test]
 fn validator_and_observer_with_empty_disks_cross_several_epochs_by_proofs() -> TestResult {
-    let mut scenario = Scenario::new(4, 6, 2);
+    let mut scenario = Scenario::new(get_seed(), 6, 2);
     scenario.config.retention_blocks = Some(8);
     scenario.observers = vec![vec![ShardId(1)]];
     let joiner = scenario.plan_replacement(LEAVING);
@@ -112,7 +112,7 @@ fn validator_and_observer_with_empty_disks_cross_several_epochs_by_proofs() -> T
 
 #[test]
 fn offline_joiner_gets_no_stake() -> TestResult {
-    let mut scenario = Scenario::new(5, 4, 2);
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
     let joiner = scenario.plan_replacement(LEAVING);
     let swap = scenario.changes[1].edits.clone();
     let mut simulation = start_simulation(scenario)?;
@@ -127,7 +127,7 @@ fn offline_joiner_gets_no_stake() -> TestResult {
 
 #[test]
 fn shard_recovers_from_the_holders_of_an_earlier_epoch() -> TestResult {
-    let mut scenario = Scenario::new(6, 16, 4);
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
     scenario.plan_change(vec![Edit::RemoveValidator { validator: LEAVING }]);
     let mut simulation = start_simulation(scenario)?;
     simulation.finish_changes()?;
@@ -139,5 +139,43 @@ fn shard_recovers_from_the_holders_of_an_earlier_epoch() -> TestResult {
     simulation.run_until_recovered()?;
     assert_eq!(simulation.counters().get("fault.empty_disk"), replicas.len() as u64);
     assert!(simulation.counters().get("node.recovery_started") > 0);
+    Ok(())
+}
+
+#[test]
+fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
+    scenario.plan_change(vec![Edit::ActivateVersion { version: 4, is_forced: false }]);
+    let mut simulation = start_simulation(scenario)?;
+    approach_epoch(&mut simulation, 1, 2)?;
+    let first_height = simulation.head().height().saturating_add(2);
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        assert!(
+            !matches!(message, Message::AtHeight(height, _) if *height >= first_height),
+            "node {from} sent {message:?}"
+        );
+        Some(std::time::Duration::ZERO)
+    }));
+    let cause = HaltCause::OutdatedRelease { min_version: 4 };
+    for _ in 0..2 {
+        while let Err(violation) = simulation.run_for(10 * SECOND) {
+            assert!(
+                matches!(violation, Violation::Halted { cause: actual, .. } if actual == cause),
+                "{violation}"
+            );
+        }
+        assert!(
+            simulation
+                .scenario()
+                .iter_nodes()
+                .all(|node| simulation.get_halt_cause(node) == Some(cause))
+        );
+        simulation.inject_fault(
+            FaultKind::Outage(Outage::Kill),
+            simulation.scenario().iter_nodes(),
+            SECOND,
+        );
+    }
+    assert_eq!(simulation.head().height().next(), first_height);
     Ok(())
 }
