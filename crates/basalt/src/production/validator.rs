@@ -165,14 +165,18 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
             "Votes:      no record; the node votes after it catches up with a running quorum"
         );
     }
-    let port = if id.as_index() < spec.genesis().validators.len() {
-        options.read_peer_port(id)?
-    } else {
-        // No other node has this validator's address, so it announces it.
-        let address = Descriptor::read(&home.path().join(DESCRIPTOR_FILE_NAME))?.peer_address;
-        split_address(config.network.public_address.insert(address))?.1
-    };
-    config.network.listen_address.set_port(port);
+    let (genesis_entry, descriptor_path) =
+        (spec.genesis().validators.get(id.as_index()), home.path().join(DESCRIPTOR_FILE_NAME));
+    let has_genesis_keys = genesis_entry
+        .is_some_and(|entry| entry.network_key == validators.get_validator(id).network_key);
+    if !has_genesis_keys && descriptor_path.exists() {
+        // The bundle lacks this machine's address, so the validator announces it.
+        let address = Descriptor::read(&descriptor_path)?.peer_address;
+        config.network.listen_address.set_port(split_address(&address)?.1);
+        config.network.public_address = Some(address);
+    } else if genesis_entry.is_some() {
+        config.network.listen_address.set_port(options.read_peer_port(id)?);
+    }
     options.write_config(config)
 }
 

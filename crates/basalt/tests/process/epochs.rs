@@ -24,10 +24,25 @@ async fn wait_for_success(mut process: Process) {
 async fn activate_change(network: &Network, name: &str, edits: &str) {
     let command = approve_change(network, name, edits);
     wait_for_success(network.workspace.spawn_command(&format!("submit-{name}"), &command)).await;
+    load_epochs(network);
+}
+
+/// Lets the harness verify the epochs that `change submit` has saved.
+fn load_epochs(network: &Network) {
+    basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
 }
 
 async fn get_json(url: String) -> Option<Value> {
     reqwest::get(url).await.ok()?.text().await.ok()?.parse().ok()
+}
+
+async fn wait_for_peer_count(api_url: &str, expected: usize) {
+    let line = format!("basalt_network_connected_peers {expected}\n");
+    wait_until(&format!("{api_url} has {expected} peers"), async || {
+        let Ok(response) = reqwest::get(format!("{api_url}/metrics")).await else { return false };
+        response.text().await.is_ok_and(|text| text.contains(&line))
+    })
+    .await
 }
 
 /// Waits until the chain holds an acknowledgement by `validator` from after this call.
@@ -66,16 +81,18 @@ async fn replaces_a_validator_under_load() {
     let mut joiner_process = network.workspace.spawn_command("joiner", "node --home joiner");
     wait_for_acknowledgement(&network, joiner).await;
 
-    let mut submission =
+    let submission =
         network.workspace.spawn_command("swap", &approve_change(&network, "swap.json", &swap));
     let load = format!("load {NETWORK} --rate 200 --seconds 40 --report report.json");
     wait_for_success(network.workspace.spawn_command("load", &load)).await;
-    assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
+    wait_for_success(submission).await;
+    load_epochs(&network);
     let report: Value = network.workspace.read_file("report.json").parse().unwrap();
     assert_eq!((&report["unfinished"], &report["credited"]), (&0.into(), &report["scheduled"]));
 
-    // The observer learns the joiner's address, and nobody needs the retired validator.
-    network.kill_nodes([leaving]);
+    // The peers release the retired validator, and the observer has learned the joiner's address.
+    wait_for_peer_count(&network.ledger.file.nodes[leaving].api_url, 0).await;
+    network.stop_node(leaving).await;
     let observer_url = &network.ledger.file.nodes[VALIDATOR_COUNT].api_url;
     let observer_addresses = format!("{}/addresses.json", network.get_home(VALIDATOR_COUNT));
     assert!(network.workspace.read_file(&observer_addresses).contains(&peer_address));
@@ -130,6 +147,37 @@ async fn rotates_the_keys_of_a_running_and_of_a_stopped_validator() {
 }
 
 #[tokio::test]
+async fn revokes_stolen_keys_and_moves_the_validator_to_a_new_machine() {
+    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let network = Network::start(options).await;
+    // The running node stands for the thief.
+    let (stolen, api_port) = (VALIDATOR_COUNT - 1, network.get_spare_port());
+    let peer_address = format!("127.0.0.1:{}", api_port + 1);
+    network
+        .workspace
+        .run_command(&format!("validator init --home new --peer-address {peer_address}"));
+    activate_change(
+        &network,
+        "revoke.json",
+        &format!("--rotate-keys {stolen}=new/descriptor.json"),
+    )
+    .await;
+    wait_for_peer_count(&network.ledger.file.nodes[stolen].api_url, 0).await;
+
+    network.workspace.run_command(&format!(
+        "validator join --rejoin --home new --bundle net --api-listen 127.0.0.1:{api_port} --peer-listen {peer_address}"
+    ));
+    let _process = network.workspace.spawn_command("new", "node --home new");
+    wait_for_acknowledgement(&network, stolen).await;
+    let addresses_path =
+        network.workspace.resolve_path(&network.get_home(0)).join("addresses.json");
+    wait_until("the peers know the new address", async || {
+        std::fs::read_to_string(&addresses_path).is_ok_and(|text| text.contains(&peer_address))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn allows_and_excludes_an_observer_without_a_restart() {
     let network = Network::start(NetworkOptions::default()).await;
     let api_address = format!("127.0.0.1:{}", network.get_spare_port());
@@ -145,18 +193,9 @@ async fn allows_and_excludes_an_observer_without_a_restart() {
                 .write_file(&path, network.workspace.read_file(&path).replace(from, to));
         }
     };
-    let wait_for_peer_count = async |expected: usize| {
-        wait_until("the observer has the expected connections", async || {
-            let Ok(response) = reqwest::get(format!("http://{api_address}/metrics")).await else {
-                return false;
-            };
-            let line = format!("basalt_network_connected_peers {expected}\n");
-            response.text().await.is_ok_and(|text| text.contains(&line))
-        })
-        .await
-    };
+    let api_url = format!("http://{api_address}");
     replace_in_configs("allowed_observers = []", &allowed);
-    wait_for_peer_count(VALIDATOR_COUNT).await;
+    wait_for_peer_count(&api_url, VALIDATOR_COUNT).await;
     replace_in_configs(&allowed, "allowed_observers = []");
-    wait_for_peer_count(0).await;
+    wait_for_peer_count(&api_url, 0).await;
 }

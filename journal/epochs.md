@@ -1,0 +1,34 @@
+# Changes of the validator set
+
+**Problem.** The genesis fixed all validators for good. A lost or stolen key counted as faulty stake for ever, and every change of
+rules stopped all nodes.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a header commits to the next set | The last header's `chain_state_hash` is a hash of the state hash and the change, in its own domain | A header field: every decoder and test vector changes, for a value that almost every block leaves empty |
+| What a proof carries | The edits. A verifier applies them | The whole set: about 160 kB for 800 validators in each proof, kept for ever |
+| Who signs the acknowledgements in an epoch's first block | The new set, like every other signature of that block | The old set, as first designed: the proposer's pool and block verification would need a second key table for one block, and would accept revoked keys |
+| Where a verifier keeps the sets | An append-only list in `ChainSpec`, extended only by verified proofs | A new `ChainSpec` per epoch: dozens of long-lived holders would each need an update path. The chain head does not rely on the list, because it applies blocks that may never be final |
+| Snapshot cycles at a boundary | Running cycles are abandoned, and each shard starts a new one, staggered | Finishing them under the old set needs signatures of retired and revoked keys. The cost: changes that follow each other faster than a cycle delay all snapshots. The limit on retired stake bounds the harm |
+| When a removed replica is repaired | From the inclusion of the change | From the activation: a shard with few replicas would run short while its learner syncs |
+| The head query of a starting validator | It belongs to the latest known set, and restarts with a newer one | Counting stored replies again in the new set: a reply under a since revoked key would count |
+| A rotated network key | Peers accept one key per id. The validator switches one block early, and tries its newer keys while its head stalls | Accepting both keys while the change is pending avoids a reconnection, but a validator that missed the whole change needs the trial anyway |
+| Addresses | Signed records, pushed by their owner and pulled for unreachable validators | On the chain: a moved validator would need two-thirds of stake to reconnect |
+| Readiness for a version | The approvals of the change, which an older release refuses to sign | A version field in every acknowledgement: it costs each block, and splits the aggregate by version |
+
+## Hazards found while building
+
+- A peer could halt every node with a conflicting commit of an old epoch, once that epoch's keys had leaked. Conflicts now count only in
+  the current and the previous epoch.
+- The backfill accepted any block with a valid commit. Blocks of ended epochs now need a successor that names them.
+- A thief of a key could get its id banned, or leave a forged vote with peers for the owner to find. Both are forgotten at the rotation.
+- A handshake that had passed its key check could wait out a revocation. Sessions now carry the time at which their handshake began.
+- Comparing a returned vote with a fresh signature, instead of verifying it, would have been shorter. It is a timing oracle for
+  signatures of the peer's choice, so it was not done.
+
+## Not built
+
+Adding a currency changes the supply rules of execution, the witness limits, the audit and both SDKs, and was left out. The
+transport keeps a peer's region until a restart, because its pacing groups are indexed by region.
