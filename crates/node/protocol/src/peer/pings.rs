@@ -52,6 +52,12 @@ impl Sample {
         let drift = (newer.sent_at - self.sent_at) / DRIFT_DIVISOR;
         newer.round_trip > self.round_trip + change + drift
     }
+
+    /// Returns whether the clocks differ by more than the queueing in either sample explains.
+    fn has_other_clock(&self, other: &Self) -> bool {
+        let queueing_ms = self.round_trip.abs_diff(other.round_trip).as_millis() as u64;
+        self.origin_ms.abs_diff(other.origin_ms) >= CLOCK_CHANGE_MS + queueing_ms
+    }
 }
 
 /// What a peer said of itself in a `Pong`.
@@ -181,9 +187,7 @@ impl Context {
         timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
         self.peers.pings.has_seen_change |= latency
             >= round_trip + self.timers.scale_ms(LATENCY_CHANGE_MS)
-            || previous.is_none_or(|previous| {
-                previous.origin_ms.abs_diff(sample.origin_ms) >= CLOCK_CHANGE_MS
-            });
+            || previous.is_none_or(|previous| previous.has_other_clock(&sample));
     }
 
     /// Returns whether `peer` has just answered a ping quickly, as a voter that follows the chain.
@@ -248,5 +252,13 @@ mod tests {
         assert!(!sample.is_more_accurate(&build_sample(1, 110, 5041)), "the clock has jumped");
         assert!(!sample.is_more_accurate(&build_sample(100, 110, 5020)), "it may have drifted");
         assert!(!sample.is_more_accurate(&build_sample(1, 110, u64::MAX)));
+    }
+
+    #[test]
+    fn queueing_is_no_change_of_a_clock() {
+        let sample = build_sample(0, 170, 5050);
+        assert!(!sample.has_other_clock(&build_sample(1, 70, 5000)));
+        assert!(!sample.has_other_clock(&build_sample(1, 170, 5069)));
+        assert!(sample.has_other_clock(&build_sample(1, 170, 5070)));
     }
 }

@@ -60,6 +60,18 @@ fn proposers_of_an_unreachable_region_cost_no_time() -> TestResult {
 }
 
 #[test]
+fn proposers_of_a_region_that_only_sends_or_only_receives_cost_no_time() -> TestResult {
+    [false, true].into_iter().try_for_each(|can_send| {
+        check_schedule(|simulation| {
+            simulation.set_interceptor(build_filter(move |from, to, _| {
+                let (cut, other) = if can_send { (to, from) } else { (from, to) };
+                (cut.0 % 4 != 0 || other.0 % 4 == 0).then_some(Duration::ZERO)
+            }))
+        })
+    })
+}
+
+#[test]
 fn proposers_behind_slow_links_cost_no_time() -> TestResult {
     check_schedule(|simulation| {
         simulation.set_interceptor(build_filter(|from, to, _| {
