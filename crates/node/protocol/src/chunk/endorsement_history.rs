@@ -4,30 +4,32 @@
 //! ones even in a healthy network, but those differ with the producer and the aggregator. A
 //! validator that nearly all of its certificates lack is *silent*: stopped, slow or withholding.
 //!
-//! A validator that withholds only some endorsements looks like a distant one there. So a producer
-//! whose committee had to grow also remembers which of its first recipients never endorsed.
+//! A validator that withholds only some endorsements looks like a distant one. What shows it is that
+//! certificates are longer than the silent validators explain.
 //!
 //! This is only a hint for the first recipients of a witness, so a wrong record costs only time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use basalt_chain::{ChainHead, Committee};
-use basalt_types::{Block, ValidatorId};
+use basalt_types::{Block, MAX_INDEPENDENT_SEATS, ValidatorId};
 
 /// The weight of one certificate in a validator's miss rate.
 const SAMPLE_WEIGHT: f32 = 0.125;
 /// A distant validator is among the fastest members only for the producers of its own region, so it
 /// can miss three of four certificates. Fifteen misses in a row exceed this rate.
 const MAX_MISS_RATE: f32 = 0.86;
-const MIN_FAILURE_SHARE: f64 = 0.08;
+/// The number of certificates whose lengths are kept.
+const LENGTH_SAMPLE_COUNT: usize = 64;
+/// Faulty producers move this percentile only with 15% of stake, whose crash would cost as much.
+const LENGTH_PERCENTILE: usize = 85;
 
 #[derive(Default)]
 pub(crate) struct EndorsementHistory {
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
-    /// The first recipients of this node's latest certified chunk, each with whether it endorsed.
-    /// Empty unless that chunk had a longer committee than the silent validators explain.
-    pub own_recipients: Vec<(ValidatorId, bool)>,
+    /// The seats of the latest certificates with independent seats, newest first.
+    seat_counts: VecDeque<u16>,
 }
 
 impl EndorsementHistory {
@@ -35,6 +37,7 @@ impl EndorsementHistory {
     pub fn record_block(&mut self, parent: &ChainHead, block: &Block) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
         for chunk in &block.body.chunks {
+            self.record_length(chunk.seat_count);
             let duties = parent.find_duties(chunk.header.get_execution_height());
             let committee = duties
                 .and_then(|duties| duties.find_committee(chunk.header.shard, chunk.seat_count));
@@ -50,13 +53,21 @@ impl EndorsementHistory {
         *miss_rate += SAMPLE_WEIGHT * (f32::from(!has_signed) - *miss_rate);
     }
 
-    /// Returns the share of the counted `own_recipients` that did not endorse, unless the usual spare
-    /// seats cover it.
-    pub fn find_failure_share(&self, uncounted: &BTreeSet<ValidatorId>) -> Option<f64> {
-        let counted = self.own_recipients.iter().filter(|(id, _)| !uncounted.contains(id));
-        let failure_count = counted.clone().filter(|(_, has_endorsed)| !has_endorsed).count();
-        let share = failure_count as f64 / counted.count().max(1) as f64;
-        (share >= MIN_FAILURE_SHARE).then_some(share)
+    fn record_length(&mut self, seat_count: u16) {
+        if seat_count <= MAX_INDEPENDENT_SEATS {
+            self.seat_counts.truncate(LENGTH_SAMPLE_COUNT - 1);
+            self.seat_counts.push_front(seat_count);
+        }
+    }
+
+    /// Returns a number of independent seats that has sufficed for most recent chunks. It is a tenth
+    /// below their lengths, so that it falls unless committees keep growing beyond it.
+    pub fn estimate_sufficient_seats(&self) -> u16 {
+        let mut seat_counts = Vec::from(self.seat_counts.clone());
+        seat_counts.resize(LENGTH_SAMPLE_COUNT, 0);
+        seat_counts.sort_unstable();
+        let seat_count = seat_counts[LENGTH_SAMPLE_COUNT * LENGTH_PERCENTILE / 100];
+        seat_count - seat_count / 10
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
@@ -68,6 +79,18 @@ impl EndorsementHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sufficient_seats_follow_the_longest_15_percent_of_certificates() {
+        for (long_count, long_seat_count, expected) in
+            [(9, 200, 54), (10, 200, 180), (64, u16::MAX, 54)]
+        {
+            let mut history = EndorsementHistory::default();
+            (0..100).for_each(|_| history.record_length(60));
+            (0..long_count).for_each(|_| history.record_length(long_seat_count));
+            assert_eq!(history.estimate_sufficient_seats(), expected, "long_count {long_count}");
+        }
+    }
 
     #[test]
     fn validator_is_silent_only_while_it_signs_almost_no_certificate() {

@@ -10,7 +10,7 @@ use basalt_chain::{Committee, Duties};
 use basalt_types::{ShardId, ValidatorId};
 
 use super::recipients::{Recipients, draw_longest_committee};
-use super::{ChunkHeight, EndorsementHistory, aggregator::Aggregator};
+use super::{ChunkHeight, aggregator::Aggregator};
 use crate::context::timers::Timers;
 
 /// The number of times that one chunk's committee may grow.
@@ -30,9 +30,6 @@ const FAILURE_SHARES: (f64, f64) = (0.1, 1.0 / 3.0);
 pub(super) struct Growth {
     /// All validators that have been sent the witness.
     served: BTreeSet<ValidatorId>,
-    first_recipients: Vec<ValidatorId>,
-    /// Whether these were chosen for a share of failures.
-    expects_failures: bool,
     /// When the latest of them were sent it.
     sent_at: Duration,
     /// `None` until half of the first recipients' seats have endorsed.
@@ -45,24 +42,7 @@ pub(super) struct Growth {
 impl Growth {
     pub fn new(recipients: &Recipients, sent_at: Duration) -> Self {
         let served = recipients.members.iter().copied().collect();
-        Self {
-            served,
-            first_recipients: recipients.members.clone(),
-            expects_failures: recipients.expects_failures,
-            sent_at,
-            majority_latency: None,
-            endorsed: (0, sent_at),
-            step_count: 0,
-        }
-    }
-
-    /// Records the first recipients' endorsements for this node's next chunk, once no more can count.
-    pub fn record_recipients(&self, history: &mut EndorsementHistory, aggregator: &Aggregator) {
-        // Without a certificate, the cause may be load or this node's own link.
-        let is_relevant = aggregator.get_certificate().is_some()
-            && (self.expects_failures || self.step_count > 0);
-        let recipients = self.first_recipients.iter().filter(|_| is_relevant);
-        history.own_recipients = recipients.map(|&id| (id, aggregator.has_endorsed(id))).collect();
+        Self { served, sent_at, majority_latency: None, endorsed: (0, sent_at), step_count: 0 }
     }
 
     /// Returns when the latest recipients are written off.
@@ -117,7 +97,7 @@ impl Growth {
             shard,
             |id| aggregator.has_endorsed(id),
             |id| is_new(id) && !recipients.uncounted.contains(&id),
-            compute_missing_share(),
+            compute_missing_share().clamp(FAILURE_SHARES.0, FAILURE_SHARES.1),
         );
         let members = Vec::from_iter(committee.iter_validators().filter(|&id| is_new(id)));
         if members.is_empty() {
@@ -133,7 +113,7 @@ impl Growth {
 
 /// Returns the committee that needs the fewest candidates to reach its quorum, if `failure_share`
 /// of their seats fail.
-pub(super) fn choose_grown_committee(
+fn choose_grown_committee(
     duties: &Duties,
     shard: ShardId,
     has_endorsed: impl Fn(ValidatorId) -> bool,
@@ -141,7 +121,6 @@ pub(super) fn choose_grown_committee(
     failure_share: f64,
 ) -> Committee {
     let table = duties.get_quorum_table();
-    let failure_share = failure_share.clamp(FAILURE_SHARES.0, FAILURE_SHARES.1);
     let shorten_committee = |longest: Committee| {
         let endorsed = longest.iter_prefixes(table, &has_endorsed);
         let mut prefixes = endorsed.zip(longest.iter_prefixes(table, &is_candidate));

@@ -188,14 +188,8 @@ impl ChunkPipeline {
     pub fn observe_head(&mut self, context: &mut Context) {
         let height = &self.height;
         height.close_shards(&context.chain);
-        for (&shard, producer) in &mut self.producers {
+        for producer in self.producers.values_mut() {
             if let Stage::Sent(sent) = &mut producer.stage {
-                if let Some(aggregator) =
-                    self.aggregators.get(&shard).filter(|_| !height.is_open(shard))
-                {
-                    sent.growth
-                        .record_recipients(&mut context.chain.endorsement_history, aggregator);
-                }
                 sent.send_results(context, context.chain.head.height());
             }
             producer.exchange.report_broken_offers(context, height);

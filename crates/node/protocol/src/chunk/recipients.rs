@@ -9,13 +9,16 @@ use std::collections::BTreeSet;
 use basalt_chain::{Committee, Duties, Prefix};
 use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
 
-use super::growth::choose_grown_committee;
 use crate::context::{Context, height_context::HeightContext};
 
 /// Exceeds the longest round trip. A member that is this slow endorses too late to be useful.
 const PING_TIMEOUT_MS: u32 = 300;
 /// Weighs copies against spare seats. From 2 on, healthy committees would lose spare seats too.
 const COPY_COST_EXPONENT: f64 = 1.5;
+/// The committees of a healthy network are shorter than this multiple of the shortest size.
+const MAX_HEALTHY_LENGTH_RATIO: u16 = 2;
+/// The lengths of certificates extend a committee to at most this multiple.
+const MAX_EXTENDED_LENGTH_RATIO: u16 = 3;
 
 /// The validators that get a witness.
 pub(super) struct Recipients {
@@ -26,8 +29,6 @@ pub(super) struct Recipients {
     pub uncounted: BTreeSet<ValidatorId>,
     /// Those of them that get no witness.
     pub unreachable: BTreeSet<ValidatorId>,
-    /// Whether the committee allows for the failures among this node's previous recipients.
-    pub expects_failures: bool,
 }
 
 impl Recipients {
@@ -38,15 +39,7 @@ impl Recipients {
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
         let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
-        let failure_share = (chain.endorsement_history.find_failure_share(&uncounted))
-            .filter(|_| chain.config.fixed_seat_count.is_none());
-        let committee = match failure_share {
-            Some(share) => {
-                let is_counted = |id| !uncounted.contains(&id);
-                choose_grown_committee(chain.head.duties(), shard, |_| false, is_counted, share)
-            }
-            None => choose_committee(chain, shard, &uncounted),
-        };
+        let committee = extend_committee(chain, shard, choose_committee(chain, shard, &uncounted));
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
         let has_quorum = committee
@@ -54,13 +47,7 @@ impl Recipients {
             .any(|prefix| prefix.has_quorum());
         let members =
             committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
-        Self {
-            committee,
-            members,
-            uncounted,
-            unreachable,
-            expects_failures: failure_share.is_some(),
-        }
+        Self { committee, members, uncounted, unreachable }
     }
 
     /// Returns the bitmap of the committee's members that get no witness.
@@ -169,6 +156,18 @@ fn choose_committee(
         .map(|size| duties.draw_committee(shard, size.seat_count))
         .filter(|shorter| count_copies(shorter) < count_copies(&committee))
         .unwrap_or(committee)
+}
+
+/// Returns a longer committee than `chosen` if recent certificates have needed far more seats.
+fn extend_committee(chain: &HeightContext, shard: ShardId, chosen: Committee) -> Committee {
+    let duties = chain.head.duties();
+    let shortest_count = duties.get_quorum_table().round_up_size(0).seat_count;
+    let seat_count = chain.endorsement_history.estimate_sufficient_seats();
+    let seat_count = seat_count.min(shortest_count.saturating_mul(MAX_EXTENDED_LENGTH_RATIO));
+    let is_needed = chain.config.fixed_seat_count.is_none()
+        && seat_count / MAX_HEALTHY_LENGTH_RATIO >= shortest_count
+        && seat_count - seat_count / 5 > chosen.size.seat_count;
+    if is_needed { duties.draw_committee(shard, seat_count) } else { chosen }
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub(super) struct SentChunk {
     shard: ShardId,
     setup: ChunkSetup,
     payload: Arc<Payload>,
-    pub growth: Growth,
+    growth: Growth,
     reported: Reported,
     /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
     /// compete with witness parts.
