@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Lists the simulations behind the table of docs/coalitions.md, and builds it from their output."""
 
 import argparse
@@ -31,18 +32,18 @@ CASES = {
 RESULT_PATTERN = re.compile(r"(\S+) (\d+) (\d+) during: (\d+)/s.*credit p50 \S+ p99 ([\d.]+)s")
 
 
-def print_commands(seed_count: int) -> None:
+def print_commands(seed_count: int, core_count: int | None) -> None:
+    simulator = f"{SIMULATOR} --cores {core_count}" if core_count else SIMULATOR
     for seed in range(1, seed_count + 1):
         for percent in STAKE_PERCENTS:
             for name, options in CASES.items():
-                command = f"{SIMULATOR} --seed {seed} --coalition {percent} {options}"
-                print(
-                    f'echo {name} {percent} {seed} "$({command} 2>&1 | grep -v ^before)" | head -1'
-                )
+                command = f"{simulator} --seed {seed} --coalition {percent} {options}"
+                output = f"$({command} 2>&1 | grep -v ^before | head -1)"
+                print(f'echo {name} {percent} {seed} "{output}"')
 
 
 def print_table(lines: list[str]) -> None:
-    """Prints the mean rate, its share of the mean rate after a crash, and the highest credit p99."""
+    """Prints the mean rate, its share of that after a crash, and the highest credit p99."""
     results: dict[tuple[str, int], list[tuple[int, float]]] = defaultdict(list)
     for line in filter(str.strip, lines):
         if not (match := RESULT_PATTERN.match(line)):
@@ -69,9 +70,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("action", choices=["list", "table"])
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--cores", type=int, help="the cores of each host, instead of 1.6")
     arguments = parser.parse_args()
     if arguments.action == "list":
-        print_commands(arguments.seeds)
+        print_commands(arguments.seeds, arguments.cores)
     else:
         print_table(sys.stdin.readlines())
 

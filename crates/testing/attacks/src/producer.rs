@@ -73,6 +73,9 @@ impl Attacker {
             head.validators().iter_validators().map(|id| head.topology().get_region_index(id));
         let region_count = region_indexes.max().unwrap_or(0) as u16 + 1;
         let home_region_index = head.topology().get_region_index(self.id) as u16;
+        // A relay reads only as many routes as there are regions with members.
+        let region_indexes =
+            (0..region_count).map(|index| (home_region_index + index) % region_count);
         for kind in [PayloadKind::Transfers, PayloadKind::Credits] {
             let manifest = Manifest {
                 kind,
@@ -82,7 +85,9 @@ impl Attacker {
             let layout = self.compute_flood_layout(node, &manifest, committee.members.len());
             let roles = PartRoles::from_active_count(layout.count_parts());
             let routes = Vec::from_iter(
-                (0..region_count).map(|region_index| Route { region_index, roles: roles.clone() }),
+                region_indexes
+                    .clone()
+                    .map(|region_index| Route { region_index, roles: roles.clone() }),
             );
             for index in 0..layout.count_parts() {
                 let manifest = Manifest { layout, ..manifest.clone() };

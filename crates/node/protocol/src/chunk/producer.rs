@@ -125,10 +125,6 @@ impl Producer {
         }
         self.exchange.poll_repeats(context, height);
         let Stage::Prepared(prepared) = &mut self.stage else { return };
-        #[cfg(feature = "byzantine")]
-        if context.chain.config.withhold_chunks {
-            return;
-        }
         let send_time = height.start.saturating_sub(prepared.setup.plan.lead_time);
         if context.timers.poll_deadline(send_time).is_pending() {
             return;

@@ -32,9 +32,6 @@ pub struct ProtocolConfig {
     /// A transfer witness of this size is sent before the exchange. A smaller one waits for its
     /// credit witness, which halves the number of parts.
     pub min_pipelined_bytes: usize,
-    /// Offers batches and sends no chunk, to measure what such a validator costs a network.
-    #[cfg(feature = "byzantine")]
-    pub withhold_chunks: bool,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -75,8 +72,6 @@ impl Default for ProtocolConfig {
             max_lead_ms: 500,
             same_block_credits: true,
             min_pipelined_bytes: 64 << 10,
-            #[cfg(feature = "byzantine")]
-            withhold_chunks: false,
             part_bytes: 120_000,
             spare_part_percent: 0,
             standby_part_percent: 40,

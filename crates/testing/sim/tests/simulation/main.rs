@@ -1,5 +1,6 @@
 //! Seeded and scripted simulations. Every run also applies all safety checks at every height.
 
+mod attacks;
 mod byzantine;
 mod clocks;
 mod coalitions;
