@@ -19,6 +19,7 @@ layers (9,600), and the three combinations (2,600 to 4,600).
 | Members report suspects in pongs, and producers weigh them by stake | Not built. A majority threshold misses a relay that serves half of its members, and a lower one lets a third of stake steer the choice |
 | Each member scores its region's relays, and pulls replacements with the first part | Kept: 12,600 to 20,600. It needs no trust, and a standby remembers requests that precede its part |
 | The same, asking the producer at once if trusted standbys are too few | False suspicions sent requests across regions that the standbys could have served. Removed |
+| A part counts as missed if it is later than the repair delay | Overload made honest relays suspects, and the pulls added load: 40,200 to 56,500 at 90,000 offered on 12 hosts, three seeds. With only parts that never arrive, 55,200 to 69,200, as without scores |
 | Twice the standbys while a tenth of the relays are suspects | Kept. Not measured by itself |
 
 ## Floods

@@ -34,11 +34,10 @@ pub(super) struct Assembly {
     parts: Option<BTreeMap<u16, Bytes>>,
     /// The parts that any relay has said standbys hold.
     standby_indexes: BTreeSet<u16>,
-    /// The parts that all relays have said are copied at once, and that have not arrived in time.
+    /// The parts that all relays have said are copied at once, and that have not arrived.
     awaited_indexes: Option<BTreeSet<u16>>,
-    /// The relays whose parts have caused no repair, and when the latest of these arrived.
-    timely_relays: Vec<ValidatorId>,
-    timely_at: Option<Duration>,
+    /// The relays of those that have arrived. A late part counts too, because load delays honest relays.
+    delivering_relays: Vec<ValidatorId>,
     requested_indexes: BTreeSet<u16>,
     repair_step: RepairStep,
     /// The time of the latest new part.
@@ -66,8 +65,7 @@ impl Assembly {
             parts: Some(BTreeMap::new()),
             standby_indexes: BTreeSet::new(),
             awaited_indexes: None,
-            timely_relays: Vec::new(),
-            timely_at: None,
+            delivering_relays: Vec::new(),
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
             received_at: None,
@@ -84,14 +82,9 @@ impl Assembly {
     }
 
     /// Returns whether `part` is needed to decode, or to clear its relay of a miss.
-    pub fn needs_part(&self, timers: &Timers, part: &WitnessPart) -> bool {
-        self.lacks_part(part.index) || self.is_timely(timers, part)
-    }
-
-    fn is_timely(&self, timers: &Timers, part: &WitnessPart) -> bool {
-        let delay = get_repair_delay(&part.manifest);
-        self.awaited_indexes.as_ref().is_some_and(|indexes| indexes.contains(&part.index))
-            && self.timely_at.is_none_or(|time| timers.now() <= time + delay)
+    pub fn needs_part(&self, index: u16) -> bool {
+        self.lacks_part(index)
+            || self.awaited_indexes.as_ref().is_some_and(|indexes| indexes.contains(&index))
     }
 
     /// Adds the verified `part`, and returns all parts once they decode.
@@ -112,10 +105,8 @@ impl Assembly {
                 .extend(indexes.clone().filter(|&index| roles.standby.contains(index.into())));
             let awaited = self.awaited_indexes.get_or_insert_with(|| indexes.collect());
             awaited.retain(|&index| roles.active.contains(index.into()));
-            if self.is_timely(timers, part) {
-                self.awaited_indexes.get_or_insert_default().remove(&part.index);
-                self.timely_relays.push(from);
-                self.timely_at = Some(timers.now());
+            if awaited.remove(&part.index) {
+                self.delivering_relays.push(from);
             }
         }
         if self.parts.as_mut()?.insert(part.index, part.bytes.clone()).is_none() {
@@ -128,7 +119,7 @@ impl Assembly {
     pub fn report_result(&self, context: &mut Context, height: &ChunkHeight, manifest: &Manifest) {
         let history = &mut context.peers.relays;
         if self.parts.is_none() {
-            self.timely_relays.iter().for_each(|&relay| history.record_part(relay, true));
+            self.delivering_relays.iter().for_each(|&relay| history.record_part(relay, true));
             for &index in self.awaited_indexes.iter().flatten() {
                 history.record_part(self.get_relay(height, manifest, index), false);
             }

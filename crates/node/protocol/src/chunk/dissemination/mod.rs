@@ -126,8 +126,7 @@ impl Dissemination {
         roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
         let slot = find_slot(&mut self.slots, context, height, from, part)?;
-        let assembly =
-            slot.assembly.as_mut().filter(|assembly| assembly.needs_part(&context.timers, part))?;
+        let assembly = slot.assembly.as_mut().filter(|assembly| assembly.needs_part(part.index))?;
         if !part.verify_bytes() {
             context.ban_peer(from, "invalid witness part");
             return None;
