@@ -14,12 +14,16 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{ChunkHeight, ChunkSource, recipients::Recipients};
+use super::{ChunkHeight, ChunkSource, preparation::ChunkSetup};
 use crate::HeightMessage;
 use crate::context::Context;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.
 const CUTOFF_TIME: f64 = 0.3;
+/// The cutoff of a late shard moves forward with its lead, up to this far.
+const MAX_CUTOFF_LEAD_MS: u32 = 200;
+/// A timely shard applies batches of its own height only while this share of the shards is timely.
+const MIN_TIMELY_SHARE: f64 = 0.875;
 /// An offer to another region is repeated after this time, in other packets and on another stream.
 /// Otherwise one lost packet among the thousands of a height would delay the block until the cutoff.
 const REPEAT_DELAY_MS: u32 = 5;
@@ -186,7 +190,7 @@ impl BatchExchange {
         context: &mut Context,
         height: &ChunkHeight,
         replica: &impl ChunkSource,
-        recipients: &Recipients,
+        ChunkSetup { recipients, plan, .. }: &ChunkSetup,
     ) -> Option<Vec<Arc<VerifiedBatch>>> {
         let is_trusted = |context: &Context, source| {
             let producer = height.duties().get_chunk_producer(source);
@@ -204,6 +208,8 @@ impl BatchExchange {
                 && !recipients.unreachable.contains(&height.duties().get_chunk_producer(source))
         };
         let cutoff = height.start + (height.get_deadline() - height.start).mul_f64(CUTOFF_TIME);
+        let max_lead_time = context.timers.scale_ms(MAX_CUTOFF_LEAD_MS) * (own_delay > 0).into();
+        let cutoff = cutoff.saturating_sub(plan.lead_time.min(max_lead_time));
         if context.chain.spec.iter_shards().any(is_awaited)
             && context.timers.poll_deadline(cutoff).is_pending()
         {
@@ -241,6 +247,15 @@ impl BatchExchange {
                 .send_at_height(replicas, HeightMessage::BrokenOffers { shard: self.shard, roots });
         }
     }
+}
+
+/// Returns whether the chunk of `shard` is likely to reach a block before one of its sources. It
+/// would then wait for offers and carry their credits, only to fall back.
+pub(super) fn expects_fallback(height: &ChunkHeight, shard: ShardId) -> bool {
+    let (parent, is_timely) = (&height.parent, |shard| find_delay(height, shard) == Some(0));
+    let running = parent.spec().iter_shards().filter(|&shard| !parent.ledger().is_stalled(shard));
+    let min_count = (MIN_TIMELY_SHARE * running.clone().count() as f64) as usize;
+    is_timely(shard) && running.filter(|&source| is_timely(source)).count() < min_count
 }
 
 /// Returns how many blocks late the parent block includes a chunk of `shard`, if it includes one.

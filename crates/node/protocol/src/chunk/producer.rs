@@ -136,8 +136,7 @@ impl Producer {
         }
         let mut batches = None;
         if prepared.awaits_credits {
-            batches =
-                self.exchange.poll_batches(context, height, source, &prepared.setup.recipients);
+            batches = self.exchange.poll_batches(context, height, source, &prepared.setup);
             if batches.is_none() {
                 return;
             }

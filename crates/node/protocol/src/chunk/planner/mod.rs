@@ -35,6 +35,8 @@ const MIN_INCREASE_FACTOR: f64 = 1.02;
 const MAX_RECOVERY_FACTOR: f64 = 4.0;
 /// A decrease starts from the largest of this many chunks.
 const SIZE_MEMORY_CHUNKS: usize = 4;
+/// Up to the median size of this many chunks, a budget rises without a bound on the factor.
+const RECOVERY_MEMORY_CHUNKS: usize = 24;
 /// The lowest budget is `max_chunk_bytes` divided by this.
 const MIN_BUDGET_DIVISOR: usize = 128;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
@@ -238,12 +240,17 @@ impl Planner {
         (min_budget, max_budget): (f64, f64),
     ) {
         if let Some(size) = observation.operation_count {
-            self.recent_sizes.truncate(SIZE_MEMORY_CHUNKS - 1);
+            self.recent_sizes.truncate(RECOVERY_MEMORY_CHUNKS - 1);
             self.recent_sizes.push_front(size);
         }
         let budget = self.operation_budget.clamp(min_budget, max_budget);
         // Chunks below the lowest budget cannot have been late because of their size.
-        let peak_size = self.recent_sizes.iter().max().map(|&size| budget.min(size as f64));
+        let peak_size = self
+            .recent_sizes
+            .iter()
+            .take(SIZE_MEMORY_CHUNKS)
+            .max()
+            .map(|&size| budget.min(size as f64));
         let peak_size = peak_size.filter(|&size| size >= min_budget);
         let Some(size) = observation.operation_count else {
             // Every block that could have included a chunk lacks it.
@@ -265,9 +272,11 @@ impl Planner {
         let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
         let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
         if factor >= 1.0 {
-            let proven = (size as f64 * factor)
-                .clamp(budget * MIN_INCREASE_FACTOR, budget * MAX_BUDGET_FACTOR);
-            self.operation_budget = proven;
+            let mut sizes = Vec::from(self.recent_sizes.clone());
+            sizes.sort_unstable();
+            let max_increased = (budget * MAX_BUDGET_FACTOR).max(sizes[sizes.len() / 2] as f64);
+            self.operation_budget =
+                (size as f64 * factor).clamp(budget * MIN_INCREASE_FACTOR, max_increased);
             self.backoff_limit *= factor.min(MAX_RECOVERY_FACTOR);
         } else if let Some(peak_size) = peak_size {
             self.operation_budget =

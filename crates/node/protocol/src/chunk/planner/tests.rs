@@ -130,6 +130,17 @@ fn own_chunk_converts_the_budget_to_bytes() {
 }
 
 #[test]
+fn budget_returns_to_the_usual_size_at_once_when_chunks_are_early_again() {
+    let mut steps = vec![(build_block(1000, 300), MAX_OPERATIONS); 8];
+    steps.extend(
+        [(1000, 700), (700, 490), (490, 343)]
+            .map(|(size, budget)| (build_block(size, 2500), budget)),
+    );
+    steps.push((build_block(343, 100), 1000));
+    TestPlanner::new().check_budgets(&steps);
+}
+
+#[test]
 fn unused_budget_rises_slowly() {
     TestPlanner::new().check_budgets(&[
         (build_block(1000, 2500), 700),
