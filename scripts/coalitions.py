@@ -9,14 +9,33 @@ from collections import defaultdict
 SIMULATOR = "target/simulation/basalt-sim --load healthy --hosts 42 --seconds 30"
 STAKE_PERCENTS = [5, 20, 33]
 MIN_RATE_SHARE = 0.9
-SINGLE_ATTACKS = """
-    useless-endorsements invalid-endorsements late-endorsements long-prefix-endorsements
-    intermittent-endorsements excess-requests withheld-parts selective-parts late-parts
-    overstated-sizes withheld-chunks withheld-certificates late-chunks withheld-bodies
-    withheld-offers empty-chunks relay-flood small-relay-flood refused-parts
-    empty-proposals selective-proposals false-reports
-    withheld-proposals stalled-rounds withheld-votes
-""".split()
+SINGLE_ATTACKS = [
+    "useless-endorsements",
+    "invalid-endorsements",
+    "late-endorsements",
+    "long-prefix-endorsements",
+    "intermittent-endorsements",
+    "excess-requests",
+    "withheld-parts",
+    "selective-parts",
+    "late-parts",
+    "overstated-sizes",
+    "withheld-chunks",
+    "withheld-certificates",
+    "late-chunks",
+    "withheld-bodies",
+    "withheld-offers",
+    "empty-chunks",
+    "relay-flood",
+    "small-relay-flood",
+    "refused-parts",
+    "empty-proposals",
+    "selective-proposals",
+    "false-reports",
+    "withheld-proposals",
+    "stalled-rounds",
+    "withheld-votes",
+]
 MEMBER_ATTACKS = "intermittent-endorsements,excess-requests,withheld-parts,withheld-votes"
 COMBINATIONS = {
     "all-withholding": "withheld-certificates,withheld-bodies,empty-proposals,false-reports",
