@@ -6,6 +6,7 @@
 mod abuse;
 mod audit;
 mod back_ends;
+mod changes;
 mod duplicate;
 mod epochs;
 mod faults;

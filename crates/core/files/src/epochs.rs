@@ -1,6 +1,8 @@
 //! The file beside a genesis file that holds the proofs of later epochs. A verifier trusts it like
 //! the genesis, because it selects one history if retired keys have signed another.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use basalt_types::ChainSpec;
@@ -57,5 +59,8 @@ pub fn save_epochs(genesis_path: &Path, spec: &ChainSpec) -> Result<(), FileErro
     }
     let proofs = spec.list_epoch_proofs(0, usize::MAX);
     let proofs = proofs.iter().map(|proof| hex::encode(encode(proof))).collect();
-    write_json(&get_epochs_path(genesis_path), &EpochsFile { version: EPOCHS_FILE_VERSION, proofs })
+    let path = get_epochs_path(genesis_path);
+    write_json(&path, &EpochsFile { version: EPOCHS_FILE_VERSION, proofs })?;
+    // The proofs are public, and other users who read the genesis fail without them.
+    fs::set_permissions(&path, Permissions::from_mode(0o644)).with_path(&path)
 }

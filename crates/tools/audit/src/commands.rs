@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use basalt_api::routes::LOCAL_PREFIX;
 use basalt_config::{GENESIS_FILE_NAME, Home, NodeRole};
-use basalt_files::{NetworkFile, NetworkNode, read_genesis};
+use basalt_files::{NetworkFile, NetworkNode, read_spec};
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId};
@@ -210,8 +210,8 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             Err(exporter.follow_chain().await)
         }
         SnapshotCommand::Verify { directory, genesis, json } => {
-            let genesis = read_genesis(&genesis.unwrap_or(directory.join(GENESIS_FILE_NAME)))?;
-            let backup = Backup::open(&directory, Arc::new(ChainSpec::new(genesis)?))?;
+            let spec = read_spec(&genesis.unwrap_or(directory.join(GENESIS_FILE_NAME)))?;
+            let backup = Backup::open(&directory, spec.into())?;
             print_report(&verify_backup(backup).await?, json);
             Ok(())
         }
@@ -253,7 +253,7 @@ impl StoppedHome {
     fn open(directory: PathBuf) -> Result<Self> {
         let loaded =
             Home::new(directory).load(&[]).map_err(|error| AuditError::Config(error.into()))?;
-        let spec = Arc::new(ChainSpec::new(loaded.genesis)?);
+        let spec = loaded.spec;
         let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
         let store =
             Arc::new(Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?);
