@@ -30,6 +30,8 @@ The last needs no new protocol version, because the upper bound was always a pre
 - At first a new process accepted transactions during its hold. After a halt of weeks they were dated at the halt, and ids whose
   window had long ended still executed. It now refuses them and is not ready, which delays payments by 15 s after a restart of all
   validators that follows a halt of over a minute. Dropping the hold instead would let a boot with wrong clocks move the time at once.
+- At first a restarted validator proposed its step in every turn. While over a third of stake refused it, each such turn cost a round,
+  and blocks took 2 s without end (random simulation 1018). After 16 blocks without the step it now tries only at every 32nd height.
 - The monotonic clock is `CLOCK_BOOTTIME`, so that a suspended machine does not see a step.
 
 ## What remains

@@ -22,6 +22,10 @@ const START_HOLD: Duration = Duration::from_secs(15);
 /// Time after [`START_HOLD`] in which some proposer makes the step. If none does, the others have
 /// measured that the clocks are wrong, and the held chain time is right.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this many blocks without the step that it accepts, a validator concludes that over a third
+/// of stake refuses the step. Each attempt then costs a round, so it makes few.
+const MAX_UNSTEPPED_BLOCKS: u32 = 16;
+const STEP_RETRY_INTERVAL_BLOCKS: u64 = 32;
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -42,6 +46,8 @@ pub(crate) struct TimeGuard {
     next_report_at: Duration,
     /// When a new process stops waiting for a step.
     step_deadline: Duration,
+    /// Number of consecutive new blocks that lacked a step that this validator accepts.
+    unstepped_count: u32,
 }
 
 impl Context {
@@ -63,7 +69,9 @@ impl Context {
     /// Returns the network time, or `None` while the chain time is held.
     pub fn estimate_trusted_time_ms(&self) -> Option<u64> {
         let time_ms = self.estimate_network_time_ms();
-        (self.compute_time_step_ms(time_ms) <= MAX_STEP_MS).then_some(time_ms)
+        let is_refused = self.time_guard.unstepped_count >= MAX_UNSTEPPED_BLOCKS
+            && !self.chain.height().0.is_multiple_of(STEP_RETRY_INTERVAL_BLOCKS);
+        (!is_refused && self.compute_time_step_ms(time_ms) <= MAX_STEP_MS).then_some(time_ms)
     }
 
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid
@@ -99,6 +107,9 @@ impl Context {
             self.time_guard.phase = Phase::Running;
         }
         let lead_ms = self.chain.head.get_next_timestamp_ms().wrapping_sub(time_ms) as i64;
+        let count = &mut self.time_guard.unstepped_count;
+        let lacks_step = !is_held && lead_ms < -(MAX_STEP_MS as i64);
+        *count = if lacks_step { count.saturating_add(is_live.into()) } else { 0 };
         if is_live
             && (is_held || lead_ms > MAX_STEP_MS as i64)
             && self.timers.has_passed(self.time_guard.next_report_at)

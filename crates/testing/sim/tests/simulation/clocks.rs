@@ -142,6 +142,24 @@ fn restarted_validators_accept_the_step_of_those_that_measured_the_halt() -> Tes
 }
 
 #[test]
+fn step_that_only_restarted_validators_accept_costs_few_rounds_until_a_quorum_has_restarted()
+-> TestResult {
+    const OFFSET_MS: i64 = 7_200_000;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: OFFSET_MS }, 900 * SECOND);
+    let kind = FaultKind::Outage(Outage::Kill);
+    simulation.inject_fault(kind, (0..4).map(PeerId), SECOND);
+    finalize_blocks(&mut simulation, 40)?;
+    let records = finalize_blocks(&mut simulation, 64)?;
+    let late_count = records.iter().filter(|record| record.finalized.commit.round.0 > 0).count();
+    assert!(late_count <= 2, "{late_count} of 64 blocks needed another round");
+    assert!(get_chain_lead_ms(&simulation) < 1000);
+
+    simulation.inject_fault(kind, [PeerId(4)], SECOND);
+    simulation.run_until(300 * SECOND, |state| get_chain_lead_ms(state) > OFFSET_MS - 5000)
+}
+
+#[test]
 fn chain_time_follows_a_halt_of_weeks() -> TestResult {
     // Paused processes have measured the halt, and new ones wait before they believe it.
     let halt = 21 * 86_400 * SECOND;
