@@ -16,7 +16,7 @@ const SHARD: ShardId = ShardId(0);
 const SHARD_COUNT: u16 = 4;
 
 fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
-    let mut simulation = start_simulation(Scenario::new(1, validator_count, SHARD_COUNT))?;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), validator_count, SHARD_COUNT))?;
     finalize_blocks(&mut simulation, 5)?;
     Ok(simulation)
 }
@@ -152,7 +152,8 @@ fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() 
         (Deception::Certificate, [None, Some(0), Some(2), Some(3)]),
         (Deception::WithheldCertificate, [None, None, Some(2), Some(3)]),
     ] {
-        let mut scenario = Scenario { region_count: 1, ..Scenario::new(1, 48, SHARD_COUNT) };
+        let mut scenario =
+            Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, SHARD_COUNT) };
         // The checker lets honest validators ban only faulty ones.
         let genesis_head = Simulation::new(scenario.clone()).head().clone();
         scenario.adversary.validators =
@@ -192,7 +193,7 @@ fn useless_endorsements_of_a_quarter_of_stake_stall_no_shard() -> TestResult {
     const BLOCK_COUNT: usize = 12;
     for attack in [Attack::OtherHash, Attack::Delay, Attack::LongPrefixesOnly] {
         let mut simulation =
-            start_simulation(Scenario::new(1, VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+            start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT))?;
         let mut long_prefixes = BTreeSet::new();
         simulation.set_interceptor(Some(Box::new(move |from, _, message| {
             let (mut message, mut delay) = (message.clone(), Duration::ZERO);
@@ -241,8 +242,10 @@ fn backups_take_the_turns_of_stopped_producers() -> TestResult {
 /// The producers' replies to pings are lost, so every backup builds a chunk, and is faster.
 #[test]
 fn backup_does_not_replace_a_running_producer() -> TestResult {
-    let mut simulation =
-        start_simulation(Scenario { region_count: 1, ..Scenario::new(1, 48, SHARD_COUNT) })?;
+    let mut simulation = start_simulation(Scenario {
+        region_count: 1,
+        ..Scenario::new(get_seed(), 48, SHARD_COUNT)
+    })?;
     let backup_chunks = Rc::new(RefCell::new(BTreeSet::new()));
     let recorded_chunks = backup_chunks.clone();
     let mut backup_heights = BTreeSet::new();
@@ -280,7 +283,8 @@ fn backup_does_not_replace_a_running_producer() -> TestResult {
 
 #[test]
 fn shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog() -> TestResult {
-    let mut generator = LoadGenerator::start(Scenario::from_reference_hosts(1, 12), 80_000.0)?;
+    let mut generator =
+        LoadGenerator::start(Scenario::from_reference_hosts(get_seed(), 12), 80_000.0)?;
     assert!(generator.run_for(6)?.compute_included_share() < 0.75);
     generator.transfers_per_second = 25_000.0;
     // Without a backlog, a transfer waits for at most one chunk of two blocks and its inclusion.
