@@ -38,7 +38,8 @@ The first two rows compare with the previous release, and the others with the co
 rotation did, from 8 to 1, probably because queueing counted as a changed clock. It no longer does.
 
 Under load, 3 of the 30 blocks of the cut had no acknowledgements at all. A height that closes early can end before the
-pool's first aggregate, which waits 180 ms after the quorum. That delays reads by a block, and is still open.
+pool's first aggregate, which waits 180 ms after the quorum, and that delays reads by a block. The pool now aggregates such a
+quorum at once and marks all of it as late, which counts no misses. This is the probable cause, and was not measured again.
 
 ## Time to finality
 

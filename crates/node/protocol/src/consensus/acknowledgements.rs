@@ -15,6 +15,8 @@ use crate::context::job::HeightJobResult;
 const LATE_AFTER_MS: u32 = 180;
 /// Time after the first acknowledgement at which even less than a quorum is aggregated.
 const PARTIAL_AFTER_MS: u32 = 450;
+/// No block closes earlier in its height, unless it is complete.
+const MIN_CLOSING_TIME_MS: u32 = 350;
 const AGGREGATION_INTERVAL_MS: u32 = 100;
 
 pub(crate) struct AcknowledgementPool {
@@ -25,6 +27,9 @@ pub(crate) struct AcknowledgementPool {
     /// Signers that have asked to be recorded as late.
     stalling_signers: Vec<ValidatorId>,
     next_aggregation: Duration,
+    /// Whether the latest aggregation started while further signers could still be on time. Its
+    /// record marks all as late, so it confirms chunks and reads but counts no misses.
+    is_provisional: bool,
     latest: Option<Acknowledgements>,
     readiness: BTreeMap<(ShardId, ValidatorId), Readiness>,
 }
@@ -41,6 +46,7 @@ impl AcknowledgementPool {
             late_signers: Vec::new(),
             stalling_signers: Vec::new(),
             next_aggregation: context.timers.now(),
+            is_provisional: false,
             latest: None,
             readiness: BTreeMap::new(),
         }
@@ -111,13 +117,22 @@ impl AcknowledgementPool {
 
     pub fn poll(&mut self, context: &mut Context) {
         let Some(first_arrival) = self.first_arrival else { return };
-        // An earlier aggregate would count a miss against validators that are still on time.
+        // An earlier record would count a miss against validators that are still on time.
         let earliest =
             self.late_after.unwrap_or(first_arrival + context.timers.scale_ms(PARTIAL_AFTER_MS));
-        if self.tally.weight() == context.chain.head.validators().total_stake()
-            || context.timers.poll_deadline(earliest.max(self.next_aggregation)).is_ready()
+        let is_due = self.tally.weight() == context.chain.head.validators().total_stake()
+            || context.timers.poll_deadline(earliest.max(self.next_aggregation)).is_ready();
+        let closing_time =
+            context.chain.height_start + context.timers.scale_ms(MIN_CLOSING_TIME_MS);
+        let may_miss_block =
+            !self.is_provisional && self.late_after > Some(closing_time.max(context.timers.now()));
+        if (is_due || may_miss_block)
+            && self.tally.start_aggregation(context, HeightJobResult::AcknowledgementsAggregated)
         {
-            self.tally.start_aggregation(context, HeightJobResult::AcknowledgementsAggregated);
+            self.is_provisional = !is_due;
+            if self.is_provisional {
+                self.tally.repeat_aggregation();
+            }
         }
     }
 
@@ -137,7 +152,11 @@ impl AcknowledgementPool {
             // Which of the stalling signers arrive late is then a matter of chance.
             let mut late = self.late_signers.clone();
             late.retain(|id| !self.stalling_signers.contains(id));
-            self.latest = Some(if has_quorum { record } else { build_record(&late) });
+            self.latest = Some(match (self.is_provisional, has_quorum) {
+                (true, _) => build_record(&verified.signers),
+                (false, true) => record,
+                (false, false) => build_record(&late),
+            });
         }
     }
 }

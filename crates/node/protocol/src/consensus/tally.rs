@@ -92,17 +92,22 @@ impl Tally {
         is_new
     }
 
-    /// Starts a job if new shares reach the minimum weight. The handler of the result that
-    /// `build_result` returns must call [`Self::finish_aggregation`].
+    /// Makes the next call of [`Self::start_aggregation`] start a job even without new shares.
+    pub fn repeat_aggregation(&mut self) {
+        self.has_new_shares = true;
+    }
+
+    /// Starts a job if new shares reach the minimum weight, and returns whether it did. The handler
+    /// of the result that `build_result` returns must call [`Self::finish_aggregation`].
     pub fn start_aggregation(
         &mut self,
         context: &mut Context,
         build_result: impl FnOnce(Aggregation) -> HeightJobResult + Send + 'static,
-    ) {
-        if let Some(aggregate) = self.prepare_aggregation(&context.chain) {
-            let job = HeightJob::new_urgent("aggregate_shares");
-            context.outbox.spawn_height_job(job, move || build_result(aggregate()));
-        }
+    ) -> bool {
+        let Some(aggregate) = self.prepare_aggregation(&context.chain) else { return false };
+        let job = HeightJob::new_urgent("aggregate_shares");
+        context.outbox.spawn_height_job(job, move || build_result(aggregate()));
+        true
     }
 
     /// Like [`Self::start_aggregation`], but returns the work for a job of the caller's.

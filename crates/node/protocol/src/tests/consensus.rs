@@ -306,3 +306,22 @@ fn complete_block_waits_for_acknowledgements_and_is_served_once_to_each_voter() 
     steps.extend([(request(), vec![proposed()]), (request(), vec![])]);
     TestNode::start_voting(get_proposer(0)).check_steps(describe_action, steps);
 }
+
+#[test]
+fn block_that_closes_soon_after_a_quorum_of_acknowledgements_counts_no_misses() {
+    for (arrival_ms, expected_timely_count) in [(400, 6), (500, 0)] {
+        let mut node = TestNode::start_voting(get_proposer(0));
+        node.run_step(AdvanceMs(arrival_ms));
+        iter_acknowledgements().take(6).for_each(|(step, _)| node.run_step(step));
+        node.run_step(AdvanceMs(600 - arrival_ms));
+        let record = node.actions.iter().find_map(|action| match find_message(action)? {
+            HeightMessage::Proposal { proposal, .. } => {
+                proposal.block.body.acknowledgements.clone()
+            }
+            _ => None,
+        });
+        let record = record.unwrap();
+        assert_eq!(record.aggregate.signers.iter().count(), 6);
+        assert_eq!((0..8).filter(|&index| record.is_timely(index)).count(), expected_timely_count);
+    }
+}
