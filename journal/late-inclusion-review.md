@@ -50,7 +50,10 @@ that the rules, not the model, refuse a stale one. States are merged by what the
 | Every choice but the switch, one source | 4 | 10,315 | 88,681 |
 
 A late fallback with a partial batch needs two sources, so the first version of that scope, with one, never reached it. Each scope now
-requires the events that it is meant to cover.
+requires the events that it is meant to cover. The last scope did not finish eight blocks within 20 minutes.
+
+The model check reports all four planted bugs. Of 100 simulator seeds, 8 report `early-expiry` and 2 `early-absence`, but none
+`repeated-grant` or `late-credit`.
 
 ## Simulator
 

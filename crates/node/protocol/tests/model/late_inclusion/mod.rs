@@ -371,24 +371,14 @@ fn divided_batches_apply_once_in_every_form() {
     .check_promises();
 }
 
-/// Has every choice, with one source.
-fn build_full_scope(max_height: Height) -> Scope {
+#[test]
+fn every_promise_holds_with_all_choices_for_four_blocks() {
     Scope {
         transfers: &[Transfers::Empty, Transfers::Full(1), Transfers::Full(2)],
         has_deadlines: true,
-        max_height: Some(max_height),
+        max_height: Some(Height(4)),
         expected_events: &[Event::LateCreditedForm, Event::Expired, Event::LateChunkAtDeadline],
         ..DIVISIBLE_SCOPE
     }
-}
-
-#[test]
-fn every_promise_holds_with_all_choices_for_four_blocks() {
-    build_full_scope(Height(4)).check_promises();
-}
-
-#[test]
-#[ignore = "takes several minutes"]
-fn every_promise_holds_with_all_choices_for_eight_blocks() {
-    build_full_scope(Height(8)).check_promises();
+    .check_promises();
 }
