@@ -100,8 +100,13 @@ impl ProposerMonitor {
             self.following_proposers = list_proposers(head.following_duties(), Round(0));
             let delay_ms = PING_SPREAD_MS * u32::from(context.chain.identity().id.0)
                 / head.validators().validator_count() as u32;
-            self.following_ping_time =
-                context.chain.height_start + context.timers.scale_ms(PING_DELAY_MS + delay_ms);
+            // The longer margin for silent proposers needs all the time until their height.
+            let first_ping_time = if can_spare_reveal(&context.chain) {
+                context.chain.height_start + context.timers.scale_ms(PING_DELAY_MS)
+            } else {
+                context.timers.now()
+            };
+            self.following_ping_time = first_ping_time + context.timers.scale_ms(delay_ms);
             self.monitored.measure_regions(context);
             let pinged = std::mem::take(&mut self.monitored.pinged);
             self.monitored.start_times.retain(|id, _| pinged.contains(id));
