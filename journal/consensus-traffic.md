@@ -37,6 +37,10 @@ One run each at 25,000/s, with other changes in between. Messages are per valida
 The first two rows compare with the previous release, and the others with the commit before. Pings fell less than the
 rotation did, from 8 to 1, probably because queueing counted as a changed clock. It no longer does.
 
+Eight later runs without a region, with all six changes, had 2 of 216 blocks with about 500 absent and none with more. The
+99th percentile of a proposal's time was 625 to 650 ms, against 1,150 ms in a run that included the start of the cut. Fetched
+blocks took 8 to 29 ms to verify. The region that is cut off still sends each repeated timeout vote to everyone.
+
 Under load, 3 of the 30 blocks of the cut had no acknowledgements at all. A height that closes early can end before the
 pool's first aggregate, which waits 180 ms after the quorum, and that delays reads by a block. The pool now aggregates such a
 quorum at once and marks all of it as late, which counts no misses. This is the probable cause, and was not measured again.
