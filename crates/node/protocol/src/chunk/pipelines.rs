@@ -142,8 +142,12 @@ impl ChunkPipelines {
                 .find_chunk(shard)
                 .and_then(|chunk| self.measure_certificate(chunk, proposal_received_at));
             let heads = [&*self.current.height.parent, &context.chain.head];
-            let observation =
+            let mut observation =
                 Observation::new(heads, shard, block, proposal_delay, certificate_time);
+            let deadline = self.current.height.get_deadline();
+            observation.has_timely_certificate = (self.iter_pipelines())
+                .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())
+                .any(|received_at| received_at < deadline);
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));

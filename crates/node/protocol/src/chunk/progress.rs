@@ -95,6 +95,11 @@ impl Progress {
             .map(|arrival| arrival.filter(|(hash, _)| *hash == endorsed_hash).map(|(_, time)| time))
     }
 
+    /// Returns when a certificate arrived. A false one achieves no more than a small chunk.
+    pub fn get_certificate_time(&self) -> Option<Duration> {
+        self.arrivals[1].map(|(_, time)| time)
+    }
+
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.
     pub fn poll_decision(
         &mut self,

@@ -94,6 +94,8 @@ pub(super) struct Observation {
     has_late_chunk: bool,
     proposal_delay: Option<Duration>,
     certificate_time: Option<CertificateTime>,
+    /// Whether an includable chunk of the shard was certified before this block's deadline.
+    pub has_timely_certificate: bool,
 }
 
 impl Observation {
@@ -122,6 +124,7 @@ impl Observation {
             has_late_chunk: body.chunks.iter().any(|chunk| chunk.header.delay_blocks > 0),
             proposal_delay,
             certificate_time,
+            has_timely_certificate: false,
         }
     }
 }
@@ -253,8 +256,11 @@ impl Planner {
             .map(|&size| budget.min(size as f64));
         let peak_size = peak_size.filter(|&size| size >= min_budget);
         let Some(size) = observation.operation_count else {
-            // Every block that could have included a chunk lacks it.
-            if observation.age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into() {
+            // Every block that could have included a chunk lacks it. If one was certified in time,
+            // the proposers left it out.
+            if observation.age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into()
+                && !observation.has_timely_certificate
+            {
                 let limit = self.backoff_limit.min(budget) / 2.0;
                 self.backoff_limit = limit.min(peak_size.unwrap_or(limit)).max(min_budget);
             }
