@@ -4,7 +4,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use basalt_chain::ChainHead;
-use basalt_types::{ChangeError, EpochError, EpochProof, PeerId, SignedChange, ValidatorId};
+use basalt_types::{
+    ChangeError, EpochError, EpochProof, MAX_CHANGE_EDITS, PeerId, SignedChange, ValidatorId,
+};
 
 use super::{Context, job::JobResult};
 use crate::{Event, Lane, Message, Request};
@@ -59,10 +61,16 @@ impl Context {
     /// Handles a change from a peer, or from a client if `from` is `None`. One that is ignored here
     /// reaches a later proposer.
     pub fn handle_change(&mut self, from: Option<PeerId>, signed: Arc<SignedChange>) {
+        // The limits are checked after the signatures, so that no unapproved change costs their time.
+        let next_epoch = self.chain.head.validators().epoch().saturating_add(1);
         if self.epochs.is_verifying_change
-            || from.is_some_and(|peer| !self.peers.quotas.admit_request(&self.timers, peer, 1))
-            || self.find_includable_change().is_some()
-            || !is_includable(&self.chain.head, &signed)
+            || from.is_some_and(|peer| {
+                !self.peers.quotas.admit_request(&self.timers, peer, MAX_CHANGE_EDITS)
+            })
+            || self.epochs.change.is_some()
+            || signed.change.epoch != next_epoch
+            || signed.change.edits.len() > MAX_CHANGE_EDITS
+            || self.chain.head.state().epochs().pending().is_some()
         {
             return;
         }
@@ -116,7 +124,10 @@ impl Context {
                 self.epochs.is_verifying_change = false;
                 self.epochs.change = result.is_ok().then_some(signed);
                 self.forward_change();
-                result.err().map(|error| error.to_string())
+                let is_forged = |error: &_| {
+                    matches!(error, ChangeError::Approvals(_) | ChangeError::PossessionProof { .. })
+                };
+                result.err().filter(is_forged).map(|error| error.to_string())
             }
             EpochJobResult::ProofsVerified { result } => {
                 self.epochs.is_verifying_proofs = false;
@@ -138,6 +149,18 @@ impl Context {
         };
         if let Some((peer, error)) = from.zip(error) {
             self.ban_peer(peer, error);
+        }
+    }
+
+    /// Builds the key table and the quorum table of an epoch in the block before it starts, so that
+    /// its first height does not wait for them.
+    pub fn prepare_next_epoch(&mut self) {
+        let duties = self.chain.head.following_duties().clone();
+        if duties.validators().epoch() != self.chain.head.validators().epoch() {
+            self.outbox.spawn_job(Lane::Background, "prepare_epoch", move |_| {
+                let _ = (duties.validators().scheme(), duties.get_quorum_table());
+                Ok(JobResult::Expired)
+            });
         }
     }
 

@@ -61,6 +61,7 @@ impl Context {
         self.outbox.set_height(self.chain.height());
         self.peers.pings.add_validators(&self.chain.head);
         self.report_latest_epoch();
+        self.prepare_next_epoch();
         self.forward_change();
     }
 

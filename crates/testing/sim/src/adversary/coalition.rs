@@ -106,7 +106,9 @@ impl Adversary {
     }
 
     fn extend_chain(&self, head: &ChainHead, proposer: ValidatorId, body: &BlockBody) -> ChainHead {
-        let block = self.build_block(head, proposer, head.get_next_timestamp_ms(), body.clone());
+        // Several speculative blocks have this body, and only one could include its change.
+        let body = BlockBody { change: None, ..body.clone() };
+        let block = self.build_block(head, proposer, head.get_next_timestamp_ms(), body);
         head.apply_block(&block).expect("the block was built on head")
     }
 

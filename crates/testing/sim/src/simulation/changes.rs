@@ -5,7 +5,8 @@ use std::time::Duration;
 use basalt_protocol::Input;
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, Bitmap, Change, ChangeError, Edit, PeerId, SignedChange, ValidatorId,
+    AggregateSignature, Bitmap, Change, ChangeError, Edit, PeerId, SignedChange, SigningPayload,
+    ValidatorId, ValidatorSet,
 };
 use rand::seq::IteratorRandom;
 
@@ -28,7 +29,16 @@ impl Simulation {
         let expiry_height = head.height().saturating_add(EXPIRY_BLOCKS);
         let change = Change { epoch: validators.epoch() + 1, expiry_height, edits };
         head.state().validate_change(head.spec(), &change)?;
-        let digest = change.to_payload().compute_digest(head.spec().chain_id());
+        Ok(SignedChange { approvals: self.sign_by_all(validators, change.to_payload()), change })
+    }
+
+    /// Returns the signatures of all `validators`, which may be those of any epoch.
+    pub fn sign_by_all(
+        &self,
+        validators: &ValidatorSet,
+        payload: SigningPayload,
+    ) -> AggregateSignature {
+        let digest = payload.compute_digest(self.chain.spec.chain_id());
         let sign_share = |id: ValidatorId| {
             let is_rotated =
                 validators.get_validator(id).network_key != derive_public_keys(id).network_key;
@@ -38,8 +48,10 @@ impl Simulation {
         let signature =
             validators.scheme().aggregate_shares(&shares).expect("the shares are valid");
         let indexes = validators.iter_validators().map(ValidatorId::as_index);
-        let signers = Bitmap::from_indexes(validators.validator_count(), indexes);
-        Ok(SignedChange { change, approvals: AggregateSignature { signers, signature } })
+        AggregateSignature {
+            signers: Bitmap::from_indexes(validators.validator_count(), indexes),
+            signature,
+        }
     }
 
     pub(super) fn submit_planned_change(&mut self) {

@@ -1,9 +1,12 @@
 //! Changes of the validator set.
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
-use basalt_protocol::{HaltCause, Message, VotingState};
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
-use basalt_types::{ChangeError, Edit, Height, PeerId, Round, ShardId, ValidatorId};
+use basalt_protocol::{HaltCause, HistoryRecords, Message, SafetyMessage, VotingState};
+use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Violation, build_rotation};
+use basalt_types::{
+    Block, ChangeError, Commit, Edit, FinalizedBlock, Height, PeerId, Round, ShardId,
+    SigningPayload, ValidatorId, Vote, VoteKind,
+};
 
 use crate::support::*;
 
@@ -178,4 +181,83 @@ fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> Tes
     }
     assert_eq!(simulation.head().height().next(), first_height);
     Ok(())
+}
+
+/// Returns a rival of block 2 that the genesis validators have signed.
+fn forge_old_block(simulation: &Simulation) -> FinalizedBlock {
+    let mut block = Block::clone(&simulation.blocks()[1].finalized.block);
+    block.header.timestamp_ms += 1;
+    let kind = VoteKind::Precommit(block.header.compute_hash());
+    let payload = SigningPayload::Vote(Vote { height: block.header.height, round: Round(0), kind });
+    let precommits = simulation.sign_by_all(simulation.head().spec().genesis_validators(), payload);
+    FinalizedBlock { block: block.into(), commit: Commit { round: Round(0), precommits } }
+}
+
+/// Makes `LEAVING` answer each ping with `forged` too, and serve it in place of the real block.
+fn spread_forged_block(simulation: &mut Simulation, forged: FinalizedBlock) {
+    simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+        let mut messages = vec![message.clone()];
+        match &mut messages[0] {
+            Message::History { records: HistoryRecords::Blocks(blocks), .. } => {
+                blocks
+                    .entry(forged.block.header.height)
+                    .and_modify(|block| *block = forged.clone());
+            }
+            Message::Pong { .. } if from == LEAVING.into() => {
+                messages.push(Message::Safety(SafetyMessage::Head(
+                    forged.to_finalized_header().into(),
+                )));
+            }
+            _ => {}
+        }
+        messages.into_iter().map(|message| (std::time::Duration::ZERO, message)).collect()
+    })));
+}
+
+#[test]
+fn keys_of_an_old_epoch_neither_halt_a_node_nor_replace_its_history() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
+    scenario.config.retention_blocks = None;
+    let mut unchanged = start_simulation(scenario.clone())?;
+    let forged = forge_old_block(&unchanged);
+    spread_forged_block(&mut unchanged, forged);
+    assert!(matches!(unchanged.run_for(20 * SECOND), Err(Violation::Halted { .. })));
+
+    scenario.plan_change(vec![build_rotation(ValidatorId(0))]);
+    scenario.plan_change(vec![build_rotation(ValidatorId(2))]);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    finalize_blocks(&mut simulation, 2)?;
+    let (forged, victim) = (forge_old_block(&simulation), PeerId(3));
+    spread_forged_block(&mut simulation, forged.clone());
+    let disk = simulation.get_disk(victim);
+    disk.corrupt_file("blocks/0000000000.log", Vec::clear).unwrap();
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [victim], SECOND);
+    finalize_blocks(&mut simulation, 30)?;
+    let blocks = simulation.copy_store(victim);
+    assert!(blocks.blocks().contains(&Height(3)), "the backfill has reached the forged height");
+    assert_eq!(blocks.blocks().get(&forged.block.header.height).unwrap(), None);
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn credits_of_a_stalled_shard_apply_once_after_a_replica_and_an_endorser_has_retired() -> TestResult
+{
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.workload.recipients = Recipients::Shard(ShardId(0));
+    scenario.workload.requests_per_second = 1;
+    scenario.plan_replacement(LEAVING);
+    let mut simulation = start_simulation(scenario)?;
+    approach_epoch(&mut simulation, 1, 2)?;
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == ShardId(0)));
+    simulation.finish_changes()?;
+    let first_height = simulation.head().validators().first_height();
+    assert!(
+        simulation.head().ledger().iter_pending_chunks().any(|(height, _)| height < first_height)
+    );
+    simulation.inject_lasting_fault(POWER_LOSS, vec![LEAVING.into()]);
+    finalize_blocks(&mut simulation, 20)?;
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
 }
