@@ -6,6 +6,7 @@ use crate::harness::{Network, NetworkOptions, Process, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 const INIT_ARGUMENTS: &str = "--block-interval-ms 500 --observer 127.0.0.1 --observer-shards 0";
+const QUIC: &str = "--set network.transport=quic";
 const VALIDATOR_COUNT: usize = 8;
 
 /// Proposes `edits` and has all genesis validators approve them. Returns the command that submits them.
@@ -60,14 +61,19 @@ async fn wait_for_acknowledgement(network: &Network, validator: usize) {
 
 #[tokio::test]
 async fn replaces_a_validator_under_load() {
-    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let options = NetworkOptions {
+        init_arguments: INIT_ARGUMENTS,
+        node_arguments: QUIC,
+        ..Default::default()
+    };
     let mut network = Network::start(options).await;
     let (api_port, joiner) = (network.get_spare_port(), VALIDATOR_COUNT);
     let peer_address = format!("127.0.0.1:{}", api_port + 1);
     network
         .workspace
         .run_command(&format!("validator init --home joiner --peer-address {peer_address}"));
-    activate_change(&network, "add.json", "--add-validator local=joiner/descriptor.json").await;
+    activate_change(&network, "add.json", "--add-validator new-region=joiner/descriptor.json")
+        .await;
 
     let stakes =
         Vec::from_iter(network.ledger.spec.genesis().validators.iter().map(|one| one.stake));
@@ -78,7 +84,8 @@ async fn replaces_a_validator_under_load() {
     network.workspace.run_command(&format!(
         "validator join --home joiner --bundle net --api-listen 127.0.0.1:{api_port} --peer-listen {peer_address}"
     ));
-    let mut joiner_process = network.workspace.spawn_command("joiner", "node --home joiner");
+    let mut joiner_process =
+        network.workspace.spawn_command("joiner", &format!("node --home joiner {QUIC}"));
     wait_for_acknowledgement(&network, joiner).await;
 
     let submission =
@@ -119,7 +126,11 @@ async fn replaces_a_validator_under_load() {
 
 #[tokio::test]
 async fn rotates_the_keys_of_a_running_and_of_a_stopped_validator() {
-    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let options = NetworkOptions {
+        init_arguments: INIT_ARGUMENTS,
+        node_arguments: QUIC,
+        ..Default::default()
+    };
     let mut network = Network::start(options).await;
     let mut indexes = Vec::from_iter(0..VALIDATOR_COUNT);
     indexes.sort_by_key(|&index| network.ledger.spec.genesis().validators[index].stake);

@@ -246,7 +246,8 @@ fn credits_of_a_stalled_shard_apply_once_after_a_replica_and_an_endorser_has_ret
 {
     let mut scenario = Scenario::new(get_seed(), 8, 2);
     scenario.workload.recipients = Recipients::Shard(ShardId(0));
-    scenario.workload.requests_per_second = 10; scenario.plan_replacement(LEAVING);
+    scenario.workload.requests_per_second = 10;
+    scenario.plan_replacement(LEAVING);
     let mut simulation = start_simulation(scenario)?;
     approach_epoch(&mut simulation, 1, 2)?;
     simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == ShardId(0)));
