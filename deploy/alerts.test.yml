@@ -148,3 +148,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: stuck, severity: warning}
             exp_annotations: {summary: 2 overdue replicas have no successor.}
+  - name: reports missing validators, however many observers are connected
+    interval: 15s
+    input_series:
+      - {series: 'basalt_validators{job="basalt",instance="a"}', values: 11x20}
+      - {series: 'basalt_network_connected_peers{job="basalt",instance="a"}', values: 12x20}
+      - {series: 'basalt_unreachable_validators{job="basalt",instance="a"}', values: 3x20}
+      - {series: 'basalt_validators{job="basalt",instance="b"}', values: 11x20}
+      - {series: 'basalt_unreachable_validators{job="basalt",instance="b"}', values: 2x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BasaltPeersMissing
+        exp_alerts:
+          - exp_labels: {job: basalt, instance: a, severity: warning}
+            exp_annotations: {summary: a has no connection to 3 validators.}

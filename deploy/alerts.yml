@@ -78,11 +78,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is syncing, is stalled or does not vote."
       - alert: BasaltPeersMissing
-        expr: basalt_network_connected_peers < 0.8 * (basalt_validators - 1)
+        expr: basalt_unreachable_validators > 0.2 * (basalt_validators - 1)
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has only {{ $value }} peers."
+          summary: "{{ $labels.instance }} has no connection to {{ $value }} validators."
       - alert: BasaltChunksMissing
         expr: max by (job) (rate(basalt_missing_chunks_total[5m]) / (rate(basalt_missing_chunks_total[5m]) + rate(basalt_included_chunks_total[5m]))) > 0.01
         for: 5m

@@ -10,7 +10,21 @@ and kept its last throughput during a halt.
 | The node's open connections | Built, for a halt. A node that is cut off sees the same as in a halt, so the text names both causes |
 
 A validator is missing after four blocks without its acknowledgement, so one proposer cannot cause a report. An observer
-has no list of connections to offer, and shows the stake online as unknown during a halt.
+dials every validator, so its connections serve in a halt too.
+
+With ten of 16 validators suspended on TCP links, the page said "Halted" beside "Stake online 100%", because the kernel keeps
+those connections open. A connected quorum without blocks now makes the stake online unknown, and the page names the validators that the last
+blocks lacked. Pings would find the others, but a validator sends one a second, so a pass over 800 takes 13 minutes. That was not built.
 
 The endorsement chart looked best when endorsements failed: it dropped omitted chunks, and plotted the 0 that a
-proposer records if it starts its height late. An omission now counts as the highest value, and 0 as no measurement.
+proposer records if it starts its height late. An omission now counts as the highest value, and 0 as no measurement. Drawing such a
+median at the timeout made it look measured, so the line now has a gap there.
+
+A repair and a missing certified snapshot are notices, and leave the label "Live": every new network would otherwise start as "Degraded".
+
+## Left as it is
+
+| Observation | Reason |
+|---|---|
+| `balance`, `status` and `statement` take up to 2 s, longer than a transfer | A new process knows no height, so only a read barrier excludes a balance from before a payment that another process has confirmed. A transfer needs none, because its own block is its proof |
+| A resuming `localnet` has no `network.json` for seconds | Scripts wait for that file as the signal that blocks finalize. An old one would release them early, with the process ids of the previous run |

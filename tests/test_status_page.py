@@ -54,6 +54,8 @@ def check_layout(page, path):
         page.set_viewport_size({"width": width, "height": 720})
         page.screenshot(path=f"{path}-{width}.png", full_page=True)
         assert page.evaluate(list_overflows) == []
+    # A header of more than one line has broken between or within words.
+    assert all(header.bounding_box()["height"] < 40 for header in page.locator("th").all())
 
 
 def edit_responses(page, pattern, edit_body):
@@ -77,13 +79,15 @@ def test_charts_follow_the_chain(page):
     expect(page.get_by_label("Problems")).to_be_hidden()
     expect(page.locator("#chunk-grid")).to_contain_text(re.compile(r"Shard 1, height \d+: \d+ tr"))
     expect(page.locator("#endorsement-chart")).to_contain_text("600 ms timeout")
-    expect(page.locator("#witness-chart polyline")).to_have_count(2)
+    for line in ("primary", "secondary"):
+        expect(page.locator(f"#witness-chart polyline.{line}").first).to_be_attached()
     expect(page.locator("#inbox-chart rect")).to_have_count(2)
 
 
-def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path):
-    nodes = start_localnet("--block-interval-ms=500").network["nodes"]
-    page = open_page(nodes[0]["api_url"])
+@pytest.mark.parametrize("server_index", [0, 8], ids=["validator", "observer"])
+def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path, server_index):
+    nodes = start_localnet("--block-interval-ms=500", "--observers=1").network["nodes"]
+    page = open_page(nodes[server_index]["api_url"])
     condition, problems = page.get_by_role("status"), page.get_by_label("Problems")
     expect(page.locator("#height")).to_have_text(re.compile(r"\d"))
 
@@ -108,9 +112,52 @@ def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path)
         page.reload()
 
     expect(condition).to_have_text("Halted")
-    os.kill(nodes[0]["pid"], signal.SIGKILL)
+    metrics = page.request.get(f"{nodes[server_index]['api_url']}/metrics").text()
+    assert "\nbasalt_unreachable_validators 5\n" in metrics
+    os.kill(nodes[server_index]["pid"], signal.SIGKILL)
     expect(problems).to_contain_text("The node that serves this page does not answer")
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
+
+
+def test_halt_names_shards_without_replicas_and_doubts_connected_validators(page, tmp_path):
+    def replace_replicas(body):
+        body["shards"][0]["replicas"], body["shards"][1]["replicas"] = [0, 1], [6, 7]
+        return body
+
+    def mark_absence(body):
+        return body | {"blocks": [block | {"absent_validators": [3]} for block in body["blocks"]]}
+
+    edit_responses(page, "**/v1/blocks?*", mark_absence)
+    status = {"phase": "stalled", "unreachable_validators": [7]}
+    edit_responses(page, "**/v1/status?*", lambda body: body | status)
+    edit_responses(page, "**/v1/shards?*", replace_replicas)
+    problems = page.get_by_label("Problems")
+    expect(problems).to_contain_text("Too few replicas are online for shard 1,")
+    expect(problems).to_contain_text("so some connected validators hang or do not vote")
+    expect(problems).to_contain_text("The last blocks already lacked validator 3.")
+    expect(problems).not_to_contain_text("of stake is online")
+    expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
+    check_layout(page, tmp_path / "hanging")
+
+
+def test_reports_repaired_and_unprotected_shards(page, tmp_path):
+    fields = [
+        {"learners": [5], "certified_snapshot_height": 9},
+        {"certified_snapshot_height": None},
+    ]
+
+    def edit_shards(body):
+        for shard, changes in zip(body["shards"], fields, strict=True):
+            shard |= changes
+        return body
+
+    edit_responses(page, "**/v1/shards?*", edit_shards)
+    notices = page.get_by_label("Notices")
+    expect(notices).to_contain_text("Shard 0 is being repaired: it is being copied to validator 5")
+    expect(notices).to_contain_text("Shard 1 is unprotected")
+    check_layout(page, tmp_path / "notices")
+    fields[:] = [{"certified_snapshot_height": 9}] * 2
+    expect(notices).to_be_hidden()
 
 
 def test_reports_a_stalled_shard_and_omitted_chunks(page, tmp_path):
@@ -131,10 +178,10 @@ def test_reports_a_stalled_shard_and_omitted_chunks(page, tmp_path):
     expect(problems).to_contain_text("Shard 0 has been stalled since height 2")
     expect(problems).to_contain_text(re.compile(r"\d\d[.\d]*% of chunks were omitted.* of shard 1"))
     expect(chart).to_contain_text(re.compile(r"Height \d+: 1 omitted.*Height \d+: 2 omitted"))
-    # Neither an omission nor a time of 0 may lower the median. The y axis points downward.
-    assert chart.evaluate("""(chart) => [...chart.querySelector("polyline.primary").points]
-        .slice(-2)
-        .every((point) => point.y <= chart.querySelector("line.error").y1.baseVal.value + 0.01)""")
+    # Neither an omission nor a time of 0 is a measurement, so the last two columns have no point.
+    assert chart.evaluate("""(chart) => [...chart.querySelectorAll("polyline")]
+        .flatMap((line) => [...line.points])
+        .every((point) => point.x < [...chart.querySelectorAll("rect")].at(-2).x.baseVal.value)""")
     check_layout(page, tmp_path / "stalled")
 
 
@@ -193,6 +240,42 @@ def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary
     page.route("**/statement?*", lambda route: route.fulfill(status=410, json=problem))
     expected = "The list is incomplete. Heights 1 through 40 are missing."
     expect(submit_lookup(page, "BP89-3")).to_contain_text(expected)
+
+
+def test_lookup_follows_a_payment_and_a_balance(page, localnet, basalt_binary):
+    payment_id = format_payment_id(create_payment_id(time.time_ns() // 10**6), "BP83-5")
+    options = ["transfer", "--from=BP83-5", "--to=6", "--amount=1"]
+    result = submit_lookup(page, f"BP83-5 {payment_id}")
+    expect(result).to_contain_text("Pending")
+    run_wallet(basalt_binary, localnet, *options, f"--payment-id={payment_id}")
+    expect(result).to_contain_text("Paid: the debit and the credit are final")
+
+    rows = submit_lookup(page, "BP83-5").locator("tbody tr")
+    expect(rows).to_have_count(1)
+    run_wallet(basalt_binary, localnet, *options)
+    expect(result.locator("dl")).to_contain_text("9,999,998.00 USD")
+    result.get_by_text("Show newer transfers").click()
+    expect(rows).to_have_count(2)
+
+
+def test_lookup_result_is_on_the_screen_of_a_phone(page, localnet):
+    page.set_viewport_size({"width": 390, "height": 400})
+    page.goto(f"{localnet.api_urls[0]}/#BP95-1")
+    expect(page.get_by_text("BP95-1 on shard 1")).to_be_in_viewport()
+
+
+def test_lookup_verifies_the_check_digits_of_a_transaction(page, localnet, basalt_binary):
+    options = ["transfer", "--from=7", "--to=8", "--amount=1"]
+    text = run_wallet(basalt_binary, localnet, *options)["id"]
+    mistyped_text = f"{text[:60]}{int(text[60], 16) ^ 1:x}{text[61:]}"
+    wrong_digits_text = f"{text[:-1]}{int(text[-1], 16) ^ 1:x}"
+    for query, expected in [
+        (text[:96], f"Transaction id{text}"),
+        (mistyped_text, "This id is mistyped"),
+        (mistyped_text[:96], "Check the id."),
+        (wrong_digits_text, "This id is mistyped"),
+    ]:
+        expect(submit_lookup(page, query)).to_contain_text(expected)
 
 
 def test_slow_lookup_removes_the_previous_result(page):

@@ -1,6 +1,8 @@
 //! Metrics of the HTTP API.
 
-use prometheus_client::metrics::{counter::Counter, family::Family, histogram::Histogram};
+use prometheus_client::metrics::{
+    counter::Counter, family::Family, gauge::Gauge, histogram::Histogram,
+};
 use prometheus_client::registry::Registry;
 
 type Label = [(&'static str, &'static str); 1];
@@ -10,6 +12,8 @@ pub(crate) struct Metrics {
     pub request_seconds: Family<RouteLabel, Histogram>,
     pub problems: Family<Label, Counter>,
     pub peer_queries: Family<Label, Counter>,
+    /// Set at each scrape.
+    pub unreachable_validators: Gauge,
     evictions: Family<Label, Counter>,
 }
 
@@ -22,6 +26,7 @@ impl Default for Metrics {
             evictions: Family::default(),
             problems: Family::default(),
             peer_queries: Family::default(),
+            unreachable_validators: Gauge::default(),
         }
     }
 }
@@ -35,6 +40,8 @@ impl Metrics {
         registry.register("api_peer_queries", help, self.peer_queries.clone());
         let help = "Connections closed to free a resource for another request";
         registry.register("api_evictions", help, self.evictions.clone());
+        let help = "Other validators without an open connection to this node";
+        registry.register("unreachable_validators", help, self.unreachable_validators.clone());
     }
 
     pub fn get_eviction_counter(&self, resource: &'static str) -> Counter {

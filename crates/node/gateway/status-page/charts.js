@@ -52,7 +52,8 @@ function drawAxes(svg, labels, maxValue) {
 }
 
 // Draws the median and the maximum of each column's samples, ignoring null samples. An infinite
-// sample has missed `threshold`: it counts as the highest value, and its column is marked.
+// sample has missed `threshold`: it counts as the highest value, and its column is marked. A line
+// has a gap where its quantile is infinite or has no samples.
 export function drawDistribution(svg, labels, samplesByColumn, threshold) {
   const maxValue = Math.max(threshold?.value ?? 0, ...samplesByColumn.flat().filter(Number.isFinite));
   const columns = samplesByColumn.map((samples) => Float64Array.from(samples.filter((sample) => sample !== null)).sort());
@@ -65,11 +66,16 @@ export function drawDistribution(svg, labels, samplesByColumn, threshold) {
     appendShape(mark, "title", {}, `Height ${labels[column]}: ${omittedCount} omitted`);
   });
   for (const [className, quantile] of [["secondary", 1], ["primary", 0.5]]) {
-    const points = columns.flatMap((samples, column) => {
-      const value = Math.min(maxValue, samples[Math.floor((samples.length - 1) * quantile)]);
-      return samples.length ? [`${getX(column + 0.5)},${getY(value)}`] : [];
+    const segments = [[]];
+    columns.forEach((samples, column) => {
+      const value = samples[Math.floor((samples.length - 1) * quantile)];
+      if (Number.isFinite(value)) segments.at(-1).push(`${getX(column + 0.5)},${getY(value)}`);
+      else segments.push([]);
     });
-    appendShape(svg, "polyline", { points: points.join(" "), class: className });
+    for (const points of segments.filter((segment) => segment.length)) {
+      // The repeated point makes a segment of one column visible.
+      appendShape(svg, "polyline", { points: [points[0], ...points].join(" "), class: className });
+    }
   }
   if (threshold) {
     const y = getY(threshold.value);

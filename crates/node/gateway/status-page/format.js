@@ -15,7 +15,7 @@ export function formatNumber(value, unit = "", maximumFractionDigits = 0) {
   return Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits }) + unit : "–";
 }
 
-export const formatShare = (share) => formatNumber(100 * share, "%", 2);
+export const formatShare = (share) => formatNumber(100 * (share ?? NaN), "%", 2);
 
 export function formatDuration(durationMs) {
   const seconds = Math.floor(durationMs / 1000);

@@ -11,6 +11,8 @@ const ABSENCE_BLOCK_COUNT = 4;
 const MAX_LISTED_COUNT = 12;
 const MAX_DESCRIBED_SHARDS = 3;
 const QUORUM_SHARE = 2 / 3;
+// A shard needs three running replicas, or two if it has fewer than this.
+const MIN_LARGE_REPLICA_COUNT = 12;
 
 const PHASE_PROBLEMS = {
   starting: "This node is starting.",
@@ -27,20 +29,56 @@ function formatList(noun, items) {
   return `${noun}${items.length > 1 ? "s" : ""} ${new Intl.ListFormat("en").format(names)}`;
 }
 
-// Blocks show what the whole network sees. Without new blocks, only this node's connections remain.
-function listMissingValidators({ node, blocks }, isHalted) {
-  if (isHalted) return node.unreachable_validators;
+// Returns null if there are too few blocks to tell.
+function listAbsentValidators(blocks) {
   const lists = blocks.map((block) => block.absent_validators).filter(Boolean).slice(-ABSENCE_BLOCK_COUNT);
-  if (lists.length < ABSENCE_BLOCK_COUNT) return node.unreachable_validators;
+  if (lists.length < ABSENCE_BLOCK_COUNT) return null;
   return lists[0].filter((id) => lists.every((list) => list.includes(id)));
 }
 
-function describeHalt({ blocks, headAgeMs }, onlineShare) {
+// Blocks show what the whole network sees. Without new blocks, only this node's connections remain.
+function listMissingValidators({ node, blocks }, isHalted) {
+  return (isHalted ? null : listAbsentValidators(blocks)) ?? node.unreachable_validators;
+}
+
+function describeHalt({ blocks, headAgeMs }, connectedShare) {
+  const absentValidators = listAbsentValidators(blocks) ?? [];
+  const hint = absentValidators.length ? ` The last blocks already lacked ${formatList("validator", absentValidators)}.` : "";
   const halt = blocks.length
     ? `No block has been finalized for ${formatDuration(headAgeMs)}, since height ${formatNumber(blocks.at(-1).height)}.`
     : "No block has been finalized yet.";
-  const cause = onlineShare <= QUORUM_SHARE ? " Too little stake is online." : "";
-  return `${halt}${cause} No payment completes, unless only this node is cut off.`;
+  const cause =
+    connectedShare <= QUORUM_SHARE
+      ? "Too little stake is online."
+      : `${formatShare(connectedShare)} of stake is connected to this node, so some connected validators hang or do not vote.${hint} Open each validator's page to find those that hang.`;
+  return `${halt} ${cause} No payment completes, unless only this node is cut off.`;
+}
+
+const countOnlineReplicas = (replicas, missingValidators) => replicas.filter((id) => !missingValidators.includes(id)).length;
+
+// Without new blocks no shard is marked as stalled, so this counts the replicas.
+function describeShardsWithoutReplicas(shards, missingValidators) {
+  const lacksReplicas = ({ replicas }) =>
+    countOnlineReplicas(replicas, missingValidators) < Math.min(replicas.length, replicas.length < MIN_LARGE_REPLICA_COUNT ? 2 : 3);
+  const ids = shards.filter(lacksReplicas).map(({ shard }) => shard);
+  if (!ids.length) return [];
+  return [`Too few replicas are online for ${formatList("shard", ids)}, where payments also need those replicas to return or be replaced.`];
+}
+
+// Returns the conditions that stop no payment.
+function listNotices(shards) {
+  const repairedShards = shards.filter(({ learners, is_stalled }) => learners.length && !is_stalled);
+  const describeRepair = ({ shard, learners }) =>
+    `Shard ${shard} is being repaired: it is being copied to ${formatList("validator", learners)}, to replace a missing or removed replica.`;
+  const repairs =
+    repairedShards.length > MAX_DESCRIBED_SHARDS
+      ? [`${formatList("Shard", repairedShards.map(({ shard }) => shard))} are being repaired: they are being copied to new replicas.`]
+      : repairedShards.map(describeRepair);
+  const unprotectedIds = shards.filter((shard) => shard.certified_snapshot_height === null).map(({ shard }) => shard);
+  if (!unprotectedIds.length) return repairs;
+  const subject = `${formatList("Shard", unprotectedIds)} ${unprotectedIds.length > 1 ? "are" : "is"} unprotected`;
+  const risk = "until a shard's first snapshot is certified, only a backup or an observer can restore it if all its replicas lose their disks.";
+  return [...repairs, `${subject}: ${risk} This is normal in the first minutes of a network.`];
 }
 
 function describeStalledShards(stalledShards, missingValidators) {
@@ -49,9 +87,8 @@ function describeStalledShards(stalledShards, missingValidators) {
     return [`${formatList("Shard", stalledShards.map(({ shard }) => shard))} are stalled: their ${consequence}`];
   }
   return stalledShards.map(({ shard, last_chunk_height, account_count, replicas, learners }) => {
-    const onlineCount = replicas.filter((id) => !missingValidators?.includes(id)).length;
-    const replicaState = missingValidators ? ` Replicas online: ${onlineCount} of ${replicas.length}.` : "";
-    const repair = learners.length ? ` It is being copied to ${formatList("validator", learners)}.` : "";
+    const replicaState = ` Replicas online: ${countOnlineReplicas(replicas, missingValidators)} of ${replicas.length}.`;
+    const repair = learners.length ? ` It is being repaired: it is being copied to ${formatList("validator", learners)}.` : "";
     const stall = `Shard ${shard} has been stalled since height ${formatNumber(last_chunk_height)}`;
     return `${stall}: its ${formatNumber(account_count)} ${consequence}${replicaState}${repair}`;
   });
@@ -68,32 +105,34 @@ function describeOmissions({ blocks, shards }) {
 }
 
 function describeMissingValidators({ validators }, missingValidators, onlineShare) {
-  if (!missingValidators?.length) return [];
+  if (!missingValidators.length) return [];
   const regions = [...new Set(missingValidators.map((id) => validators[id].region))].sort();
   const subject = `${formatList("Validator", missingValidators)} in ${formatList("region", regions)}`;
-  const stake = `${formatShare(onlineShare)} of stake is online, and blocks need more than ${formatShare(QUORUM_SHARE)}.`;
-  return [`${subject} ${missingValidators.length > 1 ? "are" : "is"} missing. ${stake}`];
+  const stake = onlineShare === null ? "" : ` ${formatShare(onlineShare)} of stake is online, and blocks need more than ${formatShare(QUORUM_SHARE)}.`;
+  return [`${subject} ${missingValidators.length > 1 ? "are" : "is"} missing.${stake}`];
 }
 
-// Returns a label, its color class, the problems as sentences, and whether the figures are stale.
+// Returns a label, its color class, the problems and notices as sentences, and whether the figures are stale.
 export function assessHealth(view) {
   const { genesis, validators, node, blocks, shards, headAgeMs, error } = view;
   if (error) {
     const problems = [`${error.message} The state of the network is unknown; open another node's page.`];
-    return { label: "No answer", className: "error", problems, isStale: true };
+    return { label: "No answer", className: "error", problems, notices: [], isStale: true };
   }
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
   const isHalted = node.phase === "stalled" || headAgeMs > haltMs || !blocks.length;
   const isStale = isHalted || ["syncing_blocks", "halted"].includes(node.phase);
   const isMember = (id) => id in validators && !validators[id].is_retired;
-  const missingValidators = listMissingValidators(view, isStale)?.filter(isMember);
+  const missingValidators = listMissingValidators(view, isStale).filter(isMember);
   const totalStake = sumValues(validators.map((validator) => validator.stake));
   const getStakeShare = (id) => validators[id].stake / totalStake;
-  const onlineShare = missingValidators && 1 - sumValues(missingValidators.map(getStakeShare));
+  const presentShare = 1 - sumValues(missingValidators.map(getStakeShare));
+  // A validator that hangs can keep its connection, so a connected quorum says nothing during a halt.
+  const onlineShare = isHalted && presentShare > QUORUM_SHARE ? null : presentShare;
   const stalledShards = shards.filter((shard) => shard.is_stalled);
   const problems = [
     ...(node.phase in PHASE_PROBLEMS ? [PHASE_PROBLEMS[node.phase]] : []),
-    ...(isHalted ? [describeHalt(view, onlineShare)] : []),
+    ...(isHalted ? [describeHalt(view, presentShare), ...describeShardsWithoutReplicas(shards, missingValidators)] : []),
     ...(isStale ? [] : [...describeStalledShards(stalledShards, missingValidators), ...describeOmissions(view)]),
     ...describeMissingValidators(view, missingValidators, onlineShare),
   ];
@@ -104,11 +143,11 @@ export function assessHealth(view) {
     [problems.length, "Degraded", "secondary"],
     [true, "Live", "primary"],
   ].find(([condition]) => condition);
-  const validatorDescriptions = missingValidators?.map((id) => {
+  const validatorDescriptions = missingValidators.map((id) => {
     const { region } = validators[id];
     const storedShards = shards.filter(({ replicas }) => replicas.includes(id)).map(({ shard }) => shard);
     const storage = storedShards.length ? `, stores ${formatList("shard", storedShards)}` : "";
     return `Validator ${id}: region ${region}, ${formatShare(getStakeShare(id))} of stake${storage}`;
   });
-  return { label, className, problems, isStale, onlineShare, validatorDescriptions };
+  return { label, className, problems, notices: listNotices(shards), isStale, onlineShare, validatorDescriptions };
 }

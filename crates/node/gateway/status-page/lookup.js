@@ -4,6 +4,8 @@ import { chain, fetchJson } from "./api.js";
 import { createElement, createUserText, formatAmount, formatTime, getElement } from "./format.js";
 
 const STATEMENT_PAGE_SIZE = 10;
+const REFRESH_INTERVAL_MS = 2000;
+const UNCHECKED_TRANSACTION_ID_LENGTH = 96;
 const ACCOUNT_PATTERN = /^BP\d\d-\d+$/i;
 const TRANSACTION_PATTERN = /^[0-9a-f]{96}([0-9a-f]{8})?$/i;
 const PAYMENT_PATTERN = /^(?:(BP\d\d-\d+)[\s/]+)?((?:[0-9a-f-]{36}|[0-9a-z]{26})(?:\.[0-9a-z]*)?)$/i;
@@ -36,9 +38,10 @@ function getSender(transactionId) {
   return `BP${String(98n - ((number * 100n) % 97n)).padStart(2, "0")}-${number}`;
 }
 
+// Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
 function describeTransaction(response) {
   const operation = response.operation ?? {};
-  return createFieldList({
+  const summary = createFieldList({
     State: STATE_DESCRIPTIONS[response.state],
     "Decline reason": response.decline_reason?.replaceAll("_", " "),
     Type: OPERATION_NAMES[operation.type],
@@ -54,6 +57,15 @@ function describeTransaction(response) {
     "Credited at height": response.credit_height,
     "As of height": response.height,
   });
+  return { summary, isFinal: !["pending", "debited"].includes(response.state) };
+}
+
+async function describeTransactionId(id) {
+  const response = await fetchJson(`transactions/${id}`, { min_height: chain.height });
+  if (response.debit_height || id.length > UNCHECKED_TRANSACTION_ID_LENGTH) return describeTransaction(response);
+  // The response's id has check digits, which would make a mistyped id look verified.
+  const text = `Nothing has executed under this id through height ${response.height}. It has no check digits, so it may be mistyped. Check the id.`;
+  return { summary: createMessage(text, "secondary"), isFinal: false };
 }
 
 async function describePayment(sender, paymentId) {
@@ -67,7 +79,8 @@ async function describePayment(sender, paymentId) {
   const expired = isChecked
     ? `Expired: ${response.from} never used this payment id, and never can.`
     : `Nothing is recorded for ${response.from} under this payment id.`;
-  return createMessage((response.state === "expired" ? expired : pending) + warning, "secondary");
+  const isFinal = response.state === "expired";
+  return { summary: createMessage((isFinal ? expired : pending) + warning, "secondary"), isFinal };
 }
 
 function describeEntry(entry) {
@@ -92,8 +105,8 @@ function appendEntry(table, entry) {
   for (const [title, content] of cells) row.appendChild(createElement("td", [content])).dataset.title = title;
 }
 
-function createStatement(id) {
-  const table = createElement("table", [createElement("caption", ["Transfers, newest first"]), createElement("tbody", [])]);
+function createStatement(id, height) {
+  const table = createElement("table", [createElement("caption", [`Transfers, newest first, loaded at height ${height}`]), createElement("tbody", [])]);
   const footer = createElement("div", []);
   const button = createElement("button", ["Show older transfers"], { onclick: appendPage });
   let cursor;
@@ -121,32 +134,63 @@ function createStatement(id) {
 async function describeAccount(id) {
   const account = await fetchJson(`accounts/${id}`, { min_height: chain.height });
   const balances = Object.entries(account.balances).map(([code, amount]) => formatAmount(amount, code));
-  const fields = createFieldList({
+  const summary = createFieldList({
     Account: `${account.id} on shard ${account.shard}`,
     Balances: createElement("div", balances.map((balance) => createElement("div", [balance]))),
     "Public key": account.public_key,
     "As of height": account.height,
   });
-  return createElement("div", [fields, createStatement(id)]);
+  return { summary, isFinal: false, account };
 }
 
 async function describeId(id) {
   chain.genesis ??= await fetchJson("genesis");
   if (ACCOUNT_PATTERN.test(id)) return describeAccount(id);
   if (PAYMENT_PATTERN.test(id)) return describePayment(...id.match(PAYMENT_PATTERN).slice(1));
-  if (TRANSACTION_PATTERN.test(id)) {
-    return describeTransaction(await fetchJson(`transactions/${id}`, { min_height: chain.height }));
-  }
+  if (TRANSACTION_PATTERN.test(id)) return describeTransactionId(id);
   throw new Error("Expected a transaction id of 104 hexadecimal digits, an account such as BP95-1, or a sender and its payment id.");
+}
+
+// Unchanged fields keep their nodes, so that a selection of them survives. Returns the visible element.
+function updateSummary(current, next) {
+  if (!current.matches("dl") || current.children.length !== next.children.length) {
+    current.replaceWith(next);
+    return next;
+  }
+  [...next.children].forEach((field, index) => {
+    if (!field.isEqualNode(current.children[index])) current.children[index].replaceWith(field);
+  });
+  return current;
+}
+
+// Refreshes `summary` until it is final or has left the page. A failed request leaves it as it is, with its height.
+async function refreshLookup(id, { summary, isFinal, account }) {
+  // The statement reloads only on request, because its reader may have opened older pages.
+  const button = createElement("button", ["Show newer transfers"], { onclick: () => showLookup(id) });
+  while (!isFinal) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    if (!summary.isConnected) return;
+    const next = await describeId(id).catch(() => null);
+    if (!next || !summary.isConnected) continue;
+    [summary, isFinal] = [updateSummary(summary, next.summary), next.isFinal];
+    const hasNewBalances = JSON.stringify(next.account?.balances) !== JSON.stringify(account?.balances);
+    if (hasNewBalances && !button.isConnected) summary.after(button);
+  }
 }
 
 async function showLookup(id) {
   const [lookupNumber, result] = [++lookupCount, getElement("lookup-result")];
   getElement("lookup-input").value = id;
   if (!id) return result.replaceChildren();
-  result.replaceChildren(createMessage("Looking up…", "muted"));
-  const element = await describeId(id).catch((error) => createMessage(error.message, "error"));
-  if (lookupNumber === lookupCount) result.replaceChildren(element);
+  const showResult = (...elements) => {
+    result.replaceChildren(...elements);
+    result.parentElement.scrollIntoView({ block: "nearest" });
+  };
+  showResult(createMessage("Looking up…", "muted"));
+  const lookup = await describeId(id).catch((error) => ({ summary: createMessage(error.message, "error"), isFinal: true }));
+  if (lookupNumber !== lookupCount) return;
+  showResult(lookup.summary, ...(lookup.account ? [createStatement(id, lookup.account.height)] : []));
+  await refreshLookup(id, lookup);
 }
 
 export function enableLookups() {

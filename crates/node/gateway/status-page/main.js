@@ -37,6 +37,8 @@ function renderHealth() {
   getElement("condition").className = `badge ${health.className}`;
   Object.assign(getElement("incident"), { hidden: !health.problems.length, className: `full-width ${health.className}` });
   showItems(getElement("problems"), health.problems);
+  getElement("notices").parentElement.hidden = !health.notices.length;
+  showItems(getElement("notices"), health.notices);
   getElement("missing-validators").parentElement.hidden = !health.validatorDescriptions?.length;
   showItems(getElement("missing-validators"), health.validatorDescriptions ?? []);
 

@@ -73,7 +73,7 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         is_ready,
         phase,
         connected_peer_count,
-        unreachable_validators: list_unreachable_validators(&gateway),
+        unreachable_validators: Some(list_unreachable_validators(&gateway)),
         head_height: gateway.chain.get_head_height(),
         epoch: gateway.spec.get_validator_set(gateway.chain.get_head_height().next()).epoch(),
         first_block_height: gateway.store.blocks().get_first_key(),
@@ -82,12 +82,12 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
     })
 }
 
-fn list_unreachable_validators(gateway: &Gateway) -> Option<Vec<ValidatorId>> {
-    let own_id = gateway.validator?;
+fn list_unreachable_validators(gateway: &Gateway) -> Vec<ValidatorId> {
     let validators = gateway.spec.get_validator_set(gateway.chain.get_head_height().next());
-    let is_unreachable =
-        |&id: &ValidatorId| id != own_id && !gateway.backend.is_peer_connected(id.into());
-    Some(validators.iter_validators().filter(is_unreachable).collect())
+    let is_unreachable = |&id: &ValidatorId| {
+        Some(id) != gateway.validator && !gateway.backend.is_peer_connected(id.into())
+    };
+    validators.iter_validators().filter(is_unreachable).collect()
 }
 
 /// Returns the node's reports, and the same for the index of each shard's chunks.
@@ -135,5 +135,6 @@ pub(super) async fn check_readiness(State(gateway): GatewayState) -> ApiResult<&
 )]
 pub(super) async fn get_metrics(State(gateway): GatewayState) -> impl IntoResponse {
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    gateway.metrics.unreachable_validators.set(list_unreachable_validators(&gateway).len() as i64);
     ([(CONTENT_TYPE, media_type)], gateway.backend.encode_metrics())
 }
