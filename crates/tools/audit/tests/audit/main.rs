@@ -6,3 +6,4 @@ mod divided_batches;
 mod fixture;
 mod support;
 mod trial_balance;
+mod wiped_replicas;

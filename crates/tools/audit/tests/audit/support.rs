@@ -10,7 +10,7 @@ use basalt_runtime::testing::{TestLedger, build_transfer};
 use basalt_types::{AccountId, Hash, Height, PaymentId, ShardId};
 
 pub use crate::fixture::chain::TestChain;
-pub use crate::fixture::server::{MockNode, SharedChain, start_nodes};
+pub use crate::fixture::server::{MockNode, SharedChain, serve_nodes, start_nodes};
 
 impl TestChain {
     /// Returns a chain of four shards with `block_count` blocks of [`Self::sign_transfers`].
