@@ -6,7 +6,7 @@ on 42 simulated hosts with 20% of stake, seed 1 and 20 s unless stated. Single r
 
 The coalition is whole hosts. With random validators, a crash would free CPU time for their honest neighbors and an attack would not.
 
-## First survey
+## First measurements
 
 Over two seeds and 30 s, a crash left 13,500. Committee growth and late inclusion had already removed the endorsement attacks, and
 nothing reads `witness_bytes` any more, so it need not be endorsed. Below 90% were the relay flood (8,900), withheld parts with two relay

@@ -46,7 +46,7 @@ that the rules, not the model, refuse a stale one. States are merged by what the
 | Credit delay, with a switch from version 1, and from 2 | Any | 5,285 each | 45,217 each |
 | Whole batches from before a switch among divisible ones | Any | 3,249 | 10,279 |
 | Held grants of two sources | 5 | 7,863 | 39,822 |
-| Partial batches, rival offers and fallbacks, two sources | 3 | 5,432 | 45,731 |
+| Partial batches, conflicting offers and fallbacks, two sources | 3 | 5,432 | 45,731 |
 | Every choice but the switch, one source | 4 | 10,315 | 88,681 |
 
 A late fallback with a partial batch needs two sources, so the first version of that scope, with one, never reached it. Each scope now
@@ -63,7 +63,7 @@ seeds had 1,804 late chunks:
 | Late chunks | Count |
 |---|---|
 | By two blocks | 278 |
-| With an endorsed rival; with a newer one | 1,226; 1,041 |
+| With a conflicting endorsed chunk; with a newer one | 1,226; 1,041 |
 | Withheld by a faulty producer | 29 |
 | With same-block credits; with a fallback | 133; 48 |
 | With a transaction that expires at `p + 2` | 277 |

@@ -66,7 +66,7 @@ region did the same, down to 87 kB. The simulator had not shown it, because its 
 The throughput now has a floor of 60% of the best recent measurement, which only omissions lower quickly. Replaying the recorded blocks
 gives a lowest budget of 234 kB. That replay cannot show how the network would have answered.
 
-A shard could also get a limit of its own from two unlucky heights of a power loss, which halved its chunks just when it had a backlog.
+A shard could also get a limit of its own from two slow heights of a power loss, which halved its chunks just when it had a backlog.
 Such a run now starts only at a height in which no other shard was omitted.
 
 In the straggler run, 650 of about 1,200 enlarged committees had 150 seats or more. The likely cause is that a report confirmed the

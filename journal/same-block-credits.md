@@ -64,7 +64,7 @@ One omitted source delays the credits of nearly all shards, so a producer with e
 | Skip for hours after two omissions | Two faulty proposers could get every producer of a height skipped. Not built |
 | A certificate clears the producer | An offender can obtain one and show it late. Not built |
 | A score that falls with each included chunk | It must tolerate a third of omissions, and so would an offender's. Not built |
-| Blame by distinct proposers, shared among a block's omissions; skips of 4, 16 and 64 included chunks | Kept |
+| Omission weight by distinct proposers, shared among a block's omissions; skips of 4, 16 and 64 included chunks | Kept |
 
 An offender that withholds whenever it is trusted then causes 4 fallbacks in its first 600 blocks, and one in 780 later. On one
 machine with 16 validators and 4 shards, a validator withheld its chunk at every fourth height: 22 chunks were omitted, and only 6

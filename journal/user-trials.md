@@ -15,7 +15,7 @@ of 200 or 300 ms. Two networks had an id window of 20 s.
 | Restart all validators after 7 minutes, and pay at once | A fresh id was "too early", and a generated one was dated at the halt | [Nodes wait for the step](chain-time.md). After a halt of 2 hours they were ready in 23 s instead of 7, and both payments had the right time |
 | The titles `Amounts in euros` and `Payroll (USD k)` with `--currency USD` | Read as dollars | Currency names of ISO 4217 and scale letters are refused. This remains a list of forms |
 | Repeat an order without `--use-successor` after its successor has paid | "Never used", which invites a new id | The answer names the successor as the only way |
-| Next month's file beside last month's journal, without a name | Refused, but the message blamed the row's id | It names the reference too |
+| Next month's file beside last month's journal, without a name | Refused, but the message named only the row's id | It names the reference too |
 
 ## Trials with the expected result
 

@@ -15,21 +15,21 @@ const SOURCE_SHARD: ShardId = ShardId(0);
 const MAX_KILL_ATTEMPT_COUNT: i64 = 10;
 
 /// Gives the next chunk producer of [`SOURCE_SHARD`] a transfer and kills the validator that
-/// `select_victim` picks for that height. Repeats until the transfer arrives before the height starts
-/// and `has_effect` holds for its block. Asserts that each transfer is credited while the victim is
+/// `select_target` picks for that height. Repeats until the transfer arrives before the height starts
+/// and `has_effect` holds for its block. Asserts that each transfer is credited while the target is
 /// down, and only once. Returns that height and the last debit height.
 async fn kill_validator_on_duty(
     network: &mut Network,
-    select_victim: impl Fn(&Duties) -> Option<ValidatorId>,
+    select_target: impl Fn(&Duties) -> Option<ValidatorId>,
     has_effect: impl Fn(&Block, ValidatorId) -> bool,
 ) -> (Height, Height) {
     let mut chain = ChainFollower::new(&network.ledger);
     for transfer_count in 1..=MAX_KILL_ATTEMPT_COUNT {
         let ledger = &network.ledger;
         let transfer = ledger.sign_transfer(0, 1, 1).await;
-        let victim = wait_for_value("a height has a suitable victim", async || {
+        let target = wait_for_value("a height has a suitable target", async || {
             chain.sync_to_head(ledger).await;
-            select_victim(&chain.get_next_duties())
+            select_target(&chain.get_next_duties())
         })
         .await;
         let producer = chain.get_next_duties().get_chunk_producer(SOURCE_SHARD);
@@ -38,26 +38,26 @@ async fn kill_validator_on_duty(
             .post_transaction(&transfer, TransactionQuery::default())
             .await;
         let accepted_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        network.kill_nodes([victim.as_index()]);
+        network.kill_nodes([target.as_index()]);
 
         let ledger = &network.ledger;
         let (status, block) =
             tokio::join!(ledger.submit_transaction(&transfer), chain.apply_next_block(ledger));
         assert_eq!(status.state, TransactionState::Credited);
-        network.start_nodes([victim.as_index()]).await;
+        network.start_nodes([target.as_index()]).await;
         // Every replica gets a turn as producer, in which it could apply the transfer again.
         network.ledger.wait_for_blocks(6).await;
         let changes =
-            network.ledger.select_node(victim.as_index()).get_balance_changes([0, 1]).await;
+            network.ledger.select_node(target.as_index()).get_balance_changes([0, 1]).await;
         assert_eq!(changes, [-transfer_count, transfer_count]);
-        if accepted_ms < block.header.timestamp_ms && has_effect(&block, victim) {
+        if accepted_ms < block.header.timestamp_ms && has_effect(&block, target) {
             return (block.header.height, status.debit_height.unwrap());
         }
     }
     panic!("none of {MAX_KILL_ATTEMPT_COUNT} kills affected its block");
 }
 
-fn omits_source_chunk(block: &Block, _victim: ValidatorId) -> bool {
+fn omits_source_chunk(block: &Block, _target: ValidatorId) -> bool {
     block.body.find_chunk(SOURCE_SHARD).is_none()
 }
 
@@ -66,7 +66,7 @@ async fn finalizes_transfer_after_block_producer_is_killed() {
     let init_arguments = "--block-interval-ms 2000";
     let mut network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let select_proposer = |duties: &Duties| Some(duties.get_proposer(Round(0)));
-    let has_substitute = |block: &Block, victim| block.header.proposer != victim;
+    let has_substitute = |block: &Block, target| block.header.proposer != target;
     let (fault_height, debit_height) =
         kill_validator_on_duty(&mut network, select_proposer, has_substitute).await;
     assert!(debit_height >= fault_height);
@@ -163,28 +163,28 @@ async fn resumes_after_vote_reset_when_over_a_third_of_stake_loses_its_disks() {
     network.ledger.send_transfer(0, 1, 5).await;
     network.ledger.wait_for_blocks(2).await;
     let spec = network.ledger.spec.clone();
-    let mut victims = Vec::new();
+    let mut targets = Vec::new();
     for shard in spec.iter_shards() {
         let mut replicas = spec.genesis_placement().get_replicas(shard).to_vec();
         replicas.sort_by_key(|&id| spec.genesis_validators().get_validator(id).stake);
-        victims.extend(replicas.split_off(2));
+        targets.extend(replicas.split_off(2));
     }
     assert!(
-        3 * spec.genesis_validators().sum_stake(victims.iter().copied())
+        3 * spec.genesis_validators().sum_stake(targets.iter().copied())
             > spec.genesis_validators().total_stake()
     );
 
-    let victims: Vec<usize> = victims.into_iter().map(ValidatorId::as_index).collect();
-    network.kill_nodes(victims.clone());
-    for &victim in &victims {
-        fs::remove_dir_all(network.workspace.resolve_path(&network.get_home(victim)).join("data"))
+    let targets: Vec<usize> = targets.into_iter().map(ValidatorId::as_index).collect();
+    network.kill_nodes(targets.clone());
+    for &target in &targets {
+        fs::remove_dir_all(network.workspace.resolve_path(&network.get_home(target)).join("data"))
             .unwrap();
-        network.spawn_node(victim);
+        network.spawn_node(target);
     }
     wait_until("the chain has halted and all validators have its head", async || {
         let statuses = network.ledger.nodes.iter().map(NodeClient::get_node_status);
         let Ok(statuses) = try_join_all(statuses).await else { return false };
-        assert!(victims.iter().all(|&victim| !statuses[victim].is_ready));
+        assert!(targets.iter().all(|&target| !statuses[target].is_ready));
         let height = statuses[0].head_height;
         let query = HeadQuery { min_height: Some(height.next()), timeout_ms: Some(3000) };
         statuses.iter().all(|status| status.head_height == height)
@@ -193,8 +193,8 @@ async fn resumes_after_vote_reset_when_over_a_third_of_stake_loses_its_disks() {
     .await;
 
     network.stop_all_nodes().await;
-    for &victim in &victims {
-        let home = network.get_home(victim);
+    for &target in &targets {
+        let home = network.get_home(target);
         let command =
             format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
         network.workspace.run_command(&command);

@@ -85,7 +85,7 @@ pub(crate) fn select_batches<'a>(
     batches: &'a [Arc<VerifiedBatch>],
     max_bytes: usize,
 ) -> Result<Vec<SelectedBatch<'a>>, BuildError> {
-    // The root is part of the key because a rival of the included chunk has the same batch ids.
+    // The root is part of the key because a chunk that conflicts with the included one has the same batch ids.
     let available: BTreeMap<_, &VerifiedBatch> = batches
         .iter()
         .map(|batch| ((batch.batch().id, batch.receipts_root()), batch.as_ref()))

@@ -40,7 +40,7 @@ impl Reporter {
             Event::ChunkApplied { chunk, transaction_hashes } => {
                 self.gateway.report_chunk(chunk, transaction_hashes)
             }
-            Event::HistorySurveyed(HistoryStatus { kind, shard, heights, gaps, .. }) => {
+            Event::HistoryScanned(HistoryStatus { kind, shard, heights, gaps, .. }) => {
                 self.gateway.report_history(StoredHistory::new(kind.into(), shard, heights, gaps))
             }
             Event::ShardClosed { shard } => self.gateway.report_closed_shard(shard),

@@ -80,7 +80,7 @@ pub(crate) async fn download_state(
         let snapshots = node.list_snapshots(shard).await?.snapshots.into_iter();
         Ok(snapshots.map(|snapshot| snapshot.to_summary()).collect::<Vec<_>>())
     };
-    let listings = pool.survey_nodes(record, request).await?;
+    let listings = pool.query_several_nodes(record, request).await?;
     let mut last_error = build_unavailable(record, "no valid snapshot precedes that height");
     let mut pointer = target.last_chunk;
     for offer in select_offers(listings, pointer.height, |offer| offer.last_chunk.height) {
@@ -164,7 +164,7 @@ async fn download_checkpoint(pool: &Arc<NodePool>, height: Height) -> Result<Cha
 /// Returns the chain at `height`: an earlier checkpoint or the genesis, advanced by the blocks.
 pub(crate) async fn download_head(pool: &Arc<NodePool>, height: Height) -> Result<Arc<ChainHead>> {
     let request = |node: NodeClient| async move { Ok(node.list_checkpoints().await?.heights) };
-    let listings = pool.survey_nodes(Record::Checkpoint(height), request).await?;
+    let listings = pool.query_several_nodes(Record::Checkpoint(height), request).await?;
     let mut head = Arc::new(ChainHead::from_genesis(pool.spec.clone()));
     for offer in select_offers(listings, height, |&offer| offer) {
         if let Ok(checkpoint) = download_checkpoint(pool, offer).await {

@@ -20,8 +20,8 @@ const MAX_TOTAL_SHARD_REQUESTS: usize = 512;
 /// Concurrent requests for blocks, and for any one shard.
 const MAX_ROUTE_REQUESTS: usize = 32;
 /// Number of nodes that are asked at once for the head or for a listing.
-const MAX_SURVEY_NODES: usize = 32;
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_QUERIED_NODES: usize = 32;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const HEAD_WAIT_MS: u32 = 2000;
 /// After this time without a response, the request is also sent to the next node.
@@ -126,12 +126,12 @@ impl NodePool {
     }
 
     /// Returns the unverified responses of several nodes that may have `record`: at least one.
-    pub(crate) async fn survey_nodes<T, F: Future<Output = NodeResult<T>>>(
+    pub(crate) async fn query_several_nodes<T, F: Future<Output = NodeResult<T>>>(
         &self,
         record: Record,
         request: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>> {
-        self.call_nodes(record, MAX_SURVEY_NODES, |node| request(node.with_timeout(SURVEY_TIMEOUT)))
+        self.call_nodes(record, MAX_QUERIED_NODES, |node| request(node.with_timeout(QUERY_TIMEOUT)))
             .await
     }
 
@@ -145,11 +145,11 @@ impl NodePool {
                 header => Err(reject_response(format!("the head has height {}", header.height))),
             }
         };
-        let headers = self.survey_nodes(Record::Head { min_height }, request).await?;
+        let headers = self.query_several_nodes(Record::Head { min_height }, request).await?;
         self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
         // Retired keys can sign a greater height, but no header of a later epoch.
         let head = headers.into_iter().max_by_key(|header| (header.epoch, header.height));
-        Ok(head.expect("a survey has a response"))
+        Ok(head.expect("at least one node has responded"))
     }
 
     /// Returns the verified head of `node`, after comparing its epochs with the known ones.

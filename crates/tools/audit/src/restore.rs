@@ -81,7 +81,7 @@ pub async fn check_restored_shards(
     let request = |node: NodeClient| async move {
         node.list_shards(ReadQuery { min_height: Some(min_height) }).await
     };
-    let listings = pool.survey_nodes(Record::Head { min_height }, request).await;
+    let listings = pool.query_several_nodes(Record::Head { min_height }, request).await;
     let listings = listings
         .map_err(|error| AuditError::UncheckedRestore { last_height, cause: error.to_string() })?;
     let describe_gap = |&shard: &ShardId| {

@@ -69,7 +69,7 @@ impl LeaseTable {
         Some(holder)
     }
 
-    fn select_victim(&self) -> Option<LeaseKey> {
+    fn select_eviction_target(&self) -> Option<LeaseKey> {
         let candidates = self.clients.iter().flat_map(|(&client, classes)| {
             let client_total: usize = classes.values().map(|class| class.unit_count).sum();
             classes.iter().filter_map(move |(&class_id, class)| {
@@ -120,9 +120,10 @@ impl LeasePool {
         let Requester { client, eviction, .. } = Requester::get_current();
         let mut table = self.table.lock();
         while table.unit_count + unit_count > self.capacity
-            && let Some(victim) = table.select_victim().and_then(|key| table.remove_holder(key))
+            && let Some(target) =
+                table.select_eviction_target().and_then(|key| table.remove_holder(key))
         {
-            victim.eviction.cancel();
+            target.eviction.cancel();
             self.evictions.inc();
         }
         table.insert_holder(client, class_id, Holder { unit_count, eviction })

@@ -58,12 +58,12 @@ pub fn deny_execution(transfer: &VerifiedTransaction, serves_chunks: bool) -> Re
 async fn no_coalition_makes_an_executed_transfer_rejected_or_expired() {
     let mut cluster = start_large_cluster();
     let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
-    let rival = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 51, 0);
+    let conflicting = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 51, 0);
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let rotation = cluster.ledger.sign_operation(ACCOUNT, 1, Operation::RotateKey { public_key });
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
     cluster.finalize_block(&[rotation], &[]);
-    for (block_count, rival_code) in [(0, ErrorCode::NonceUsed), (10, ErrorCode::Expired)] {
+    for (block_count, expected_code) in [(0, ErrorCode::NonceUsed), (10, ErrorCode::Expired)] {
         cluster.finalize_blocks(block_count);
         for (member_count, serves_chunks) in [(2, false), (12, true), (11, false), (12, false)] {
             corrupt_replicas(&cluster, member_count, &deny_execution(&transfer, serves_chunks));
@@ -89,11 +89,11 @@ async fn no_coalition_makes_an_executed_transfer_rejected_or_expired() {
         }
         // The chunks prove a true absence, whoever serves them.
         corrupt_replicas(&cluster, 12, &deny_execution(&transfer, true));
-        let result = cluster.submit_transaction(ROUTER, &rival, "min_height=3").await;
-        assert_eq!(get_error_code(result), rival_code);
+        let result = cluster.submit_transaction(ROUTER, &conflicting, "min_height=3").await;
+        assert_eq!(get_error_code(result), expected_code);
     }
     cluster.network.lock().queried_nodes.clear();
-    let response = cluster.get_transaction(ROUTER, &rival, "min_height=3").await.unwrap();
+    let response = cluster.get_transaction(ROUTER, &conflicting, "min_height=3").await.unwrap();
     assert_eq!((response.status.state, cluster.network.lock().queried_nodes.len()), (Expired, 1));
 }
 

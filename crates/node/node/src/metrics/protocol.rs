@@ -106,7 +106,7 @@ impl ProtocolMetrics {
     pub fn record_event(&self, event: &Event) {
         let counter = match event {
             Event::BlockFinalized { block, head } => return self.record_block(block, head),
-            Event::HistorySurveyed(status) => return self.record_history(status),
+            Event::HistoryScanned(status) => return self.record_history(status),
             Event::HistoryUnavailable { .. }
             | Event::EpochLearned { .. }
             | Event::ShardOpened { .. } => return,

@@ -19,7 +19,7 @@ use crate::HeightMessage;
 use crate::context::Context;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.
-const CUTOFF_TIME: f64 = 0.3;
+const CUTOFF_TIMEOUT_SHARE: f64 = 0.3;
 /// The cutoff of a late shard moves forward with its lead, up to this far.
 const MAX_CUTOFF_LEAD_MS: u32 = 200;
 /// A timely shard applies batches of its own height only while this share of the shards is timely.
@@ -207,7 +207,8 @@ impl BatchExchange {
                 && is_expected(context, source)
                 && !recipients.unreachable.contains(&height.duties().get_chunk_producer(source))
         };
-        let cutoff = height.start + (height.get_deadline() - height.start).mul_f64(CUTOFF_TIME);
+        let cutoff =
+            height.start + (height.get_deadline() - height.start).mul_f64(CUTOFF_TIMEOUT_SHARE);
         let max_lead_time = context.timers.scale_ms(MAX_CUTOFF_LEAD_MS) * (own_delay > 0).into();
         let cutoff = cutoff.saturating_sub(plan.lead_time.min(max_lead_time));
         if context.chain.spec.iter_shards().any(is_awaited)

@@ -1,7 +1,7 @@
 //! Reed-Solomon coding of a witness into parts under a signed Merkle root.
 //!
 //! Decoding does not check that the parts form a codeword. Members that decode different bytes
-//! from a faulty producer's parts each validate their own, which is no worse than rival chunks.
+//! from a faulty producer's parts each validate their own, which is no worse than conflicting chunks.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -19,7 +19,7 @@ const READ_GRACE_MS: u32 = 10;
 /// How far the chain may fall behind its schedule and still make up for it with early heights.
 const MAX_SCHEDULE_LAG_MS: u32 = 2000;
 /// A block whose median certificate arrived after this share of the endorsement timeout shows load.
-const LOADED_CERTIFICATE_TIME: f64 = 2.0 / 3.0;
+const LOADED_CERTIFICATE_TIMEOUT_SHARE: f64 = 2.0 / 3.0;
 /// A loaded height closes early by at most the endorsement timeout divided by this.
 const LOADED_LAG_DIVISOR: u32 = 3;
 /// Keeps changes of the estimated network time from moving the schedule of a loaded network.
@@ -270,7 +270,7 @@ fn compute_max_lag(context: &Context, chunks: &[IncludedChunk]) -> Duration {
     // The chunks are in their endorsed forms, whose heights are their execution heights.
     let is_slow = |chunk: &&IncludedChunk| {
         chunk.header.height < context.chain.height()
-            || f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIME * timeout_ms
+            || f64::from(chunk.certified_after_ms) > LOADED_CERTIFICATE_TIMEOUT_SHARE * timeout_ms
     };
     let is_loaded = 2 * chunks.iter().filter(is_slow).count() > chunks.len();
     let own_lag = context.get_time_since_height_start()

@@ -61,7 +61,7 @@ pub enum Event {
     /// This validator has synced a slice of a snapshot and signed for it.
     SliceStored(SliceId),
     /// The node compared its store with the history that it should have.
-    HistorySurveyed(HistoryStatus),
+    HistoryScanned(HistoryStatus),
     /// No peer has supplied the missing records at `heights`. The node keeps asking.
     HistoryUnavailable {
         kind: HistoryKind,

@@ -171,7 +171,7 @@ impl ReceiptPool {
         request_batches(context, missing, attempt_index);
     }
 
-    /// A batch that fails is not proof of a fault: its sender may hold a rival of the finalized chunk.
+    /// A batch that fails is not proof of a fault: its sender may hold a chunk that conflicts with the finalized one.
     fn verify_delivery(&mut self, chain: &HeightContext, delivery: ReceiptDelivery) {
         let id = delivery.id;
         if !self.verified.contains_key(&id)

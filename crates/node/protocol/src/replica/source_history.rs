@@ -5,7 +5,7 @@
 //! the replica compares with its own finalized block. Skipping delays only that producer's batches.
 //!
 //! That proves no fault, because the proposer may have omitted the chunk, or included an earlier one
-//! or the backup producer's instead. So the omissions of one block share one unit of blame, each proposer counts once, and
+//! or the backup producer's instead. So the omissions of one block share one unit of omission weight, each proposer counts once, and
 //! a skip ends after a number of the producer's chunks have been included. One faulty proposer then
 //! gets nobody skipped, and each block of a coalition at most [`MAX_SKIPPED_CHUNKS`] chunks in all.
 
@@ -18,17 +18,17 @@ use crate::{SignedReceiptsRoot, context::height_context::RecentBlock};
 
 /// A record expires this long after the producer's latest fallback: three hours of 1 s blocks.
 const RETENTION_BLOCKS: u64 = 10_800;
-/// Each unit of blame after the first multiplies the length of a skip by this factor.
+/// Each unit of omission weight after the first multiplies the length of a skip by this factor.
 const SKIP_GROWTH_FACTOR: u32 = 4;
 const MAX_SKIPPED_CHUNKS: u32 = 64;
-/// The fixed-point value of one unit of blame.
-const BLAME_UNIT: u32 = 1 << 16;
+/// The fixed-point value of one unit of omission weight.
+const OMISSION_WEIGHT_UNIT: u32 = 1 << 16;
 
 #[derive(Default)]
 struct ProducerRecord {
     latest_fallback_height: Height,
 
-    blame_by_proposer: BTreeMap<ValidatorId, u32>,
+    omission_weight_by_proposer: BTreeMap<ValidatorId, u32>,
     /// Number of the producer's chunks that blocks must include before its skip ends.
     skipped_chunk_count: u32,
 }
@@ -92,9 +92,10 @@ impl SourceHistory {
         if std::mem::replace(&mut record.latest_fallback_height, height) == height {
             return;
         }
-        let blame = record.blame_by_proposer.entry(proposer).or_default();
-        *blame = (BLAME_UNIT / omitted_count).max(*blame);
-        let unit_count = record.blame_by_proposer.values().sum::<u32>() / BLAME_UNIT;
+        let weight = record.omission_weight_by_proposer.entry(proposer).or_default();
+        *weight = (OMISSION_WEIGHT_UNIT / omitted_count).max(*weight);
+        let unit_count =
+            record.omission_weight_by_proposer.values().sum::<u32>() / OMISSION_WEIGHT_UNIT;
         if unit_count > 1 {
             let length = SKIP_GROWTH_FACTOR.saturating_pow(unit_count - 1).min(MAX_SKIPPED_CHUNKS);
             record.skipped_chunk_count =

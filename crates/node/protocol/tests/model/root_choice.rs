@@ -31,7 +31,7 @@ enum Offer {
     /// Nothing, although its chunk has a batch.
     Withheld,
     /// The batch of another valid chunk.
-    Rival,
+    Conflicting,
     /// A batch, although its chunk has none.
     Invented,
 }
@@ -136,7 +136,7 @@ fn build_chunks(ledger: &TestLedger, step: Step) -> [BuiltChunk; 3] {
     let offered_chunk = match step.offer {
         Offer::Honest => Some(chunks[1].clone()),
         Offer::Withheld => None,
-        Offer::Rival | Offer::Invented => Some(build_source(1, 1000)),
+        Offer::Conflicting | Offer::Invented => Some(build_source(1, 1000)),
     };
     let offers = ledger.list_batches([&chunks[0], &chunks[2]].into_iter().chain(&offered_chunk));
     ledger.offer_batches(&mut chunks, &offers);
@@ -191,7 +191,7 @@ impl Model for Variant {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
-        for offer in [Offer::Honest, Offer::Withheld, Offer::Rival, Offer::Invented] {
+        for offer in [Offer::Honest, Offer::Withheld, Offer::Conflicting, Offer::Invented] {
             for applies_inbox in [false, true] {
                 let build_step = |included_shards| Step { offer, applies_inbox, included_shards };
                 actions.extend((0..1 << SHARD_COUNT).map(build_step));

@@ -137,8 +137,8 @@ fn discards_another_download_and_refuses_an_incomplete_one() {
     let (history, file_system) = (History::new(), MemoryFileSystem::new());
     let store = open_store(&file_system);
     let snapshots = store.get_shard(SHARD).unwrap().snapshots();
-    let rival = ShardSummary { state_root: Hash([1; 32]), ..history.states[2].summary() };
-    for summary in [history.states[1].summary(), rival] {
+    let conflicting = ShardSummary { state_root: Hash([1; 32]), ..history.states[2].summary() };
+    for summary in [history.states[1].summary(), conflicting] {
         snapshots.begin(&summary).unwrap();
         snapshots.put_part(summary.last_chunk.height, 0, b"part").unwrap();
     }

@@ -333,7 +333,7 @@ impl Simulation {
                     self.checker.check_view(node, shard, view)?;
                 }
             }
-            Event::HistorySurveyed(status) => {
+            Event::HistoryScanned(status) => {
                 let key = (status.kind.into(), status.shard);
                 self.get_process(node).history_gaps.insert(key, !status.gaps.is_empty());
             }

@@ -179,11 +179,11 @@ async fn detects_a_certified_empty_chunk_that_changes_the_state_root() {
 async fn detects_a_certified_credit_that_exceeds_its_debit() {
     let mut chain = TestChain::with_blocks(0);
     let inflated = chain.ledger.sign_transfer(AccountId(4), AccountId(5), 6, 0);
-    let mut rival = chain.clone();
-    rival.advance(&[], &[inflated]);
+    let mut conflicting = chain.clone();
+    conflicting.advance(&[], &[inflated]);
     chain.advance(&[], &chain.sign_transfers()[..1]);
-    rival.ledger.context.parent_hash = chain.get_head().hash();
-    chain.finalize_block(&rival.build_chunks(&[ShardId(0)], &[]), |_| {});
+    conflicting.ledger.context.parent_hash = chain.get_head().hash();
+    chain.finalize_block(&conflicting.build_chunks(&[ShardId(0)], &[]), |_| {});
 
     let expected = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
     let error = audit_chain(chain).await.unwrap_err();

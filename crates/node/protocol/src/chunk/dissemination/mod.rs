@@ -61,7 +61,7 @@ impl Slot {
     }
 }
 
-/// Returns the slot of `part`, unless the part is expired, unsigned or belongs to a rival payload.
+/// Returns the slot of `part`, unless the part is expired, unsigned or belongs to a conflicting payload.
 fn find_slot<'a>(
     slots: &'a mut BTreeMap<PayloadId, Slot>,
     context: &mut Context,

@@ -8,8 +8,8 @@
 //! own segments, and answers have the lowest priority.
 
 mod records;
+mod scan;
 mod step;
-mod survey;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,9 +17,9 @@ use basalt_types::{Height, PeerId, ShardId};
 
 pub use self::records::{HistoryKind, HistoryRecords, HistoryRequest};
 pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
+pub use self::scan::HistoryStatus;
 pub(crate) use self::step::StepResult;
-pub use self::survey::HistoryStatus;
-use self::{step::Step, survey::Scope};
+use self::{scan::Scope, step::Step};
 use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, Request, replica::Replica};
 
@@ -27,8 +27,8 @@ use crate::{Event, Lane, Message, Request, replica::Replica};
 const REQUEST_INTERVAL_MS: u32 = 250;
 /// Time between the steps of a task that lacks nothing, or whose requests keep failing.
 const IDLE_INTERVAL_MS: u32 = 1000;
-/// Time between the surveys of such a task.
-const SURVEY_INTERVAL_MS: u32 = 5000;
+/// Time between the scans of such a task.
+const SCAN_INTERVAL_MS: u32 = 5000;
 /// Number of requests without progress after which a task slows down.
 const MAX_FAST_ATTEMPTS: u32 = 8;
 const REQUEST_TIMEOUT_MS: u32 = 1000;
@@ -51,13 +51,13 @@ enum Phase {
 
 struct Task {
     phase: Phase,
-    /// The requests for everything that the last survey found missing.
+    /// The requests for everything that the last scan found missing.
     requests: Vec<HistoryRequest>,
     /// Advances with each failure, so that an unavailable range does not block the others.
     request_index: usize,
     /// Number of requests since the last stored record.
     failure_count: u32,
-    next_survey_at: Duration,
+    next_scan_at: Duration,
     /// Chunks without credit details are inspected from below this height, or from the newest.
     inspected_height: Option<Height>,
     /// The end of the range in the last [`Event::HistoryUnavailable`].
@@ -140,14 +140,14 @@ impl Backfill {
             task.failure_count = task.failure_count.wrapping_add(1);
             task.request_index += 1;
         }
-        if let Some(survey) = result.survey {
-            task.requests = survey.requests;
-            task.next_survey_at = context.timers.compute_deadline(SURVEY_INTERVAL_MS);
-            task.report_statuses(context, survey.statuses, survey.is_replay_failing);
+        if let Some(scan) = result.scan {
+            task.requests = scan.requests;
+            task.next_scan_at = context.timers.compute_deadline(SCAN_INTERVAL_MS);
+            task.report_statuses(context, scan.statuses, scan.is_replay_failing);
         }
-        let is_surveying = context.timers.has_passed(task.next_survey_at);
+        let is_scan_due = context.timers.has_passed(task.next_scan_at);
         let delay_ms =
-            if task.is_active() || is_surveying { REQUEST_INTERVAL_MS } else { IDLE_INTERVAL_MS };
+            if task.is_active() || is_scan_due { REQUEST_INTERVAL_MS } else { IDLE_INTERVAL_MS };
         task.phase = Phase::Waiting(context.timers.compute_deadline(delay_ms));
     }
 }
@@ -161,13 +161,13 @@ impl Task {
             gaps: Vec::new(),
             corrupt_record_count: 0,
         };
-        context.outbox.report_event(Event::HistorySurveyed(status.add_unknown_height()));
+        context.outbox.report_event(Event::HistoryScanned(status.add_unknown_height()));
         Self {
             phase: Phase::Waiting(Duration::ZERO),
             requests: Vec::new(),
             request_index: 0,
             failure_count: 0,
-            next_survey_at: Duration::ZERO,
+            next_scan_at: Duration::ZERO,
             inspected_height: None,
             reported_height: None,
             is_caught_up: false,
@@ -200,9 +200,9 @@ impl Task {
             Phase::Requesting { peer, request, .. } => Some((peer, request)),
             Phase::Working | Phase::Waiting(_) => None,
         };
-        let should_survey = self.is_active() || context.timers.has_passed(self.next_survey_at);
+        let should_scan = self.is_active() || context.timers.has_passed(self.next_scan_at);
         let (shard, inspected_height) = (scope.shard, self.inspected_height);
-        let step = Step { scope, request, records, should_survey, inspected_height };
+        let step = Step { scope, request, records, should_scan, inspected_height };
         context.outbox.spawn_job(Lane::Maintenance, "backfill_history", move |store| {
             Ok(JobResult::BackfillStepped(shard, step.run_job(store)?))
         });
@@ -224,7 +224,7 @@ impl Task {
         }
         for status in statuses {
             let status = if self.is_caught_up { status } else { status.add_unknown_height() };
-            context.outbox.report_event(Event::HistorySurveyed(status));
+            context.outbox.report_event(Event::HistoryScanned(status));
         }
     }
 }

@@ -13,7 +13,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::survey::{Scope, Survey};
+use super::scan::{Scan, Scope};
 use super::{HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS};
 
 pub(super) struct Step {
@@ -22,7 +22,7 @@ pub(super) struct Step {
     pub request: Option<(PeerId, HistoryRequest)>,
     /// The answer, unless the request timed out.
     pub records: Option<HistoryRecords>,
-    pub should_survey: bool,
+    pub should_scan: bool,
     pub inspected_height: Option<Height>,
 }
 
@@ -35,12 +35,12 @@ pub(crate) struct StepResult {
     /// Chunks, without their transactions, whose credit details a replica did not supply.
     pub(super) incomplete_chunks: Vec<Chunk>,
     pub(super) inspected_height: Option<Height>,
-    pub(super) survey: Option<Survey>,
+    pub(super) scan: Option<Scan>,
 }
 
 impl Step {
     pub fn run_job(self, store: &Store) -> Result<StepResult> {
-        let Self { scope, request, records, should_survey, inspected_height } = self;
+        let Self { scope, request, records, should_scan, inspected_height } = self;
         let stored = scope.shard.and_then(|shard| store.get_shard(shard));
         let had_request = request.is_some();
         let mut result = StepResult { had_request, inspected_height, ..StepResult::default() };
@@ -69,8 +69,8 @@ impl Step {
                 store.blocks().scrub_records().and_then(|()| store.checkpoints().scrub_records())?
             }
         }
-        if should_survey || result.stored_count > 0 {
-            result.survey = scope.survey_store(store)?;
+        if should_scan || result.stored_count > 0 {
+            result.scan = scope.scan_store(store)?;
         }
         Ok(result)
     }

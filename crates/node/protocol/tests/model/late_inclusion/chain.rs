@@ -34,7 +34,7 @@ pub enum Transition {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Transfers {
     Empty,
-    /// As many as its grant permits, each of this amount. Different amounts make rival chunks.
+    /// As many as its grant permits, each of this amount. Different amounts make conflicting chunks.
     Full(u64),
 }
 

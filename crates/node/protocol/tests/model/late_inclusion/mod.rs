@@ -2,7 +2,7 @@
 //!
 //! Sources pay one destination. A proposer takes at most one chunk of each shard, built on any of the
 //! last four blocks, and the block rules decide whether it may. The destination's producer credits
-//! the offer of any rival of a source's chunk. Each [`Scope`] bounds some of these choices.
+//! the offer of any conflicting chunk of a source. Each [`Scope`] bounds some of these choices.
 //!
 //! States are equal if, relative to their heights, they agree on what the rules read: each shard's
 //! latest inclusion, the grants and the inbox, also at the earlier blocks on which a chunk can build.

@@ -50,7 +50,7 @@ pub(super) struct Scope {
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct Scan {
     pub statuses: Vec<HistoryStatus>,
     pub requests: Vec<HistoryRequest>,
     /// Whether no peer serves the chunks that follow the shard's state.
@@ -58,7 +58,7 @@ pub(super) struct Survey {
     corrupt_record_count: u64,
 }
 
-impl Survey {
+impl Scan {
     fn add_requests(&mut self, kind: HistoryKind, shard: Option<ShardId>, gaps: &[Heights]) {
         self.requests.extend(gaps.rchunks(MAX_HISTORY_RECORDS).map(|gaps| {
             let ranges = gaps.iter().rev().cloned().map(Heights::into_inner).collect();
@@ -110,35 +110,29 @@ impl Scope {
         stored.list_credit_detail_gaps(self.get_window(self.applied_height.unwrap_or_default()))
     }
 
-    /// Returns `None` if the survey needs another step.
-    pub fn survey_store(&self, store: &Store) -> Result<Option<Survey>, StoreError> {
-        let mut survey = Survey {
+    /// Returns `None` if the scan needs another step.
+    pub fn scan_store(&self, store: &Store) -> Result<Option<Scan>, StoreError> {
+        let mut scan = Scan {
             is_replay_failing: self.is_replay_failing,
             corrupt_record_count: store.get_corrupt_record_count(),
-            ..Survey::default()
+            ..Scan::default()
         };
         if let Some(shard) = self.shard {
-            return store
-                .get_shard(shard)
-                .map_or(Ok(None), |stored| self.survey_shard(stored, survey));
+            return store.get_shard(shard).map_or(Ok(None), |stored| self.scan_shard(stored, scan));
         }
         let last_height = store.blocks().get_last_key().unwrap_or_default().min(self.head.height());
         let heights = self.get_window(last_height);
         let gaps = store.blocks().list_gaps(heights.clone());
-        survey.add_requests(HistoryKind::Blocks, None, &gaps);
-        survey.add_status(HistoryKind::Blocks, None, heights.clone(), &gaps);
+        scan.add_requests(HistoryKind::Blocks, None, &gaps);
+        scan.add_status(HistoryKind::Blocks, None, heights.clone(), &gaps);
         let mut gaps = store.checkpoints().list_gaps(heights);
         let interval_blocks = self.config.snapshot_interval_blocks.get();
         gaps.retain(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks);
-        survey.add_requests(HistoryKind::Checkpoints, None, &gaps);
-        Ok(Some(survey))
+        scan.add_requests(HistoryKind::Checkpoints, None, &gaps);
+        Ok(Some(scan))
     }
 
-    fn survey_shard(
-        &self,
-        stored: &ShardStore,
-        mut survey: Survey,
-    ) -> Result<Option<Survey>, StoreError> {
+    fn scan_shard(&self, stored: &ShardStore, mut scan: Scan) -> Result<Option<Scan>, StoreError> {
         let (shard, retention_start) = (self.shard, self.get_retention_start());
         let applied_height = self.applied_height.unwrap_or_default();
         let summaries = stored.snapshots().list_complete();
@@ -164,8 +158,8 @@ impl Scope {
         let detail_gaps = self.list_detail_gaps(stored);
 
         if self.applied_height.is_some() {
-            survey.add_requests(HistoryKind::Chunks, shard, &chunk_gaps);
-            survey.add_requests(HistoryKind::CreditDetails, shard, &detail_gaps);
+            scan.add_requests(HistoryKind::Chunks, shard, &chunk_gaps);
+            scan.add_requests(HistoryKind::CreditDetails, shard, &detail_gaps);
             let base_height = if has_base { floor } else { retention_start };
             let base_gap = older.last().map_or(Height(0), |height| height.next())..=retention_start;
             let mut gaps = Vec::from_iter((!has_base).then_some(base_gap));
@@ -173,7 +167,7 @@ impl Scope {
             gaps.extend(
                 neighbors.filter_map(|(lower, &higher)| self.find_empty_windows(lower, higher)),
             );
-            survey.add_requests(HistoryKind::Snapshots, shard, &gaps);
+            scan.add_requests(HistoryKind::Snapshots, shard, &gaps);
         }
 
         let mut heights = self.get_window(applied_height);
@@ -189,10 +183,10 @@ impl Scope {
         let last_stateless_height =
             newer.first().map_or(*heights.end(), |height| height.saturating_sub(1));
         let state_gap = (!has_base).then_some(retention_start..=last_stateless_height);
-        survey.add_status(HistoryKind::Chunks, shard, heights.clone(), &chunk_gaps);
-        survey.add_status(HistoryKind::CreditDetails, shard, heights.clone(), &detail_gaps);
-        survey.add_status(HistoryKind::Snapshots, shard, heights, state_gap.as_slice());
-        Ok(Some(survey))
+        scan.add_status(HistoryKind::Chunks, shard, heights.clone(), &chunk_gaps);
+        scan.add_status(HistoryKind::CreditDetails, shard, heights.clone(), &detail_gaps);
+        scan.add_status(HistoryKind::Snapshots, shard, heights, state_gap.as_slice());
+        Ok(Some(scan))
     }
 
     /// Returns the whole snapshot windows between two adjacent snapshots, if pruning alone does not
