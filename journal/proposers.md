@@ -10,7 +10,7 @@ All figures below are from the simulator, with 40 validators in four regions unl
 
 ## Rule
 
-A record about another validator may add a helper, but never removes a proposer or a path to the voters.
+A record about another validator may add a backup, but never removes a proposer or a path to the voters.
 
 | Use in version 1 | Now |
 |---|---|

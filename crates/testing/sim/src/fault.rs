@@ -67,7 +67,7 @@ pub enum FaultKind {
         max_delay: Duration,
     },
     /// The endorsements, certificates and progress reports of chunks take up to `max_delay` longer
-    /// to and from the nodes. Blocks stay on schedule, so chunks are late and get rivals.
+    /// to and from the nodes. Blocks stay on schedule, so chunks are late and later ones conflict with them.
     LateChunks {
         max_delay: Duration,
     },

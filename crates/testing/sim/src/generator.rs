@@ -128,7 +128,9 @@ impl Scenario {
             self.parameters.max_expiry_blocks = choose_value(rng, &[4, 8, 128]);
         }
         if !self.adversary.validators.is_empty() {
-            self.adversary.behaviors.extend([Behavior::DelayCertificates, Behavior::RivalChunks]);
+            self.adversary
+                .behaviors
+                .extend([Behavior::DelayCertificates, Behavior::ConflictingChunks]);
         }
         if rng.random_bool(0.3) {
             self.genesis_version = choose_value(rng, &[ProtocolVersion::V1, ProtocolVersion::V2]);

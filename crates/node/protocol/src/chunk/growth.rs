@@ -1,7 +1,7 @@
 //! Sends a witness to further seats if its recipients do not reach a quorum in time.
 //!
 //! Load delays all members, so they endorse in close succession. Those that are still missing well
-//! after half of the seats have endorsed are written off, whatever else they have sent.
+//! after half of the seats have endorsed count as failed, whatever else they have sent.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -45,7 +45,7 @@ impl Growth {
         Self { served, sent_at, majority_latency: None, endorsed: (0, sent_at), step_count: 0 }
     }
 
-    /// Returns when the latest recipients are written off.
+    /// Returns when the latest recipients count as failed.
     fn get_deadline(&self, timers: &Timers) -> Option<Duration> {
         let latency = self.majority_latency?;
         let compute_deadline = |factor| {

@@ -24,10 +24,10 @@ const PRODUCER_BEHAVIORS: [Behavior; 10] = [
     Behavior::RepeatPayment,
     Behavior::ReplayReceipt,
     Behavior::SkipReceipt,
-    Behavior::RivalChunks,
+    Behavior::ConflictingChunks,
     Behavior::IncompleteWitness,
     Behavior::PaddedWitness,
-    Behavior::RivalLayouts,
+    Behavior::ConflictingLayouts,
 ];
 
 impl Adversary {
@@ -78,7 +78,7 @@ impl Adversary {
             self.performed.push(behavior);
             self.send_chunk(head, built);
         }
-        if behavior == Behavior::RivalChunks {
+        if behavior == Behavior::ConflictingChunks {
             let mut original = envelope.clone();
             let probability = self.rng.random();
             original.recipients.retain(|_| self.rng.random_bool(probability));

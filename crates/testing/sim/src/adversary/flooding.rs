@@ -14,7 +14,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{Adversary, Behavior};
 
 pub(super) const FLOODING_BEHAVIORS: [Behavior; 3] =
-    [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::RivalLayouts];
+    [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::ConflictingLayouts];
 const HINTS_TAG: u8 = 0xff;
 const HINT_BYTES: usize = 64;
 
@@ -52,7 +52,7 @@ impl Adversary {
                 let Some(witness) = build_padded_witness(head, view, witness_bytes) else { return };
                 self.send_to_relays(head, shard, witness, part_count, 0..2 * part_count);
             }
-            Behavior::RivalLayouts => {
+            Behavior::ConflictingLayouts => {
                 for part_count in [2, 4, 8, 16, 32] {
                     let indexes = part_count + 1..2 * part_count;
                     self.send_to_relays(

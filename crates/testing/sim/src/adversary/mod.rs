@@ -47,13 +47,13 @@ pub enum Behavior {
     /// Produces a chunk that applies no receipts, even overdue ones.
     SkipReceipt,
     /// Produces two valid chunks, and sends each to some of the recipients.
-    RivalChunks,
+    ConflictingChunks,
     /// Has relays forward all but one part of a large witness, which nobody can then validate.
     IncompleteWitness,
     /// Has relays forward all data and recovery parts of a witness with surplus signature hints.
     PaddedWitness,
     /// Shows each relay the manifest that makes its part the largest.
-    RivalLayouts,
+    ConflictingLayouts,
     /// Sends endorsements, votes and acknowledgements with invalid signatures.
     InvalidShares,
     /// Sends witness parts, chunk bodies and receipts with changed contents.

@@ -30,11 +30,12 @@ impl Checker {
         let (spec, execution_height) = (self.head().spec(), header.get_execution_height());
         let parent = self.find_head(header.height.saturating_sub(1)).expect("a block has a parent");
         let grants = parent.ledger().get_grants(spec, header.shard);
-        let is_rival =
+        let is_conflicting =
             |other: &&ChunkHeader| (other.shard, other.previous) == (header.shard, header.previous);
         // The included chunk has left `pending_chunks`.
         let others = self.pending_chunks.values().map(|chunk| &chunk.header);
-        let rival_heights = Vec::from_iter(others.filter(is_rival).map(|other| other.height));
+        let conflicting_heights =
+            Vec::from_iter(others.filter(is_conflicting).map(|other| other.height));
         let has_tight_expiry = body
             .transactions
             .iter()
@@ -47,8 +48,11 @@ impl Checker {
             ("late.by_two_blocks", header.delay_blocks == 2),
             ("late.with_same_block_credits", header.same_block_credits.is_some()),
             ("late.with_fallback", included.dropped_credits.is_some()),
-            ("late.with_rival", !rival_heights.is_empty()),
-            ("late.with_newer_rival", rival_heights.iter().any(|&other| other > execution_height)),
+            ("late.with_conflicting_chunk", !conflicting_heights.is_empty()),
+            (
+                "late.with_newer_conflicting_chunk",
+                conflicting_heights.iter().any(|&other| other > execution_height),
+            ),
             ("late.with_tight_expiry", has_tight_expiry),
             (
                 "late.with_exhausted_grant",

@@ -90,7 +90,7 @@ fn relays_reach_every_validator_at_255_256_257_and_800() -> TestResult {
     })
 }
 
-/// Returns a corrupt copy of `part`, a rival part signed by `forger`, and a duplicate.
+/// Returns a corrupt copy of `part`, a conflicting part signed by `forger`, and a duplicate.
 fn build_false_parts(
     spec: &basalt_types::ChainSpec,
     forger: PeerId,
@@ -99,8 +99,12 @@ fn build_false_parts(
     let bytes: Vec<u8> = part.bytes.iter().map(|byte| !byte).collect();
     let witness = vec![7; part.manifest.layout.witness_bytes as usize];
     let key = derive_network_key(ValidatorId(forger.0));
-    let rival = encode_witness(spec, &key, part.manifest.clone(), witness).swap_remove(0);
-    [Arc::new(WitnessPart { bytes: bytes.into(), ..WitnessPart::clone(part) }), rival, part.clone()]
+    let conflicting = encode_witness(spec, &key, part.manifest.clone(), witness).swap_remove(0);
+    [
+        Arc::new(WitnessPart { bytes: bytes.into(), ..WitnessPart::clone(part) }),
+        conflicting,
+        part.clone(),
+    ]
 }
 
 #[test]

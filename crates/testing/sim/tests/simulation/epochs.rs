@@ -183,7 +183,7 @@ fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> Tes
     Ok(())
 }
 
-/// Returns a rival of block 2 that the genesis validators have signed.
+/// Returns a conflicting block 2 that the genesis validators have signed.
 fn forge_old_block(simulation: &Simulation) -> FinalizedBlock {
     let mut block = Block::clone(&simulation.blocks()[1].finalized.block);
     block.header.timestamp_ms += 1;
@@ -228,13 +228,13 @@ fn keys_of_an_old_epoch_neither_halt_a_node_nor_replace_its_history() -> TestRes
     let mut simulation = start_simulation(scenario)?;
     simulation.finish_changes()?;
     finalize_blocks(&mut simulation, 2)?;
-    let (forged, victim) = (forge_old_block(&simulation), PeerId(3));
+    let (forged, target) = (forge_old_block(&simulation), PeerId(3));
     spread_forged_block(&mut simulation, forged.clone());
-    let disk = simulation.get_disk(victim);
+    let disk = simulation.get_disk(target);
     disk.corrupt_file("blocks/0000000000.log", Vec::clear).unwrap();
-    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [victim], SECOND);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [target], SECOND);
     finalize_blocks(&mut simulation, 30)?;
-    let blocks = simulation.copy_store(victim);
+    let blocks = simulation.copy_store(target);
     assert!(blocks.blocks().contains(&Height(3)), "the backfill has reached the forged height");
     assert_eq!(blocks.blocks().get(&forged.block.header.height).unwrap(), None);
     simulation.set_interceptor(None);

@@ -18,7 +18,8 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
     const FAULTY_COUNT: u16 = 21;
     // Data and recovery parts of 2 MiB per validator and height, and a tenth for proofs and demand.
     const MAX_BYTES_PER_TURN: usize = 2 * (2 << 20) * 64 / 4 * 11 / 10;
-    let behaviors = [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::RivalLayouts];
+    let behaviors =
+        [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::ConflictingLayouts];
     behaviors.into_par_iter().try_for_each(|behavior| {
         let mut scenario = Scenario::new(get_seed(), 64, 4);
         scenario.config.max_direct_bytes = 0;

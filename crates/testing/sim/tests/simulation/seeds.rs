@@ -15,7 +15,7 @@ fn generated_scenarios_keep_every_guarantee() {
         simulation.counters().clone()
     };
     let counters: Vec<_> = (0..64_u64).into_par_iter().map(count_events).collect();
-    for name in ["late.with_newer_rival", "late.with_tight_expiry", "claim.expired"] {
+    for name in ["late.with_newer_conflicting_chunk", "late.with_tight_expiry", "claim.expired"] {
         assert!(counters.iter().any(|counters| counters.get(name) > 0), "no seed has {name}");
     }
 }
