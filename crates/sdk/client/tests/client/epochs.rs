@@ -133,6 +133,7 @@ fn build_changed_chain() -> (MockChain, [SavedReceipt; 3]) {
     let (joiner, stake) = (ValidatorId(4), chain.ledger.spec().genesis().validators[0].stake);
     let add_joiner = Edit::AddValidator { keys: derive_later_keys(joiner), region: "new".into() };
     let replacement = vec![
+        Edit::ActivateVersion { version: 4, is_forced: true },
         Edit::RemoveValidator { validator: ValidatorId(1) },
         Edit::SetStake { validator: joiner, stake },
     ];
