@@ -20,11 +20,10 @@ struct CommandLine {
 }
 
 /// Reports shards without a state, and records each request for one. A real node waits seconds
-/// for the state before it answers such a request.
+/// for the state, and then routes such a request to another replica.
 fn respond_without_state(path: &str, body: Vec<u8>) -> Result<Vec<u8>, ErrorCode> {
     if path.starts_with("/v1/shards/") {
         WIPED_SHARD_REQUESTS.lock().unwrap().push(path.into());
-        return Err(ErrorCode::NodeBehind);
     }
     let Ok(mut status) = serde_json::from_slice::<NodeStatusResponse>(&body) else {
         return Ok(body);
