@@ -79,8 +79,15 @@ impl Scenario {
         }
         match replaced.filter(|_| rng.random_bool(0.7)) {
             Some(validator) => _ = self.plan_replacement(validator),
-            None => self
-                .plan_change(vec![Edit::SetRegion { validator: honest, region: "moved".into() }]),
+            None => {
+                let stake = self.stakes[honest.as_index()] * 5 / 4;
+                let mut edits = vec![Edit::SetRegion { validator: honest, region: "moved".into() }];
+                edits.extend(
+                    (3 * stake < total_stake)
+                        .then_some(Edit::SetStake { validator: honest, stake }),
+                );
+                self.plan_change(edits);
+            }
         }
         let factor = FAULT_DELAY_PER_CHANGE * self.changes.len() as f64;
         for fault in self.faults.iter_mut().chain(&mut self.lasting_fault) {
