@@ -53,6 +53,9 @@ quorum first and would otherwise sustain itself.
 A planner that shrinks only after two slow chunks and backs off two blocks later was worse: 7,100 for the combination, and 11,700
 instead of 17,600 after a crash.
 
-The combinations still miss the goal on saturated hosts. After a crash, backups take the producers' turns and rounds are skipped early.
+The combinations still miss the goal with 20% of stake (41 to 65%) and 33% (23 to 63%). With 3 cores a host instead of 1.6 they leave
+68 to 85% and 21 to 44%, so saturation is not the only cause. After a crash, backups take the producers' turns and rounds are skipped early.
 Attackers instead spend the committees' time on chunks that they withhold, and each loss multiplies the others. Pulls from the producer
 cost a further sixth (13,200 to 10,900), because faulty members may each fetch a whole witness. Neither is fixed.
+
+The table is of commit acd015f. Of its 450 runs, 21 returned no output and were not repeated.
