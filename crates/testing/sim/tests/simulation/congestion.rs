@@ -225,9 +225,12 @@ fn check_saturated_ring(requests_per_second: u32, uses_payment_ids: bool) -> Tes
         );
     }
     // Admission keeps each backlog near its grant, so the excess load appears as refusals.
-    let [accepted, refused] =
-        ["client.accepted", "client.refused"].map(|name| simulation.counters().get(name));
-    assert!(2 * refused > accepted, "{accepted} transactions were accepted and {refused} refused");
+    for node in simulation.scenario().iter_nodes() {
+        for status in &simulation.get_status(node).unwrap().shards {
+            assert!(status.pending_count <= 10 * 8, "over 10 blocks of grants: {status:?}");
+        }
+    }
+    assert!(simulation.counters().get("client.refused") > 0);
     simulation.run_until_recovered()?;
     assert_eq!(simulation.head().ledger().iter_pending_chunks().count(), 0);
     Ok(())
