@@ -24,6 +24,9 @@ const MAX_TIMEOUT_FACTOR: f64 = 2.5;
 const MAX_GAP_MS: u32 = 100;
 /// The margin above the quorum, in standard deviations of the added seats that endorse.
 const MARGIN_DEVIATIONS: f64 = 1.5;
+/// The last growth adds the equivalent of this many equal members. The margin alone allows a single
+/// one, whose silence would cost the shard three blocks.
+const MIN_LAST_MEMBER_COUNT: f64 = 4.0;
 /// The bounds on the share of the added seats that is expected to fail too.
 const FAILURE_SHARES: (f64, f64) = (0.1, 1.0 / 3.0);
 
@@ -98,6 +101,7 @@ impl Growth {
             |id| aggregator.has_endorsed(id),
             |id| is_new(id) && !recipients.uncounted.contains(&id),
             compute_missing_share().clamp(FAILURE_SHARES.0, FAILURE_SHARES.1),
+            if self.step_count + 1 == MAX_GROWTH_COUNT { MIN_LAST_MEMBER_COUNT } else { 0.0 },
         );
         let members = Vec::from_iter(committee.iter_validators().filter(|&id| is_new(id)));
         if members.is_empty() {
@@ -112,13 +116,14 @@ impl Growth {
 }
 
 /// Returns the committee that needs the fewest candidates to reach its quorum, if `failure_share`
-/// of their seats fail.
+/// of their seats fail. Their seats are spread at least as over `min_member_count` equal members.
 fn choose_grown_committee(
     duties: &Duties,
     shard: ShardId,
     has_endorsed: impl Fn(ValidatorId) -> bool,
     is_candidate: impl Fn(ValidatorId) -> bool,
     failure_share: f64,
+    min_member_count: f64,
 ) -> Committee {
     let table = duties.get_quorum_table();
     let shorten_committee = |longest: Committee| {
@@ -129,6 +134,8 @@ fn choose_grown_committee(
             let expected_seats = f64::from(added.selected_seats) * (1.0 - failure_share);
             f64::from(endorsed.selected_seats) + expected_seats
                 >= f64::from(endorsed.size.quorum) + MARGIN_DEVIATIONS * variance.sqrt()
+                && f64::from(added.selected_seats).powi(2)
+                    >= min_member_count * f64::from(added.squared_seats)
         })?;
         Some(duties.draw_committee(shard, prefix.size.seat_count))
     };
