@@ -1,8 +1,8 @@
 //! Credits in the block of their debit. The model checks every balance at every height.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use basalt_protocol::{HeightMessage, Message};
+use basalt_protocol::{HeightMessage, Message, Request};
 use basalt_sim::{
     AdversaryPlan, Behavior, BlockRecord, FaultKind, Outage, Scenario, compute_same_block_share,
 };
@@ -67,18 +67,22 @@ fn every_credit_lands_in_its_block_despite_jitter() -> TestResult {
         scenario.config.min_pipelined_bytes = min_pipelined_bytes;
         let mut simulation = start_simulation(scenario)?;
         finalize_blocks(&mut simulation, 3)?;
-        simulation.take_traffic();
-        let mut message_count = 0;
-        simulation.set_interceptor(build_filter(move |_, _, _| {
+        let (mut message_count, request_count) = (0, Rc::new(Cell::new(0)));
+        let shared_count = request_count.clone();
+        simulation.set_interceptor(build_filter(move |_, _, message| {
             message_count += 1;
+            // The holders of slices request snapshot parts whatever the credits do.
+            if let Message::Request(request) = message
+                && !matches!(request, Request::SnapshotPart { .. })
+            {
+                shared_count.update(|count| count + 1);
+            }
             Some(Duration::from_millis(message_count * 7 % 21))
         }));
         let blocks = finalize_blocks(&mut simulation, 20)?;
         assert_eq!((count_chunks(blocks), compute_same_block_share(blocks)), (80, 1.0));
         // Without the producers' copies, 240 replicas would each request the details of a chunk.
-        let requests =
-            simulation.take_traffic().into_iter().filter(|((kind, _), _)| *kind == "request");
-        let request_count: u64 = requests.map(|(_, traffic)| traffic.message_count).sum();
+        let request_count = request_count.get();
         assert!(request_count < 120, "request_count={request_count}");
     }
     Ok(())
