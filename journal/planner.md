@@ -1,5 +1,7 @@
 # One planner
 
+This is the planner of version 2. `chunk-pipelines.md` has its successor.
+
 Six controllers set the budget, its floor, the redundancy, the lead, the pacing and the relay timeout, each from the others'
 state. They guessed from blocks whether an omission meant load or missing members, and the wrong guess added copies to an
 overloaded network. Figures are from single runs of `basalt-sim --load` (`network-model.md`) unless they name a test.

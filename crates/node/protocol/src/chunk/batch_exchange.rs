@@ -14,14 +14,12 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{ChunkHeight, ChunkSource, preparation::ChunkSetup};
+use super::{ChunkHeight, ChunkSource, recipients::Recipients};
 use crate::HeightMessage;
 use crate::context::Context;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.
 const CUTOFF_TIMEOUT_SHARE: f64 = 0.3;
-/// The cutoff of a late shard moves forward with its lead, up to this far.
-const MAX_CUTOFF_LEAD_MS: u32 = 200;
 /// A timely shard applies batches of its own height only while this share of the shards is timely.
 const MIN_TIMELY_SHARE: f64 = 0.875;
 /// An offer to another region is repeated after this time, in other packets and on another stream.
@@ -190,7 +188,7 @@ impl BatchExchange {
         context: &mut Context,
         height: &ChunkHeight,
         replica: &impl ChunkSource,
-        ChunkSetup { recipients, plan, .. }: &ChunkSetup,
+        recipients: &Recipients,
     ) -> Option<Vec<Arc<VerifiedBatch>>> {
         let is_trusted = |context: &Context, source| {
             let producer = height.duties().get_chunk_producer(source);
@@ -207,10 +205,9 @@ impl BatchExchange {
                 && is_expected(context, source)
                 && !recipients.unreachable.contains(&height.duties().get_chunk_producer(source))
         };
-        let cutoff =
-            height.start + (height.get_deadline() - height.start).mul_f64(CUTOFF_TIMEOUT_SHARE);
-        let max_lead_time = context.timers.scale_ms(MAX_CUTOFF_LEAD_MS) * (own_delay > 0).into();
-        let cutoff = cutoff.saturating_sub(plan.lead_time.min(max_lead_time));
+        // A late shard waits only during its lead, because any further delay shrinks its chunks.
+        let cutoff_share = if own_delay == 0 { CUTOFF_TIMEOUT_SHARE } else { 0.0 };
+        let cutoff = height.start + (height.get_deadline() - height.start).mul_f64(cutoff_share);
         if context.chain.spec.iter_shards().any(is_awaited)
             && context.timers.poll_deadline(cutoff).is_pending()
         {

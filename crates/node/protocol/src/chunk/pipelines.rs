@@ -10,7 +10,7 @@ use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::{CertificateTime, Observation};
 use super::recipients::{Recipients, ping_suspects};
-use super::takeover::{poll_producer_pings, poll_takeover};
+use super::takeover::{ProducerPings, poll_takeover};
 use super::{ChunkSource, progress::Decision};
 use crate::HeightMessage;
 use crate::context::{Context, outbox::Outbox};
@@ -31,7 +31,7 @@ pub(crate) struct ChunkPipelines {
     late: Vec<ChunkPipeline>,
     writer: EndorsementWriter,
     next_ping_time: Duration,
-    has_pinged_producers: bool,
+    producer_pings: ProducerPings,
 }
 
 impl ChunkPipelines {
@@ -41,7 +41,7 @@ impl ChunkPipelines {
             late: Vec::new(),
             writer: EndorsementWriter::default(),
             next_ping_time: Duration::ZERO,
-            has_pinged_producers: false,
+            producer_pings: ProducerPings::default(),
         }
     }
 
@@ -99,8 +99,7 @@ impl ChunkPipelines {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         proposal: &ProposalState,
     ) {
-        self.has_pinged_producers =
-            self.has_pinged_producers || poll_producer_pings(context, sources.keys().copied());
+        self.producer_pings.poll(context, sources.keys().copied());
         let Self { current, late, .. } = self;
         for (&shard, source) in sources.iter_mut() {
             let duties = current.height.duties();
@@ -148,6 +147,8 @@ impl ChunkPipelines {
             observation.has_timely_certificate = (self.iter_pipelines())
                 .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())
                 .any(|received_at| received_at < deadline);
+            observation.is_replacement =
+                block.body.find_chunk(shard).is_some_and(|chunk| self.replaces_late_chunk(chunk));
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
@@ -155,6 +156,16 @@ impl ChunkPipelines {
         let chain = &context.chain;
         self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));
         self.send_pings(context, sources);
+    }
+
+    /// Returns whether `chunk` replaces an announced one that missed its own deadline.
+    fn replaces_late_chunk(&self, chunk: &IncludedChunk) -> bool {
+        self.late.iter().any(|ChunkPipeline { height, progress, .. }| {
+            height.height() < chunk.header.get_execution_height()
+                && progress.get(&chunk.header.shard).is_some_and(|progress| {
+                    progress.get_certificate_time().is_none_or(|time| time > height.get_deadline())
+                })
+        })
     }
 
     /// Returns when this node had the certificate of `chunk`, from its producer or in the proposal.
@@ -183,7 +194,7 @@ impl ChunkPipelines {
         context: &mut Context,
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
     ) {
-        self.has_pinged_producers = false;
+        self.producer_pings.observe_head(context);
         let (head, own_id) = (context.chain.head.clone(), context.chain.validator_id());
         if own_id.is_none() {
             return;

@@ -8,6 +8,7 @@ use basalt_types::{IncludedChunk, ReceiptBatch, ShardId};
 use super::batch_exchange::BatchExchange;
 use super::certificate_sender::CertificateSender;
 use super::dissemination::Dissemination;
+use super::planner::COMPETING_BUDGET_DIVISOR;
 use super::preparation::{PreparedChunk, start_transfer_build};
 use super::{ChunkHeight, ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
@@ -58,10 +59,19 @@ impl Producer {
         source: &mut impl ChunkSource,
         poll_earlier_chunks: impl FnOnce(&mut Context) -> Decision,
     ) {
-        let Stage::Pending(next_attempt) = self.stage else { return };
+        let next_attempt = match self.stage {
+            Stage::Pending(next_attempt) => next_attempt,
+            Stage::Waiting(None) => {
+                if let Decision::Wait(certificate) = poll_earlier_chunks(context) {
+                    self.start_waiting(certificate);
+                }
+                return;
+            }
+            _ => return,
+        };
         let budget_divisor = match poll_earlier_chunks(context) {
             Decision::Build => 1,
-            Decision::Compete => 2,
+            Decision::Compete => COMPETING_BUDGET_DIVISOR,
             Decision::Defer => return,
             Decision::Wait(certificate) => return self.start_waiting(certificate),
         };
@@ -136,7 +146,8 @@ impl Producer {
         }
         let mut batches = None;
         if prepared.awaits_credits {
-            batches = self.exchange.poll_batches(context, height, source, &prepared.setup);
+            batches =
+                self.exchange.poll_batches(context, height, source, &prepared.setup.recipients);
             if batches.is_none() {
                 return;
             }

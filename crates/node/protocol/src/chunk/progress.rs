@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Nothing | Builds | Builds |
 //! | Its word | Builds [`EVIDENCE_TIMEOUT_MS`] into its height | Builds |
-//! | Verified endorsements of a third of a committee | Builds nothing | Builds |
+//! | Verified endorsements of a third of a committee | Builds nothing | Builds [`CERTIFICATE_TIMEOUT_MS`] into its height |
 //! | A verified certificate | Offers it to the proposers | The same |
 
 use std::time::Duration;
@@ -22,6 +22,8 @@ use crate::context::{Context, job::HeightJob};
 
 /// How long after the start of its height a producer waits for the endorsements of its predecessor.
 const EVIDENCE_TIMEOUT_MS: u32 = 250;
+/// How long the producer after that waits for the certificate of a chunk that has such endorsements.
+const CERTIFICATE_TIMEOUT_MS: u32 = 150;
 /// Endorsements of the seats of a committee divided by this show that its chunk progresses.
 pub(super) const EVIDENCE_DIVISOR: u16 = 3;
 
@@ -108,12 +110,15 @@ impl Progress {
         shard: ShardId,
     ) -> Decision {
         let is_predecessor = height.height().next() == context.chain.height();
+        let has_evidence = self.evidence.is_some();
         let evidence =
             self.evidence.as_mut().filter(|evidence| is_predecessor || evidence.is_certificate);
         let Some(evidence) = evidence else {
             let start = context.chain.height_start;
-            let is_deferred = is_predecessor
-                && context.timers.poll_delay(start, EVIDENCE_TIMEOUT_MS).is_pending();
+            let timeout_ms =
+                if is_predecessor { EVIDENCE_TIMEOUT_MS } else { CERTIFICATE_TIMEOUT_MS };
+            let is_deferred = (is_predecessor || has_evidence)
+                && context.timers.poll_delay(start, timeout_ms).is_pending();
             return if is_deferred { Decision::Defer } else { Decision::Compete };
         };
         if let Some(claim) = evidence.claim.take() {

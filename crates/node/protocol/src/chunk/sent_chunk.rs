@@ -14,6 +14,10 @@ use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent};
 /// Time from the start of a height at which results are sent even without a certificate.
 const RESULT_DELAY_MS: u32 = 450;
 
+/// An uncertified chunk is announced this long before its deadline. On a fast network the next
+/// producer would otherwise have the block first, and build.
+const NOTICE_MARGIN_MS: u32 = 80;
+
 /// The most that the shard's replicas have been sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reported {
@@ -91,8 +95,10 @@ impl SentChunk {
             context.outbox.report_event(Event::CommitteeGrown { shard, member_count });
             self.setup.start_growth(context, height, self.payload.clone(), self.growth.step_count);
         }
+        let notice_time =
+            height.get_deadline().saturating_sub(context.timers.scale_ms(NOTICE_MARGIN_MS));
         let is_late = height.height() < context.chain.height()
-            || context.timers.poll_deadline(height.get_deadline()).is_ready();
+            || context.timers.poll_deadline(notice_time).is_ready();
         if is_late && self.reported < Reported::Endorsements {
             self.report_progress(context, height, Reported::Announcement, None);
             if let Some(partial) = aggregator.take_partial() {

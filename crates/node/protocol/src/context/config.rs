@@ -23,7 +23,7 @@ pub struct ProtocolConfig {
     pub archive: bool,
     /// Upper bound on the size of the witnesses that this node produces.
     pub max_chunk_bytes: usize,
-    /// How long before the start of its height a chunk may be sent while certificates are slow, for
+    /// How long before the start of its height a chunk may be sent after late chunks, for
     /// 1 s blocks. The endorsement deadline does not move.
     pub max_lead_ms: u16,
     /// Exchanges batches with the other producers of a height, so that credits land in the block of

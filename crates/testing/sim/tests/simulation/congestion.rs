@@ -34,6 +34,7 @@ fn throttle_shard(simulation: &mut Simulation) {
 }
 
 /// Requires that the shard never stalls, and carries `min_percent` of the bytes that its link permits.
+/// A relayed payload crosses the link twice, and a late chunk leaves it idle for half of its cycle.
 fn check_throttled_rate(blocks: &[BlockRecord], min_percent: u32) {
     let chunks = list_chunks(blocks, SHARD);
     let sizes = Vec::from_iter(
@@ -61,7 +62,7 @@ fn throttled_shard_that_is_offered_more_credits_than_it_can_carry_keeps_its_chun
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 30)?;
     let blocks = finalize_blocks(&mut simulation, 30)?;
-    check_throttled_rate(blocks, 33);
+    check_throttled_rate(blocks, 25);
     Ok(())
 }
 
@@ -75,7 +76,7 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 8)?;
     let blocks = finalize_blocks(&mut simulation, 12)?;
-    check_throttled_rate(blocks, 33);
+    check_throttled_rate(blocks, 25);
     let chunks = list_chunks(blocks, SHARD);
     assert!(chunks.iter().all(|chunk| chunk.header.transaction_count > 0));
 

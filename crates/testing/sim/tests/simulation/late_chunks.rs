@@ -15,8 +15,8 @@ use crate::support::*;
 const SHARD: ShardId = ShardId(0);
 const SHARD_COUNT: u16 = 4;
 
-fn start_network(validator_count: usize) -> Result<Simulation, Violation> {
-    let mut simulation = start_simulation(Scenario::new(get_seed(), validator_count, SHARD_COUNT))?;
+fn start_network() -> Result<Simulation, Violation> {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 16, SHARD_COUNT))?;
     finalize_blocks(&mut simulation, 5)?;
     Ok(simulation)
 }
@@ -51,7 +51,7 @@ fn find_endorsed(message: &Message) -> Option<(Height, ShardId)> {
 
 #[test]
 fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
-    let mut simulation = start_network(16)?;
+    let mut simulation = start_network()?;
     let height = get_unbuilt_height(&simulation);
     simulation.set_interceptor(build_filter(move |_, _, message| {
         let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
@@ -64,7 +64,7 @@ fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
 
 #[test]
 fn chunk_that_two_proposers_lack_is_included_by_the_third() -> TestResult {
-    let mut simulation = start_network(16)?;
+    let mut simulation = start_network()?;
     let height = get_unbuilt_height(&simulation);
     simulation.set_interceptor(build_filter(move |_, _, message| match message {
         Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
@@ -98,10 +98,13 @@ enum Deception {
     WithheldCertificate,
 }
 
-/// Changes the messages about the chunk of [`SHARD`] with `duties`. Both its aggregators are faulty.
+/// Changes the messages about the chunk of [`SHARD`] with `duties`. Its aggregators are faulty, unless one
+/// is the next producer.
 fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
     use Deception::*;
-    let (height, aggregators) = (duties.height(), duties.get_aggregators(SHARD).map(PeerId::from));
+    let (height, mut aggregators) =
+        (duties.height(), Vec::from(duties.get_aggregators(SHARD).map(PeerId::from)));
+    aggregators.retain(|&id| id != duties.predict_chunk_producer(SHARD, height.next()).into());
     let mut endorsement_counts = BTreeMap::<PeerId, u32>::new();
     Some(Box::new(move |from, to, message| {
         let (mut message, mut delay) = (message.clone(), Duration::ZERO);
@@ -110,10 +113,10 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
             && find_manifest(&message)
                 .is_some_and(|manifest| (manifest.height, manifest.shard) == (height, SHARD));
         if find_endorsed(&message) == Some((height, SHARD)) {
-            // The producer has a third of the seats at its deadline, and a quorum only later.
+            // The producer has over a third of about 42 members at its deadline, and a quorum only later.
             let count = endorsement_counts.entry(to).or_default();
             *count += 1;
-            delay = SECOND * 7 / 10 * (*count > 12).into();
+            delay = SECOND * (*count > 17).into();
         }
         match &mut message {
             Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
@@ -226,7 +229,15 @@ fn useless_endorsements_of_a_quarter_of_stake_stall_no_shard() -> TestResult {
 
 #[test]
 fn backups_take_the_turns_of_stopped_producers() -> TestResult {
-    let mut simulation = start_network(48)?;
+    for region_count in [1, 4] {
+        check_takeover(Scenario { region_count, ..Scenario::new(get_seed(), 48, SHARD_COUNT) })?;
+    }
+    Ok(())
+}
+
+fn check_takeover(scenario: Scenario) -> TestResult {
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 5)?;
     // Each has a turn in one of the heights whose duties cannot know of the fault.
     let stopped = (0..SHARD_COUNT).map(|index| {
         let height = get_unbuilt_height(&simulation).saturating_add(u64::from(index % 2));

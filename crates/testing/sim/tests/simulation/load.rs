@@ -1,5 +1,6 @@
 //! The scaled reference network, whose hosts are short of CPU time.
 
+use basalt_runtime::STALL_BLOCKS;
 use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
 
 use crate::support::*;
@@ -49,7 +50,10 @@ fn overload_gives_steady_blocks() -> TestResult {
         [(LoadCase::Healthy, 90_000.0, 50_000.0), (LoadCase::SlowHostLinks, 50_000.0, 16_000.0)]
     {
         let report = measure_case(case, offered_rate, None)?;
-        assert!(report.transfers_per_second > min_rate && find_longest_gap(&report.blocks) <= 2);
+        assert!(
+            report.transfers_per_second > min_rate
+                && find_longest_gap(&report.blocks) < STALL_BLOCKS as usize
+        );
         // Late chunks alternate between full and empty blocks.
         let sizes = Vec::from_iter(report.blocks.chunks_exact(4).map(|records| {
             let chunks = records.iter().flat_map(|record| &record.finalized.block.body.chunks);

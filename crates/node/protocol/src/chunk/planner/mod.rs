@@ -33,6 +33,8 @@ const MAX_BUDGET_FACTOR: f64 = 1.25;
 const MIN_INCREASE_FACTOR: f64 = 1.02;
 /// The bound on the recovery from a backoff after one chunk.
 const MAX_RECOVERY_FACTOR: f64 = 4.0;
+/// A chunk that competes with an announced one has the budget divided by this.
+pub(super) const COMPETING_BUDGET_DIVISOR: usize = 2;
 /// A decrease starts from the largest of this many chunks.
 const SIZE_MEMORY_CHUNKS: usize = 4;
 /// Up to the median size of this many chunks, a budget rises without a bound on the factor.
@@ -96,6 +98,8 @@ pub(super) struct Observation {
     certificate_time: Option<CertificateTime>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
     pub has_timely_certificate: bool,
+    /// Whether the shard's chunk has replaced an earlier one that was announced and too late.
+    pub is_replacement: bool,
 }
 
 impl Observation {
@@ -125,6 +129,7 @@ impl Observation {
             proposal_delay,
             certificate_time,
             has_timely_certificate: false,
+            is_replacement: false,
         }
     }
 }
@@ -277,7 +282,12 @@ impl Planner {
         let latency = self.latency.clamp(min_latency, max_latency);
         let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
         let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
-        if factor >= 1.0 {
+        if let Some(peak_size) = peak_size.filter(|_| observation.is_replacement) {
+            // This chunk had only a part of the budget, so its time says little about a full one.
+            let failed_size =
+                budget.min(self.backoff_limit).min(COMPETING_BUDGET_DIVISOR as f64 * peak_size);
+            self.operation_budget = failed_size * MIN_BUDGET_FACTOR;
+        } else if factor >= 1.0 {
             let mut sizes = Vec::from(self.recent_sizes.clone());
             sizes.sort_unstable();
             let max_increased = (budget * MAX_BUDGET_FACTOR).max(sizes[sizes.len() / 2] as f64);

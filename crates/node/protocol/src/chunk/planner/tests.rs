@@ -141,6 +141,12 @@ fn budget_returns_to_the_usual_size_at_once_when_chunks_are_early_again() {
 }
 
 #[test]
+fn early_replacement_of_a_late_chunk_lowers_the_budget() {
+    let replacement = Observation { is_replacement: true, ..build_block(500, 300) };
+    TestPlanner::new().check_budgets(&[(replacement, 700)]);
+}
+
+#[test]
 fn unused_budget_rises_slowly() {
     TestPlanner::new().check_budgets(&[
         (build_block(1000, 2500), 700),
