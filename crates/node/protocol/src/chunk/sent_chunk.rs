@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use basalt_chain::Committee;
 use basalt_types::{Chunk, Height, IncludedChunk, ReceiptDelivery, ShardId};
 
 use super::dissemination::Dissemination;
@@ -32,6 +33,8 @@ pub(super) struct SentChunk {
     setup: ChunkSetup,
     payload: Arc<Payload>,
     growth: Growth,
+    /// The committee before any growth. Its endorsements show progress sooner than a longer one's.
+    first_committee: Committee,
     reported: Reported,
     /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
     /// compete with witness parts.
@@ -65,6 +68,7 @@ impl SentChunk {
         Self {
             shard,
             growth: Growth::new(&setup.recipients, sent_at.unwrap_or(context.timers.now())),
+            first_committee: setup.recipients.committee.clone(),
             setup,
             payload: Arc::new(payload),
             reported: Reported::Nothing,
@@ -104,7 +108,7 @@ impl SentChunk {
             if let Some(partial) = aggregator.take_partial() {
                 self.report_progress(context, height, Reported::Endorsements, Some(&partial));
             } else {
-                let committee = &self.setup.recipients.committee;
+                let committee = &self.first_committee;
                 let min_seat_count = committee.size.seat_count.div_ceil(EVIDENCE_DIVISOR);
                 aggregator.start_partial_aggregation(context, height, committee, min_seat_count);
             }

@@ -113,10 +113,10 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
             && find_manifest(&message)
                 .is_some_and(|manifest| (manifest.height, manifest.shard) == (height, SHARD));
         if find_endorsed(&message) == Some((height, SHARD)) {
-            // The producer has over a third of about 42 members at its deadline, and a quorum only later.
+            // The producer has over a third of about 21 members at its deadline, and a quorum only later.
             let count = endorsement_counts.entry(to).or_default();
             *count += 1;
-            delay = SECOND * (*count > 17).into();
+            delay = SECOND * (*count > 10).into();
         }
         match &mut message {
             Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
