@@ -124,7 +124,10 @@ async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
 async fn connects_only_if_the_version_ranges_overlap() {
     let (mesh, _node) = start_first_validator();
     let config = mesh.build_config(1);
-    for (versions, expected) in [(2..=2, false), (4..=5, false), (2..=4, true)] {
+    let (first, last) = crate::WIRE_VERSIONS.into_inner();
+    let cases =
+        [(1..=first - 1, false), (last + 1..=last + 2, false), (first - 1..=last + 1, true)];
+    for (versions, expected) in cases {
         let mut authenticator =
             Authenticator::new(&config, derive_public_key(1), index_peer_keys(&config).unwrap())
                 .unwrap();
