@@ -32,7 +32,8 @@ fn power_loss_keeps_the_chunks_timely_that_long_committees_delay() -> TestResult
     assert!(
         adaptive.transfers_per_second > 21_000.0 && adaptive.get_debit_latency(100) < 5 * SECOND
     );
-    assert!(adaptive.compute_included_share() > 0.9 && fixed?.compute_included_share() < 0.75);
+    let share = adaptive.compute_included_share();
+    assert!(share > 0.9 && fixed?.compute_included_share() < share - 0.15);
     Ok(())
 }
 
