@@ -43,7 +43,7 @@ pub(super) struct DuplicateDetector {
     peers: BTreeMap<ValidatorId, PeerProcesses>,
 }
 
-fn compute_digest(context: &Context, process: ProcessId) -> Hash {
+pub(super) fn compute_digest(context: &Context, process: ProcessId) -> Hash {
     Hash::from_value(HashDomain::Objection, &(context.chain.spec.chain_id(), process))
 }
 
@@ -103,12 +103,18 @@ impl DuplicateDetector {
             return false;
         }
         let digest = compute_digest(context, self.own_process);
+        let validators = context.chain.get_latest_validators();
+        let latest_key = validators.get_validator(context.chain.identity().id).network_key;
+        if latest_key.verify(&digest, &objection.signature) {
+            return true;
+        }
+        // A revoked key may have leaked, so it proves nothing. A process in another epoch signs with
+        // another key too, and repeats its objection later.
         let mut own_keys =
             context.chain.identities().iter().map(|one| one.network_key.get_public_key());
-        let is_valid = own_keys.any(|key| key.verify(&digest, &objection.signature));
-        if !is_valid {
+        if !own_keys.any(|key| key.verify(&digest, &objection.signature)) {
             context.ban_peer(from, "objection with an invalid signature");
         }
-        is_valid
+        false
     }
 }

@@ -166,6 +166,31 @@ impl Fixture {
             shards_root: hash,
             chain_state_hash: hash,
         };
+        self.sign_commit(header, signer_count)
+    }
+
+    /// Teaches the node the next epoch, in which validator 0 has the keys of `key_id`. Its head stays.
+    fn learn_rotation(&self, key_id: ValidatorId) {
+        let (spec, key) = (&self.context.chain.spec, derive_consensus_key(key_id));
+        let keys = ValidatorKeys {
+            consensus_key: key.get_public_key(),
+            possession_proof: key.prove_possession(),
+            network_key: derive_network_key(key_id).get_public_key(),
+        };
+        let (epoch, state_hash) = (spec.get_latest_validators().epoch(), Hash::default());
+        let edits = vec![Edit::RotateKeys { validator: ValidatorId(0), keys }];
+        let change = Change { epoch: epoch + 1, expiry_height: Height(0), edits };
+        let header = BlockHeader {
+            epoch,
+            chain_state_hash: EpochProof::compute_commitment(&state_hash, &change),
+            ..self.certify_header(100 * u64::from(change.epoch), 0, 3).header
+        };
+        let last_header = self.sign_commit(header, 3);
+        assert_eq!(spec.add_epoch(EpochProof { last_header, state_hash, change }), Ok(true));
+    }
+
+    fn sign_commit(&self, header: BlockHeader, signer_count: u16) -> FinalizedHeader {
+        let height = header.height.0;
         let kind = VoteKind::Precommit(header.compute_hash());
         let shares =
             Vec::from_iter((1..=signer_count).map(|id| self.sign_vote(id, height, kind).share));
@@ -306,5 +331,29 @@ fn halts_only_on_two_valid_commits_that_conflict() {
             [fixture.recovery.is_halted, !fixture.recovery.may_vote(), !fixture.has_banned_peer()],
             [expected; 3]
         );
+    }
+}
+
+#[test]
+fn ignores_an_objection_by_a_revoked_key() {
+    let (mut fixture, new_key_id) = (Fixture::start_voting(), ValidatorId(9));
+    fixture.learn_rotation(new_key_id);
+    let process = fixture.recovery.duplicates.own_process;
+    let digest = duplicate::compute_digest(&fixture.context, process);
+    for (key_id, expected) in [(ValidatorId(0), false), (new_key_id, true)] {
+        let signature = derive_network_key(key_id).sign(&digest);
+        fixture.receive_message(SafetyMessage::RelayedObjection(Objection { process, signature }));
+        assert_eq!([fixture.recovery.is_halted, fixture.has_banned_peer()], [expected, false]);
+    }
+}
+
+#[test]
+fn ignores_conflicts_of_old_epochs_while_behind() {
+    for (latest_epoch, expected) in [(1, true), (2, false)] {
+        let mut fixture = Fixture::start_process(0, true);
+        (0..latest_epoch).for_each(|index| fixture.learn_rotation(ValidatorId(9 + index)));
+        let heads = [0, 1].map(|timestamp_ms| fixture.certify_header(5, timestamp_ms, 3));
+        fixture.receive_message(SafetyMessage::Conflict(heads.into()));
+        assert_eq!(fixture.recovery.is_halted, expected, "latest_epoch {latest_epoch}");
     }
 }
