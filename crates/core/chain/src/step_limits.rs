@@ -3,7 +3,7 @@
 
 use basalt_types::{
     ChainSpec, Change, ChangeError, Edit, EpochConfig, Height, Placement, ProtocolVersion,
-    SignedChange, ValidatorId,
+    SignedChange, ValidatorId, compute_max_seat_count,
 };
 
 use crate::ChainState;
@@ -50,6 +50,18 @@ fn check_step_size(current: &EpochConfig, next: &EpochConfig) -> Result<(), Chan
         .map_or(Ok(()), |validator| Err(ChangeError::StakeShare { validator }))
 }
 
+/// Checks that `next` can fill the committee of a genesis with a single size. The draw would
+/// otherwise never end. All other sizes are derived from each epoch's stakes.
+fn check_fixed_committee(spec: &ChainSpec, next: &EpochConfig) -> Result<(), ChangeError> {
+    let max_seat_count = compute_max_seat_count(&next.members);
+    match spec.genesis().committee_sizes[..] {
+        [size] if size.seat_count > max_seat_count => {
+            Err(ChangeError::SeatCount { seat_count: size.seat_count, max_seat_count })
+        }
+        _ => Ok(()),
+    }
+}
+
 impl ChainState {
     /// Checks that the next block may include `change`, apart from its signatures. Returns the
     /// configuration that it yields.
@@ -72,6 +84,7 @@ impl ChainState {
             }
         }
         check_step_size(current, &next)?;
+        check_fixed_committee(spec, &next)?;
         self.check_online_stake(current, &next)?;
         self.check_shards(spec, current, &next)?;
         Ok(next)

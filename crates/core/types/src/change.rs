@@ -123,6 +123,10 @@ pub enum ChangeError {
         "{staked_count} validators would have stake, expected at least {MIN_STAKED_VALIDATORS}"
     )]
     ValidatorCount { staked_count: usize },
+    #[error(
+        "the new stakes can fill at most {max_seat_count} seats, but the genesis fixes committees at {seat_count}"
+    )]
+    SeatCount { seat_count: u16, max_seat_count: u16 },
     #[error("a new key of validator {validator} is malformed or already in use")]
     Key { validator: ValidatorId },
     #[error("the possession_proof in the edit at index {edit_index} is invalid")]

@@ -353,3 +353,18 @@ fn edit_of_a_learner_leaves_it_a_learner() {
     assert_eq!(network.chain.head.placement().get_replicas(ShardId(0)), replicas);
     assert_eq!(get_durable_height(&network), durable_height);
 }
+
+#[test]
+fn refuses_stakes_that_cannot_fill_a_fixed_committee() {
+    let (mut genesis, states) = build_genesis(4, 4);
+    let seat_count = compute_max_seat_count(&genesis.validators);
+    genesis.committee_sizes = vec![CommitteeSize::new(seat_count)];
+    let mut network = Network { chain: TestChain::new((genesis, states)), ..Network::new() };
+    network.append_blocks(2);
+    assert_eq!(network.validate_edits(vec![add_joiner()]), Ok(()));
+    // Each of 15 equal validators holds 1,333 of the 20,000 seats, which leaves out 5.
+    assert_eq!(
+        network.validate_edits(vec![remove_validator(0)]),
+        Err(ChangeError::SeatCount { seat_count, max_seat_count: seat_count - 5 })
+    );
+}
