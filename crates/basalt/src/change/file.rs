@@ -7,7 +7,7 @@ use basalt_files::{check_version, read_json};
 use basalt_types::bls::{AggregateClaim, ShareSigner};
 use basalt_types::{
     AggregateSignature, Bitmap, BlsPublicKey, BlsSecretKey, Change, Edit, Hash, SignatureShare,
-    ValidatorSet,
+    ValidatorKeys, ValidatorSet,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -96,10 +96,14 @@ pub fn print_change(change: &Change) {
     let Change { epoch, expiry_height, edits } = change;
     let hash = change.compute_hash();
     print_line!("Change {hash} to epoch {epoch}, valid through height {expiry_height}:");
+    // The possession proof does not cover the network key, so approvers must see both keys.
+    let format_keys = |keys: &ValidatorKeys| {
+        format!("consensus_key {} and network_key {}", keys.consensus_key, keys.network_key)
+    };
     for edit in edits {
         let description = match edit {
             Edit::AddValidator { keys, region } => {
-                format!("add a validator in region {region:?} with key {}", keys.consensus_key)
+                format!("add a validator in region {region:?} with {}", format_keys(keys))
             }
             Edit::RemoveValidator { validator } => format!("remove validator {validator}"),
             Edit::SetStake { validator, stake } => {
@@ -114,7 +118,7 @@ pub fn print_change(change: &Change) {
                 format!("activate protocol version {version}{suffix}")
             }
             Edit::RotateKeys { validator, keys } => {
-                format!("replace the keys of validator {validator} by {}", keys.consensus_key)
+                format!("replace the keys of validator {validator} by {}", format_keys(keys))
             }
         };
         print_line!("  {description}");

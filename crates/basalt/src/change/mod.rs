@@ -63,7 +63,9 @@ impl Session {
     }
 
     fn save_epochs(&self) {
-        if let Err(error) = save_epochs(&self.genesis_path, self.client.spec()) {
+        if !self.client.has_conflicting_epochs()
+            && let Err(error) = save_epochs(&self.genesis_path, self.client.spec())
+        {
             eprintln!("warning: cannot save the validator sets: {error}");
         }
     }

@@ -14,7 +14,15 @@ fn approve_change(network: &Network, name: &str, edits: &str) -> String {
     let workspace = &network.workspace;
     workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
     let homes = Vec::from_iter((0..VALIDATOR_COUNT).map(|index| network.get_home(index)));
-    workspace.run_command(&format!("change approve {name} --home {}", homes.join(" ")));
+    let output =
+        workspace.run_command(&format!("change approve {name} --home {}", homes.join(" ")));
+    let file: serde_json::Value = serde_json::from_str(&workspace.read_file(name)).unwrap();
+    let edits = file["change"]["edits"].as_array().unwrap();
+    for keys in edits.iter().filter_map(|edit| edit.get("keys")) {
+        for field in ["consensus_key", "network_key"] {
+            assert!(output.contains(keys[field].as_str().unwrap()), "no {field} in {output}");
+        }
+    }
     format!("change submit {name} {NETWORK}")
 }
 
