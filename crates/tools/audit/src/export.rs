@@ -9,7 +9,7 @@ use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::{Height, ShardId, ShardSummary};
-use futures::future::{OptionFuture, RemoteHandle};
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backup::{
@@ -234,7 +234,7 @@ async fn load_last_head(backup: &Backup, pool: &Arc<NodePool>) -> Result<Arc<Cha
     }
 }
 
-type BaseTask = RemoteHandle<Result<Arc<ChainHead>>>;
+type BaseTask = BoxFuture<'static, Result<Arc<ChainHead>>>;
 
 /// Writes the checkpoint and the snapshots of one height.
 #[derive(Clone)]
