@@ -40,7 +40,8 @@ fn parse_journal(bytes: &[u8]) -> Result<(JournalState, u64), JournalError> {
     for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
         let (&terminator, content) = line.split_last().expect("a split piece is not empty");
         match (decode_record(content), terminator == b'\n') {
-            (None, false) => break,
+            // The first write would replace a file of one line that is no journal, such as a key.
+            (None, false) if index > 0 || is_record_prefix(line) => break,
             (Some(Record::Header(Header { version, .. })), _) if version > JOURNAL_VERSION => {
                 return Err(JournalError::Version { version });
             }
@@ -52,6 +53,13 @@ fn parse_journal(bytes: &[u8]) -> Result<(JournalState, u64), JournalError> {
         byte_count += line.len() as u64;
     }
     Ok((state, byte_count))
+}
+
+/// Returns whether `line` starts like a record. A power loss can leave zeros for any of its bytes.
+fn is_record_prefix(line: &[u8]) -> bool {
+    line.iter().take(CHECKSUM_DIGITS + 1).enumerate().all(|(index, &byte)| {
+        byte == 0 || if index < CHECKSUM_DIGITS { byte.is_ascii_hexdigit() } else { byte == b' ' }
+    })
 }
 
 fn compute_checksum(json: &str) -> String {
@@ -207,6 +215,16 @@ mod tests {
             let result = parse_journal(&corrupted);
             assert!(matches!(result, Err(JournalError::Corrupt { .. })), "index={index}");
         }
+    }
+
+    #[test]
+    fn refuses_another_file_without_a_line_feed() {
+        let digits = "5e".repeat(32);
+        for text in [format!("basalt-secret-key-2:{digits}"), digits, "to,amount\r1,5\r".into()] {
+            let result = parse_journal(text.as_bytes());
+            assert!(matches!(result, Err(JournalError::Corrupt { line: 1 })), "text={text}");
+        }
+        assert_eq!(parse_journal(&[0; 100]).unwrap(), (JournalState::default(), 0));
     }
 
     #[test]
