@@ -6,7 +6,8 @@ const CURRENCY_LABELS: [&str; 5] = ["currency", "ccy", "moneda", "divisa", "wäh
 /// Fractions and multiples of a major unit.
 const UNIT_WORDS: &str = "cent cents ct cts ¢ eurocent eurocents centavo centavos centimo centimos céntimo \
     céntimos centime centimes centesimi pence penny pennies rappen paise minor smallest subunits hundredths \
-    hundreds thousand thousands million millions miles millones milhares milliers tausend tsd mio millionen";
+    hundreds thousand thousands million millions miles millones milhares milliers tausend tsd mio millionen \
+    billion billions lakh lakhs crore crores";
 /// Abbreviations of thousands and millions, which are units only beside a currency or after "in".
 const SCALE_LETTERS: [&str; 6] = ["k", "t", "m", "mm", "mn", "bn"];
 const PREPOSITIONS: [&str; 3] = ["in", "en", "em"];
@@ -60,6 +61,15 @@ fn has_other_currency_name(title: &str, code: &str) -> bool {
     })
 }
 
+/// Returns whether `title` has a symbol such as `CA$` or `R$` whose letters do not start `code`.
+fn has_other_symbol_prefix(title: &str, code: &str) -> bool {
+    title.match_indices('$').any(|(index, _)| {
+        let mut words = title[..index].rsplit(|character: char| !character.is_alphabetic());
+        let prefix = words.next().unwrap_or_default();
+        prefix.len() <= code.len() && !code.starts_with(&prefix.to_uppercase())
+    })
+}
+
 /// Returns whether `title` states that amounts are in a fraction or a multiple of the major unit.
 pub fn names_other_unit(title: &str) -> bool {
     if has_scale_letter(title) {
@@ -91,6 +101,7 @@ pub fn names_other_currency(
     };
     let has_label = words.clone().any(|word| CURRENCY_LABELS.contains(&&*word.to_lowercase()));
     title.contains(is_other_symbol)
+        || has_other_symbol_prefix(title, code)
         || has_other_currency_name(title, code)
         || words.clone().any(|word| is_code(word) && !is_own_code(word))
         || (has_label && !words.any(is_own_code))
@@ -113,6 +124,7 @@ mod tests {
             "$m",
             "TEUR",
             "Amounts in K",
+            "Payroll in lakhs",
         ] {
             assert!(names_other_unit(title), "{title}");
         }
@@ -144,6 +156,9 @@ mod tests {
             "Importes en pesos",
             "Beträge in Euro",
             "Canadian dollars",
+            "Payroll in CA$",
+            "Folha (R$)",
+            "MX$",
         ] {
             assert!(is_refused(title), "{title}");
         }
@@ -154,6 +169,8 @@ mod tests {
             "Amounts in $",
             "Nómina",
             "in US dollars",
+            "Amounts in US$",
+            "Payroll$",
             "Real estate units",
             "Euro Trading payroll",
             "",
