@@ -11,6 +11,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from uuid import UUID
 
+import httpx
 import pytest
 
 from basalt_ledger import (
@@ -106,13 +107,32 @@ def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, ge
     assert get_received_amount(recipient) == 2 * 522
 
 
-def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):
+def write_network_file(localnet, client, mock_url):
+    """List a real node and `mock_url` as the replicas of the sender's shard."""
     node = {"api_url": localnet.api_urls[0], "shards": [client.genesis.get_shard(SENDER)]}
-    nodes = [node, node | {"api_url": start_mock_node({"": b""}).url}]
+    nodes = [node, node | {"api_url": mock_url}]
     genesis_path = str(localnet.directory / localnet.network["genesis"])
     Path("network.json").write_text(json.dumps({"genesis": genesis_path, "nodes": nodes}))
+
+
+def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):
+    write_network_file(localnet, client, start_mock_node({"": b""}).url)
     write_rows(711, ["rent"])
     check_run(1, "cannot show what payout", "--network=network.json", "--payout-id=rent")
+
+
+def test_refusal_names_the_first_retained_height(localnet, client, check_run, start_mock_node):
+    problem = {"code": "not_retained", "detail": "mock", "status": 410}
+    problem["missing_heights"] = {"first": 1, "last": 1}
+
+    def forward_request(handler):
+        return httpx.get(localnet.api_urls[0] + handler.path).json()
+
+    routes = {f"accounts/{SENDER}/statement": problem, "payments/": b"", "": forward_request}
+    mock = start_mock_node(routes)
+    write_network_file(localnet, client, mock.url)
+    write_rows(711, ["rent"])
+    check_run(1, "pass --unpaid-below-height 2:", "--network=network.json", "--payout-id=pruned")
 
 
 def test_pays_a_file_once_for_each_name(check_run, get_received_amount):

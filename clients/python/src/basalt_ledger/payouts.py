@@ -10,7 +10,7 @@ from uuid import UUID
 
 from .client import Client
 from .encoding import Json
-from .errors import BasaltError, NotAcceptedError, RejectedError
+from .errors import BasaltError, NotAcceptedError, RejectedError, UnavailableError
 from .payment_set import derive_record_key
 from .payout_ids import ROUND_COUNT, Lock, PayoutIds, Round, Row, SentPayment
 from .receipts import Receipt
@@ -111,10 +111,21 @@ class Payout:
         if (errors := read_statements()) and self._find_moved_replicas():
             errors = read_statements()
         if errors:
+            advice = "Use a network file of archives"
+            unavailable_errors = (error for error in errors if isinstance(error, UnavailableError))
+            missing_height = max(
+                (error.last_missing_height for error in unavailable_errors), default=0
+            )
+            if missing_height:
+                # A later height would also skip the retained payments of an earlier run.
+                retained_height = min(missing_height, height) + 1
+                advice += (
+                    f" or, only if it has no payment below height {retained_height}, pass "
+                    f"--unpaid-below-height {retained_height}"
+                )
             raise ValueError(
-                f"the ledger cannot show what payout {self._payout_id!r} has paid. Use a network "
-                f"file of archives or, if no run has paid any of it, pass --unpaid-below-height "
-                f"{height} and never raise that number in a rerun: {errors[0]}"
+                f"the ledger cannot show what payout {self._payout_id!r} has paid. {advice}: "
+                f"{errors[0]}"
             ) from errors[0]
         return list(debits.values())
 

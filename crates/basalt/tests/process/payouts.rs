@@ -8,7 +8,8 @@ use axum::{
     http::{StatusCode, request::Parts},
     response::IntoResponse,
 };
-use basalt_api::{ErrorCode, Problem, routes};
+use basalt_api::{ErrorCode, HeightRange, Problem, routes};
+use basalt_types::Height;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -222,8 +223,10 @@ async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             parameters.any(|text| text.starts_with("from_height=") && text != "from_height=1");
         let is_old = (is_statement && !starts_later) || path.starts_with("/v1/transactions/0");
         if matches!(fault, Fault::Pruned) && is_old {
-            return (StatusCode::GONE, Json(Problem::new(ErrorCode::NotRetained, "mock")))
-                .into_response();
+            let mut problem = Problem::new(ErrorCode::NotRetained, "mock");
+            problem.missing_heights =
+                Some(Box::new(HeightRange { first: Height(1), last: Height(1) }));
+            return (StatusCode::GONE, Json(problem)).into_response();
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             gate.acquire().await.unwrap_err();
@@ -285,6 +288,9 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let copy = format!("{payout} --journal copy {pruned}");
     assert_failure(workspace, &copy, "cannot show what payout \"a\" has paid");
     assert_eq!(run_payout(workspace, &format!("{copy},{archive_url}")), [0, 1]);
+    let lost = format!("{payout} --journal lost {pruned}");
+    assert_failure(workspace, &lost, "pass --unpaid-below-height 2;");
+    assert_eq!(run_payout(workspace, &format!("{lost} --unpaid-below-height 2")), [0, 1]);
     assert_failure(workspace, &format!("statement 0 --csv {pruned}"), "not_retained");
     let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_url}"));
     assert_eq!(statement["entries"][0]["amount"], "100");

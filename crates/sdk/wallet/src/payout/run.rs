@@ -221,14 +221,21 @@ impl PayoutRun<'_> {
                 && (is_own(entry.payment_id)
                     || legacy_terms.contains(&(entry.counterparty, entry.amount)))
         });
-        let debits = listing.await.with_context(|| {
-            format!(
+        let debits = listing.await.map_err(|error| {
+            // A later height would also skip the retained payments of a run whose journal is lost.
+            let advice = error.first_retained_height.map(|height| {
+                format!(
+                    " Only if it has no payment below height {height} that the present journal \
+                     lacks, pass --unpaid-below-height {height}; such a row would be paid again."
+                )
+            });
+            error.cause.context(format!(
                 "the ledger cannot show what payout {:?} has paid. Pass its latest journal as \
-                 --journal, or name only archives with --node. If no run without this journal has \
-                 paid any of it, pass --unpaid-below-height {height}, and never raise that number \
-                 in a rerun. The statement from height {from_height} is unavailable",
-                self.get_payout_id()
-            )
+                 --journal, or name only archives with --node.{} The statement from height \
+                 {from_height} is unavailable",
+                self.get_payout_id(),
+                advice.unwrap_or_default()
+            ))
         })?;
         if let Some(debit) = debits.iter().find(|debit| !is_own(debit.payment_id)) {
             bail!(
