@@ -53,5 +53,37 @@ history.
 | A reused name with other references pays nothing, warns and exits with 0 | It equals a copy whose references a spreadsheet has converted |
 | A period that ends before the first block has the genesis balances | The genesis has no time, and those are the balances before any entry |
 | `verify` passed with four overwritten bytes in the log of a mostly idle shard | An empty chunk follows from its block, so its record is not needed. A restore of that backup succeeded |
-| `verify` of a backup without its block log aborted once, with status 134 | 61 further runs gave the right error |
 | `network.json` is absent while `localnet` resumes | Test networks only; commands fail without an effect |
+
+## Second trial
+
+Another model repeated the exercise with new variants, on two networks of 4 validators and 2 shards. One had blocks of 100 ms, an id
+window of 20 s and a retention of 64 blocks. Logs are pruned in segments of 1,024 records, so its statements started at height 1,053
+once it had passed that height. Verdicts are model-labelled, and each trial ran once.
+
+| Trial | Result | Fix |
+|---|---|---|
+| On pruned history, lose the journal of a payout whose payments are still retained, and follow the refusal's advice | It advised the current height as `--unpaid-below-height`, on a condition that reads as true if every run had used the lost journal. All rows were paid again, exit 0 | Both programs name the first retained height, and no height if nothing is reported as pruned |
+| `payout --journal KEY_FILE`, where the key has no final line feed | It counted as a torn first record and was replaced, exit 0 | A torn first line must start like a record |
+| The titles `Payroll in CA$` and `Payroll in lakhs` with `--currency USD` | Read as US dollars | Refused. This remains a list of forms |
+| `snapshot verify` without the block log, in six concurrent loops | 34 of 809 runs aborted without output. After the error the runtime dropped a task while another still polled its `RemoteHandle`, which resumes a panic | The handle is polled only after its task has been joined. Other commands of the audit crate share that helper |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Pruned payouts | A finished one with its journal: nothing sent. Without the journal, as a dry run, with a pruned `--unpaid-below-height`, with an added row, and a new one: refused. The last two paid once with a retained height. Two names in one journal. A payout of 30,000 rows that was killed with 5,972 open attempts, whose history was then pruned: refused, also with the option |
+| Pruned answers | A paid id in the wallet, over HTTP and in Python, also with `--use-successor`: unknown, and nothing paid. Statements, events, past balances and a trial balance named the missing history. An unused id two windows old was paid once by Python and the wallet |
+| Full mempool | Beside 60,000 offered transfers a second on the sender's shard, with up to 139,908 pending and over a million refusals, payouts of 3,000 and 60,000 rows finished in 15 and 22 s. One with `--timeout 1` exited with 1, and its rerun without the journal paid. Each balance fell by exactly the file's total |
+| Files | 21 other titles with units or currencies were refused. Of 34 files with unusual amounts, totals and quotes, those below remain |
+| Keys | A public key as `--new-key` in upper case and with CRLF. A key file behind a symbolic or hard link as an output: refused |
+| Backups | Five kills of a first export left a backup that verified. A lost store, and a lost manifest with lost blocks or a lost snapshot: repaired. `--skip-history` on an existing backup deleted nothing |
+
+A wallet whose clock was 2 hours or 400 days ahead, or 3 days behind, paid one payout once. Not repeated: wrong clocks of validators,
+upgrades and wiped replicas.
+
+| Left as it is | Reason |
+|---|---|
+| A backup that has lost both `manifest.json` and one shard's directory continues with the other shards, exit 0 | It equals a backup of those shards. `export` prints the shards, and `verify` says that it has not checked the supply |
+| `11,12,50` under `to,amount,id`, and `11,1,250.00` under `to,reference,amount`, pay 12.00 and 250.00 | The other reading lacks a required id, or a field in the middle |
+| `11,12,50€` and `11,1, 250` under `to,amount,reference` pay 12.00 and 1.00 USD | The joined fields are no amount in that currency |
+| `--results` and `--output` replace an existing journal | They replace any file but a key. The payout is then read from the statement, or refused |
+| A payout that was killed, and whose open attempts are pruned, cannot continue without an archive | No node can show which rows are paid |
