@@ -55,7 +55,7 @@ async fn delivers_only_unexpired_messages_after_restart(#[values(Tcp, Quic)] tra
     wait_until(|| !sender.network.is_connected(PeerId(1))).await;
     sender.network.send_message(&[PeerId(1)], Priority::Sync, "expired".into(), Instant::now());
     sender.send_message(1, Priority::Sync, "current");
-    let receiver = TestNode::start(&mesh.build_config(1));
+    let receiver = TestNode::restart(&mesh.build_config(1)).await;
     assert_eq!(receiver.receive_message().await, (0, "current".into()));
 }
 

@@ -119,6 +119,18 @@ impl TestNode {
         Self { network, driver }
     }
 
+    /// Starts on the port of a stopped node. Its sockets can outlive `shut_down` briefly, in an aborted
+    /// task or in a child process that another test is spawning.
+    async fn restart(config: &NetworkConfig) -> Self {
+        let address = config.listen_address.unwrap();
+        let is_free = || {
+            std::net::TcpListener::bind(address).is_ok()
+                && std::net::UdpSocket::bind(address).is_ok()
+        };
+        wait_until(is_free).await;
+        Self::start(config)
+    }
+
     fn send_message(&self, recipient: u16, priority: Priority, payload: impl Into<Bytes>) {
         let expires_at = Instant::now() + TEST_TIMEOUT;
         self.network.send_message(&[PeerId(recipient)], priority, payload.into(), expires_at);
