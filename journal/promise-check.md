@@ -352,3 +352,66 @@ Every transfer of the new load generator was credited, except for 1,147 in run 3
 runs checked 37,390 `expired` answers. The early expiry was rare, so its deterministic test is the stronger evidence of the fix.
 
 `scripts/planted-bugs` took 6 minutes. The control passed, and all 13 mutations were detected.
+
+# Seventh check: protocol version 3
+
+A model that wrote none of the changes after 7925735 repeated the check, and followed the runbook under load. It found no
+violation of P1 to P6, and one missed target: [a backlog on saturated CPUs](#backlog-after-a-halt).
+
+## New promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A late chunk is final once, at the height that clients see, and contradicts no `expired` or `pending` | late-inclusion.md | Checker and audit, mainly run 44 |
+| Same-block credits apply once, also beside late chunks | late-inclusion.md | Checker: 69% to 99% of the batches in each run |
+| Answers verify across changes of the validator set, and a rotated key cannot connect | changes.md | Run 52 |
+| An absent replica is replaced | repair.md | Run 51 |
+| A shard with a certified snapshot survives the loss of all its replicas' disks, with its payment ids | shard-recovery.md | Runs 51 and 55 |
+| Chains of 0.1.0 and 0.2.0 continue | CHANGELOG.md | Runs 43, 45 and 55 |
+
+No run has a Byzantine node, a wrong clock, a payout, lost unsynced writes, a pruned payment id or over 16 validators.
+
+## Fault runs
+
+Release builds on one machine with 32 cores, at a load average of 30 to 150, with the default transport. Each ran once and passed the checker and
+the audit, and every transfer of the new load generator was credited. Runs 51 to 55 used a script instead of the fault runner, with the same clients and checks.
+
+| Seed | Commit | Validators, shards | Faults | Seconds | Rate | Late chunks | Transfers, reads checked |
+|---|---|---|---|---|---|---|---|
+| 42 | c69323c | 16, 4 | Every named step | 130 | 500 | 0.3% | 68,225, 16,398 |
+| 43 | c69323c | 12, 3 | Upgrade from 0.1.0, then wipe, slow, rollback, kill-all, kill-shard, partition | 90 | 500 | 0.6% | 58,126, 19,499 |
+| 44 | c69323c | 10, 3 | Slow between five other kinds; blocks of 500 ms, id window of 60 s | 150 | 500 | 4.2% | 78,695, 19,378 |
+| 45 | 91123b9 | 12, 3 | As run 43, from 0.2.0 | 90 | 500 | 2.8% | 58,199, 20,834 |
+| 51 | c69323c | 16, 4 | All replicas of a shard wiped, a repair after 32 blocks, a replaced disk | 190 | 300 | 0 | 62,248, 23,307 |
+| 52 | c69323c | 12, 3 | Both procedures for a stolen key, and a replaced validator: four epochs | 220 | 300 | 0 | 73,076, 26,014 |
+| 53 | c69323c to 91123b9 | 12, 3 | Rolling upgrade | 120 | 500 | 0 | 63,570, 16,356 |
+| 55 | 91123b9 | 16, 4 | Upgrade from 0.2.0, all replicas of a shard wiped, a replaced disk | 190 | 300 | 0 | 64,654, 25,673 |
+
+In runs 51 and 55 the archive was stopped while the shard recovered, and all four replicas logged that they downloaded the certified
+snapshot. The shard, of 505 accounts, ran again 5 s after their start. The archive then supplied the history for the checks.
+
+## Runbook
+
+| Procedure | Result |
+|---|---|
+| Rolling upgrade of 13 nodes | Each validator was ready within 3 s. The 44 blocks were all 1,000 ms apart; 5 needed a second round, and 5 lacked one chunk. The slowest credit took 4.1 s |
+| Stolen key, both cases | Each change took about 40 s. A node with the old key connected to no peer. The page omitted the new machine's observers and API address |
+| Replacing a validator | Two changes in 86 s. The old node was released 29 s later |
+| Replacing a disk | Ready after 2 s, and no history was missing 20 s later |
+
+## Backlog after a halt
+
+The target: after a halt of 60 s at half of the capacity, with a full window of payment ids, the backlog is gone within 120 s.
+Six validators with 2 shards and 200,000 accounts ran for one window, were all killed, and started 60 s later. The load continued throughout.
+
+| Limit of the capacity | Commit | Id window | Capacity | Offered | Result |
+|---|---|---|---|---|---|
+| `max_chunk_bytes` of 600,000 | 91123b9 | 150 s | 3,400/s | 1,700/s | **Met:** gone after 84 s, at about 3,200/s. All 587,262 transfers were credited |
+| All nodes on 4 cores, shared with other work | c69323c | 180 s | 17,400/s | 8,700/s | **Missed:** the backlog grew. The load average rose from 35 to 140 meanwhile, so this run proves little |
+| All nodes on 2 cores, each in its own scheduling group | 91123b9 | 150 s | 14,000/s or more | 7,000/s | **Missed:** the chain executed 5,900/s over the next 115 s, and the generator learned of far fewer |
+
+So old ids no longer limit the drain, but CPU does. The same two cores carried 14,000/s without a refusal, and about 9,000/s when offered 24,000/s.
+During the drain, the event loop and transport took 33% of the CPU, validation 22%, admission 17% and the API 12%, and no function had over 5%.
+The top entries are mempool look-ups on the event loop. Each resent transaction is checked against the state before it is refused, and each pooled one goes to
+the producers again every 2 blocks. Neither was changed, so their shares of the loss are not known. Six processes on two cores also
+defeat the order of thread niceness, which protects validation on a machine with one node. The runbook states the limit.
