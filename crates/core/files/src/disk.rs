@@ -11,7 +11,28 @@ use basalt_types::Genesis;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-use crate::{FileError, FileErrorKind, WithPath, refuse_key_file};
+use crate::{
+    FileError, FileErrorKind, WithPath,
+    key_file::{read_prefix, refuse_key_file},
+};
+
+/// Fails if `path` is a key file or a payout journal, which an output must not replace.
+pub fn refuse_protected_file(path: &Path) -> Result<(), FileError> {
+    refuse_key_file(path)?;
+    if path.is_file()
+        && File::open(path).and_then(read_prefix).is_ok_and(|bytes| is_journal(&bytes))
+    {
+        return Err(FileErrorKind::JournalExists).with_path(path);
+    }
+    Ok(())
+}
+
+/// Returns whether `prefix` starts a wallet's journal, with a checksum of 16 digits and a header
+/// record, or an SQLite database, which is the journal of the Python example up to release 0.2.0.
+fn is_journal(prefix: &[u8]) -> bool {
+    prefix.get(16..).is_some_and(|record| record.starts_with(b" {\"header\":"))
+        || prefix.starts_with(b"SQLite format 3\0")
+}
 
 /// Replaces `path` with `bytes`. After a crash the file has either its old or its new content.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
@@ -27,9 +48,9 @@ pub struct AtomicFile<'a> {
 }
 
 impl<'a> AtomicFile<'a> {
-    /// Starts an empty replacement for `path`. Fails if that is a key file.
+    /// Starts an empty replacement for `path`. Fails if that is a key file or a journal.
     pub fn create(path: &'a Path) -> Result<Self, FileError> {
-        refuse_key_file(path)?;
+        refuse_protected_file(path)?;
         Ok(Self { path, file: create_temporary_file(path, 0o666).with_path(path)? })
     }
 

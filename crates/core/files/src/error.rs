@@ -41,6 +41,8 @@ pub enum FileErrorKind {
     KeyAmbiguous,
     #[error("the file exists, and a key file is never overwritten")]
     KeyExists,
+    #[error("the file is a payout journal or a database, which is never overwritten")]
+    JournalExists,
     #[error("the argument is a key, expected the path of a secret key file")]
     KeyAsPath,
     #[error("version is {version}, expected {expected}")]

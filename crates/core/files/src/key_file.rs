@@ -43,7 +43,7 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
 }
 
 /// Fails if `path` is a key file, which an output must not replace.
-pub fn refuse_key_file(path: &Path) -> Result<(), FileError> {
+pub(crate) fn refuse_key_file(path: &Path) -> Result<(), FileError> {
     let has_key = |content: Vec<u8>| parse_seed(&content).is_some();
     if path.is_file() && File::open(path).and_then(read_prefix).is_ok_and(has_key) {
         return Err(FileErrorKind::KeyExists).with_path(path);
@@ -51,7 +51,7 @@ pub fn refuse_key_file(path: &Path) -> Result<(), FileError> {
     Ok(())
 }
 
-fn read_prefix(file: File) -> io::Result<Vec<u8>> {
+pub(crate) fn read_prefix(file: File) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes)?;
     Ok(bytes)

@@ -52,7 +52,7 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         partition_count: partition.count,
     };
     for path in arguments.report.iter().chain(&arguments.history) {
-        basalt_files::refuse_key_file(path)?;
+        basalt_files::refuse_protected_file(path)?;
     }
     if let Some(path) = &arguments.report {
         // An unwritable path must fail before the run, and a failed run must leave no old report.

@@ -228,6 +228,24 @@ mod tests {
     }
 
     #[test]
+    fn output_does_not_replace_a_journal_of_any_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        write_journal(&path);
+        for bytes in [
+            &fs::read(&path).unwrap()[..],
+            include_bytes!("../../fixtures/version-1-finished.payout-journal"),
+            include_bytes!("../../fixtures/version-2-interrupted.payout-journal"),
+            b"SQLite format 3\0\x10\0",
+        ] {
+            fs::write(&path, bytes).unwrap();
+            let error = basalt_files::write_atomically(&path, b"line,to,amount").unwrap_err();
+            assert!(matches!(error.kind, basalt_files::FileErrorKind::JournalExists));
+            assert_eq!(fs::read(&path).unwrap(), bytes);
+        }
+    }
+
+    #[test]
     fn refuses_a_second_user_until_the_first_closes_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("journal");
