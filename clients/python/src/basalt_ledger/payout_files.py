@@ -2,6 +2,7 @@
 
 import csv
 import re
+from itertools import pairwise
 from pathlib import Path
 
 from .genesis import Genesis
@@ -41,11 +42,24 @@ def _parse_row(genesis: Genesis, header: list[str], fields: list[str]) -> Row:
         raise ValueError(f"the row has {len(fields)} fields, expected {len(header)}")
     if any(len(field.splitlines()) > 1 and field.count(",") >= len(header) - 1 for field in fields):
         raise ValueError("a stray quote joins this row with the next one")
-    joined = ",".join(fields[header.index("amount") :][:2])
-    # The field count reveals a split amount, unless the row has also omitted its reference.
-    if header[-1] == "reference" and re.fullmatch(r"\d+,\d{1,3}|\d{1,3},\d{3}\.\d+", joined):
-        raise ValueError(f"the amount may be {joined}; write it with a decimal point")
+    _check_split_amount(header, fields)
     values = dict(zip(header, fields, strict=True))
     currency, reference = values["currency"], values.get("reference", "")
     amount = genesis.parse_amount(values["amount"], currency)
     return Row(Transfer(values["to"].upper(), currency, amount, reference), values.get("id", ""))
+
+
+def _check_split_amount(header: list[str], fields: list[str]) -> None:
+    """Raise `ValueError` if the amount and an adjacent field also read as one amount."""
+    # The field count reveals a split amount, unless the row has also omitted a field.
+    for index, columns in enumerate(pairwise(header)):
+        joined = ",".join(fields[index : index + 2])
+        # An omitted id or middle field is less likely, so one digit after the comma does not count.
+        min_digit_count = 1 if columns[0] == "amount" and header[-1] == "reference" else 2
+        pattern = rf"(\d+,\d{{{min_digit_count},3}}|\d{{1,3}},\d{{3}}\.\d+) ?[$€£¥]?"
+        if not re.fullmatch(pattern, joined):
+            continue
+        if columns[0] == "amount" and (columns[1] != "to" or header[-1] in OPTIONAL_COLUMNS):
+            raise ValueError(f"the amount may be {joined}; write it with a decimal point")
+        if columns[0] in OPTIONAL_COLUMNS and columns[1] == "amount":
+            raise ValueError(f"the amount may be {joined}; move its column before {columns[0]}")

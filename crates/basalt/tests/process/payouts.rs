@@ -52,6 +52,11 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,notes\n1,$5,000\n", "it reads as $5,000"),
         (b"to,amount,reference\nBP95-1,1,250\n", "it reads as 1,250"),
         (b"to,amount,reference\nBP92-2,12,50\n", "it reads as 12,50"),
+        (b"to,amount,id\n1,1200.00,50\n2,12,50\n", "1 invalid row(s); nothing was sent\n  line 3"),
+        (b"to,reference,amount\n1,1,250.00\n", "it reads as 1,250.00; move the amount column"),
+        (b"to,id,amount\n1,12,50\n", "it reads as 12,50; move the amount column"),
+        ("to,amount,reference\n1,12,50€\n".as_bytes(), "it reads as 12,50€; write the amount"),
+        (b"to,amount,reference\n1,1, 250\n", "it reads as 1,250"),
         (b"to,amount,name,notes\n1,1 200,5,Ann\n", "it reads as 1 200,5"),
         (
             b"Amounts in cents\nto,amount\n1,500\n",

@@ -274,22 +274,42 @@ impl CsvRow {
         find_column(&self.record, label).next().is_some()
     }
 
-    /// Fails if `column`, a comma and the next field also read as one amount in `currency`, as in
-    /// `1,250`, `1,250.00` or `12,50` without quotes.
-    pub fn check_split_amount(&self, column: &str, currency: &Currency) -> Result<(), FileError> {
+    /// Returns whether the column `right` directly follows the column `left`.
+    pub fn is_adjacent(&self, left: &str, right: &str) -> bool {
+        let [left, right] = [left, right].map(|column| self.get_cell(column).field_index);
+        left.is_some_and(|index| right == Some(index + 1))
+    }
+
+    /// Fails if `column`, a comma and the next field also read as one amount, as in `1,250`,
+    /// `1,250.00` or `12,50` without quotes. That field must start with `min_digit_count` digits.
+    pub fn check_split_amount(
+        &self,
+        column: &str,
+        currency: &Currency,
+        min_digit_count: usize,
+    ) -> Result<(), FileError> {
         let Cell { field_index, value, .. } = self.get_cell(column);
         let next_field = field_index.and_then(|index| self.record.get(index + 1));
         let next_value = String::from_utf8_lossy(next_field.unwrap_or_default());
+        let next_value = next_value.trim();
         let digit_count = next_value.bytes().take_while(u8::is_ascii_digit).count();
         if self.separator == b','
-            && (1..=currency.decimals.max(3).into()).contains(&digit_count)
-            && let Ok(_) | Err(AmountError::Ambiguous { .. }) =
-                parse_amount(&format!("{value},{next_value}"), currency)
+            && !value.is_empty()
+            && (min_digit_count..=currency.decimals.max(3).into()).contains(&digit_count)
+            && let Ok(_) | Err(AmountError::Ambiguous { .. }) = parse_amount(
+                &format!("{value},{}", next_value.trim_end_matches(['$', '€', '£', '¥'])),
+                currency,
+            )
         {
-            let cause = format!(
-                "with the next field it reads as {value},{next_value}; write the amount with a \
-                 decimal point and no thousands separator, such as 1250.00"
-            );
+            let advice = match column {
+                "amount" => {
+                    "write the amount with a decimal point and no thousands separator, such as 1250.00"
+                }
+                _ => {
+                    "move the amount column before this one, or separate the fields with semicolons"
+                }
+            };
+            let cause = format!("with the next field it reads as {value},{next_value}; {advice}");
             return Err(self.build_error(column, cause));
         }
         Ok(())

@@ -141,8 +141,19 @@ pub fn read_file(
             uses_default |= row.get("currency").is_empty();
             let payment = parse_payment(wallet, row, sender, default_currency)?;
             let currency = wallet.get_currency(payment.currency);
-            if can_omit_last_field {
-                row.check_split_amount("amount", currency)?;
+            // A row may also lack its id, or a field in the middle. That is less likely, so a single
+            // digit after the comma does not count.
+            if can_omit_last_field || has_ids || !row.is_adjacent("amount", "to") {
+                row.check_split_amount(
+                    "amount",
+                    currency,
+                    if can_omit_last_field { 1 } else { 2 },
+                )?;
+            }
+            for column in ["reference", "id"] {
+                if row.is_adjacent(column, "amount") {
+                    row.check_split_amount(column, currency, 2)?;
+                }
             }
             notation.add_amount(line, row.get("amount"), currency);
             let id = if has_ids { parse_row_id(row, &mut lines_by_id)? } else { String::new() };
