@@ -67,6 +67,7 @@ once it had passed that height. Verdicts are model-labelled, and each trial ran 
 | `payout --journal KEY_FILE`, where the key has no final line feed | It counted as a torn first record and was replaced, exit 0 | A torn first line must start like a record |
 | The titles `Payroll in CA$` and `Payroll in lakhs` with `--currency USD` | Read as US dollars | Refused. This remains a list of forms |
 | `snapshot verify` without the block log, in six concurrent loops | 34 of 809 runs aborted without output. After the error the runtime dropped a task while another still polled its `RemoteHandle`, which resumes a panic | The handle is polled only after its task has been joined. Other commands of the audit crate share that helper |
+| A backup loses both `manifest.json` and one shard's directory | It continued with the other shards, exit 0 | Without a manifest, each command requires the shards that it asks for, all by default |
 | `11,12,50` under `to,amount,id`, `11,1,250.00` under `to,reference,amount`, and `11,12,50€` and `11,1, 250` under `to,amount,reference` | Paid 12.00, 250.00, 12.00 and 1.00 USD | Refused. The cost is that a numeric id or reference of up to three digits before an amount such as 950.50 needs another column order or semicolons |
 | `--results` or `--output` names an existing journal | It was replaced | Refused by its first bytes, as a key file is |
 
@@ -84,6 +85,5 @@ upgrades and wiped replicas.
 
 | Left as it is | Reason |
 |---|---|
-| A backup that has lost both `manifest.json` and one shard's directory continues with the other shards, exit 0 | It equals a backup of those shards. `export` prints the shards, and `verify` says that it has not checked the supply |
 | `11,12,5` under `to,amount,id` pays 12.00 | The other reading needs both a missing id and a single decimal, and ids of one digit are common |
 | A payout that was killed, and whose open attempts are pruned, cannot continue without an archive | No node can show which rows are paid |

@@ -90,6 +90,7 @@ pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
 
 /// Audits the shards and heights of `backup`, without a network.
 pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
+    backup.check_lost_shards(&[])?;
     if backup.manifest.get_first_height() < backup.manifest.base_height {
         let base = backup.load_base(backup.manifest.base_height).await?;
         backup.load_states(&base, &backup.manifest.shards).await?;

@@ -121,6 +121,14 @@ impl Manifest {
     }
 }
 
+/// Fails if the `stored` shards of a backup without a manifest lack one of `expected`. Nothing then
+/// shows whether that shard was lost or never exported.
+pub(crate) fn check_rebuilt_shards(stored: &[ShardId], expected: &[ShardId]) -> Result<()> {
+    let missing = expected.iter().filter(|shard| !stored.contains(shard));
+    let missing = Vec::from_iter(missing.map(|shard| shard.0));
+    if missing.is_empty() { Ok(()) } else { Err(AuditError::MissingShards { missing }) }
+}
+
 fn open_read_only_store(directory: &Path, spec: &ChainSpec, shards: &[ShardId]) -> Result<Store> {
     let files = Arc::new(DiskFileSystem::new_read_only(directory.join(STORE_DIRECTORY_NAME)));
     Ok(Store::open(files, spec.chain_id(), shards, StoreOptions::default())?)
@@ -146,6 +154,7 @@ pub(crate) struct Base {
 pub struct Backup {
     /// The shards and heights at the time of opening.
     pub manifest: Manifest,
+    has_manifest_file: bool,
     spec: Arc<ChainSpec>,
     store: Arc<Store>,
 }
@@ -154,14 +163,23 @@ impl Backup {
     /// Opens the backup in `directory`, which must belong to the chain of `spec`.
     pub fn open(directory: &Path, spec: Arc<ChainSpec>) -> Result<Self> {
         loop {
+            let has_manifest_file = directory.join(MANIFEST_FILE_NAME).exists();
             let manifest = Manifest::read(directory, &spec)?;
             load_epochs(&directory.join(GENESIS_FILE_NAME), &spec)?;
             let store = open_read_only_store(directory, &spec, &manifest.shards)?;
             // An export deletes the old snapshots after it moves the base. Open ones stay readable.
             if Manifest::read(directory, &spec)?.base_height == manifest.base_height {
-                return Ok(Self { manifest, spec, store: Arc::new(store) });
+                return Ok(Self { manifest, has_manifest_file, spec, store: Arc::new(store) });
             }
         }
+    }
+
+    /// Fails if the manifest is lost and one of `expected` is absent. An empty list means all shards.
+    pub(crate) fn check_lost_shards(&self, expected: &[ShardId]) -> Result<()> {
+        if self.has_manifest_file {
+            return Ok(());
+        }
+        check_rebuilt_shards(&self.manifest.shards, &normalize_shards(&self.spec, expected)?)
     }
 
     pub(crate) fn get_source(&self) -> Source {

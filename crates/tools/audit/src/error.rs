@@ -86,6 +86,11 @@ pub enum AuditError {
     Listen { address: std::net::SocketAddr, error: std::io::Error },
     #[error("the backup has the shards {actual:?}, expected {expected:?}")]
     BackupShards { actual: Vec<u16>, expected: Vec<u16> },
+    #[error(
+        "the backup has no manifest.json and lacks the shards {missing:?}; export a new backup to \
+         another directory, or, if it never had them, export with --shards and its own shards"
+    )]
+    MissingShards { missing: Vec<u16> },
     #[error("{} is neither empty nor a backup", path.display())]
     OccupiedDirectory { path: PathBuf },
     #[error("height {height} is below the backup's last_height {last_height}")]

@@ -13,7 +13,8 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backup::{
-    Base, MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, encode_base, normalize_shards,
+    Base, MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base,
+    normalize_shards,
 };
 use crate::download::{complete_base, download_head, download_state};
 use crate::history::{Source, get_shard_store, sync_history};
@@ -28,7 +29,7 @@ const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// What a backup holds.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ExportOptions {
-    /// Shards to export, separated by commas [default: those of the existing backup, or all]
+    /// Shards to export, separated by commas [default: those of the backup's manifest, or all]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     pub shards: Vec<ShardId>,
     /// Delete history, keeping between N and 2N blocks [default: delete nothing]
@@ -250,6 +251,9 @@ impl BaseWriter {
         let store_directory = directory.join(STORE_DIRECTORY_NAME);
         let mut shards = normalize_shards(&pool.spec, &options.shards)?;
         if let Some(Manifest { shards: existing, .. }) = Manifest::find(directory, &pool.spec)? {
+            if !directory.join(MANIFEST_FILE_NAME).exists() {
+                check_rebuilt_shards(&existing, &shards)?;
+            }
             if !options.shards.is_empty() && shards != existing {
                 return Err(AuditError::from_shard_mismatch(&existing, &shards));
             }

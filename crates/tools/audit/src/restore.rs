@@ -47,6 +47,8 @@ pub async fn restore_backup(
         copy_earlier_chunks(backup, get_shard_store(store, shard), pointer, retention_start)
             .await?;
     }
+    // This follows the copy, so that the remaining shards can still be restored.
+    backup.check_lost_shards(&stored_shards)?;
     Ok(shards)
 }
 

@@ -399,12 +399,32 @@ async fn backup_without_its_manifest_keeps_its_heights_and_shards() {
     let expected = setup.open_backup().manifest;
     std::fs::remove_file(setup.directory.path().join("manifest.json")).unwrap();
     assert_eq!(setup.open_backup().manifest, expected);
-    setup.options = ExportOptions::default();
+    setup.options = ExportOptions { shards: vec![ShardId(2)], ..Default::default() };
     setup.add_blocks(2);
     setup.chain.write().unwrap().prune_history(Height(13));
     setup.export_backup(None).await.unwrap();
     assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 14));
     assert_eq!(setup.open_backup().manifest.shards, [ShardId(2)]);
+}
+
+#[tokio::test]
+async fn backup_without_its_manifest_and_one_shard_is_refused() {
+    let mut setup = Setup::new().await;
+    setup.options = ExportOptions::default();
+    setup.export_backup(None).await.unwrap();
+    let manifest_path = setup.directory.path().join("manifest.json");
+    std::fs::remove_file(&manifest_path).unwrap();
+    setup.export_backup(None).await.unwrap();
+
+    std::fs::remove_file(&manifest_path).unwrap();
+    let store_directory = setup.directory.path().join("store");
+    std::fs::remove_dir_all(store_directory.join("shards/1")).unwrap();
+    for error in
+        [setup.export_backup(None).await.err(), verify_backup(setup.open_backup()).await.err()]
+    {
+        assert!(matches!(error, Some(AuditError::MissingShards { missing }) if missing == [1]));
+    }
+    assert!(!manifest_path.exists());
 }
 
 /// Overwrites four bytes at `offset`, or deletes the file.
