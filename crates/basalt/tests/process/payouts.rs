@@ -158,6 +158,8 @@ async fn id_column_separates_rows_with_equal_terms() {
     for (path, id) in [("replaced.csv", second), ("converted.csv", "1.23457E+18")] {
         assert_failure(workspace, &write_orders(path, &[id]), "or its id differs");
     }
+    let command = write_orders("other.csv", &[first, "unsent"]) + " --results first.payout-journal";
+    assert_failure(workspace, &command, "the file is a payout journal");
     assert_eq!(run_payout(workspace, &write_orders("all.csv", &["7", second, first])), [2, 1]);
     assert_eq!(network.ledger.get_balance_changes([2]).await, [300]);
 }

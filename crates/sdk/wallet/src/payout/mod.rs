@@ -77,6 +77,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         ![&resolve_path(file)?, &journal_path].contains(&&resolve_path(&results_file)?),
         "--results must differ from the payout file and the journal"
     );
+    basalt_files::refuse_protected_file(&results_file)?;
 
     let mut journal = Journal::open(&journal_path).with_context(describe_journal)?;
     // Earlier releases ignored the id column.
