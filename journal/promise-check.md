@@ -415,3 +415,15 @@ During the drain, the event loop and transport took 33% of the CPU, validation 2
 The top entries are mempool look-ups on the event loop. Each resent transaction is checked against the state before it is refused, and each pooled one goes to
 the producers again every 2 blocks. Neither was changed, so their shares of the loss are not known. Six processes on two cores also
 defeat the order of thread niceness, which protects validation on a machine with one node. The runbook states the limit.
+
+## Repeat on 92145a2
+
+Each run passed the checker and the audit at its first attempt, and every transfer of the load was credited. The later changes to payouts,
+backups and output files were not part of this build.
+
+| Seed | Faults | Seconds | Late chunks | Transfers, reads checked |
+|---|---|---|---|---|
+| 46 | As run 42 | 110 | 1.1% | 58,312, 18,677 |
+| 47 | As run 44 | 150 | 7.9% | 79,159, 21,569 |
+| 51 | As before | 190 | 0.1% | 63,111, 27,285 |
+| 52 | As before | 220 | 0 | 73,766, 29,864 |
