@@ -1,4 +1,6 @@
-# Version 2 on the reference network
+# Measurements on the reference network
+
+## Version 2
 
 Each row is one run of `scripts/network_benchmark` on 800 validators with an MTU of 1500. Cases lasted 15 to 45 s, faults
 20 s. Every build had its own set of machines, so differences of a few percent between builds mean nothing. Other
@@ -62,3 +64,71 @@ causes more omissions. A single short run can therefore overstate a setting's ef
 `basalt-faults abuse` had passed all ten cases before payment ids and same-block credits. On af5337c, on an idle machine, the
 `Declines` case failed 16 of 4,100 honest requests. The three printed errors were timeouts while reading a response body.
 The cause is not diagnosed, and the case was not rerun.
+
+## Version 3
+
+Each row is one run on its own set of machines, with an MTU of 1500. Faults lasted 30 to 45 s. Times are credit p99.
+
+| Run | New in it | Peak | Region cut | Stragglers | Power loss | Offered 80,000/s |
+|---|---|---|---|---|---|---|
+| h | Late inclusion, committee growth, the local planner, cheap dials | 2.03 s | Reports lost | | | |
+| i | One lead for all shards; budgets from the first third of endorsements; fewer consensus messages | 2.71 s, from one late chunk in 42 blocks | 21,800/s; 3.7% unfinished | 6.8 s | 5.4 s in a 65 s case | 59,700/s |
+| j | No exchange of batches where it would fall back; faster budget recovery; relay scores; standby voters | | 22,300/s; 2.0% unfinished | | | |
+| j | The same machines with gentler pacing | 1.87 s | 23,300/s, 7.5 s, all finished | 6.6 s | 4.6 s in a 60 s case | 67,500/s, 7.9 s |
+| k | 5b5ab6c, with default pacing. Its figures are in `docs/performance.md` | 1.82 s | 21,500/s; 5.6% unfinished | 5.6 s | 3.0 s in a 120 s case | 66,700/s |
+
+Runs i and k passed their history checks and audits. Those of run h were lost with its reports, and run j had none.
+
+## Where the time goes
+
+CPU ms per machine and second in run h, by thread:
+
+| Case | Network thread | Tunnel and kernel | Validation and urgent jobs |
+|---|---|---|---|
+| Peak | 630 | 700 | 570 |
+| Region cut | 950 | 990 | 750 |
+| Offered 80,000/s | 1,040 | 1,210 | 810 |
+
+Under overload about 2% of packets are lost. The slow machines' interface counters show the cause: 38,000 to 48,000 drops in their own transmit
+queue in five minutes, and 31,000 to 68,000 in their receive buffers. A fast machine had 9,000 and none. The late chunk of run i came from a machine
+that lost 1,625 packets, against a median of 19.
+
+## A sweep without a region
+
+One set of machines, a permanent cut, and 32,000/s offered for 18 s per row. The build wrongly suspected honest relays under overload, which
+grew worse with time, so only neighboring rows are comparable.
+
+| Setting | Finalized/s |
+|---|---|
+| Defaults | 25,000, and about 30,000 after the first seconds |
+| A certificate target of 1,800 instead of 1,250 ms, and decreases of at most 10% | 23,000 |
+| That, without slowdowns after overflows (the base of the next rows) | 20,600 |
+| No wait for offers | 23,600 |
+| Pacing at 4 times the average rate, at least 8 MB/s, in bursts of 60 kB | 23,800, with 42% fewer lost packets |
+| Shorter committees; longer committees | 21,300; 17,700 |
+| A repair delay of 300 ms | 17,100 |
+
+The guess that larger chunks would use the idle CPU time was wrong: they became two blocks late and wasted more.
+
+## Gentler pacing, not adopted
+
+Run j paced at 6 instead of 12 times the average rate, at least 12 instead of 20 MB/s, in bursts of 60 instead of 240 kB. These are
+`PACING_GAIN`, `MIN_NODE_BYTES_PER_SECOND` and `MAX_BURST_BYTES` in `quic/pacer.rs`. At peak the worst machine lost 123 packets, and it gave the only
+region cut that finished every transfer. But it fails both tests of a saturated link: the payload share falls from 0.82 to 0.68 on a machine's link, and
+from 0.76 to 0.62 on a region's, where the loss rises from 3% to 16%. The defaults therefore stayed.
+
+That one run does not show that pacing was the cause. Its shards also stayed in step, with alternately full and empty blocks, and kept 68% of their
+same-block credits. In the other cuts they split into two groups, kept 28 to 36%, and their budgets fell to the offered rate.
+
+Next to try: limit a node's burst by its own interface's drops instead of by a constant; keep late shards in step on real machines; and give
+back budgets at once when a region returns, where every run lost about five more blocks.
+
+## One machine
+
+Three alternating runs of 64 validators on 32 cores, from idle to 30,000/s for 16 s. The credit p99 was 2.85, 2.37 and 2.34 s with 0.2.0, and
+2.12, 2.07 and 2.14 s with 06ac3e2. One slow second remains of three or four. At 10,000/s both have 1.21 s, and their CPU time is equal.
+
+## Large packets
+
+One untuned run of 5b5ab6c carried 100,000/s at a credit p99 of 5.1 s, 112,800/s of 150,000, and 83,300/s of 200,000. Release 0.1.0 had
+carried 150,000/s at 3.04 s on other machines, and 0.2.0 was never measured there, so the loss is not attributed to either later version.
