@@ -22,9 +22,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
 /// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
 /// QUIC. It excludes jumbo frames, which rarely survive between regions.
 const MIN_TCP_ROUTE_MTU: u32 = 16_000;
-/// QUIC connections are not ordered with respect to each other: the peer's confirmation can arrive
+/// Connections are not ordered with respect to each other: the peer's confirmation can arrive
 /// before the closing of the connection that it dialed at the same time and abandoned.
-const QUIC_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// An address that has answered. No cryptography has been spent on it yet.
 pub(crate) enum Reached<'a> {
@@ -166,7 +166,8 @@ impl Session {
     /// Returns the age below which no inbound session replaces this one.
     pub fn get_replacement_delay(&self) -> Duration {
         match self {
-            Self::Quic { is_outbound: true, .. } => QUIC_REPLACEMENT_DELAY,
+            Self::Quic { is_outbound: true, .. } => REPLACEMENT_DELAY,
+            Self::Tcp(stream) if matches!(**stream, TlsStream::Client(_)) => REPLACEMENT_DELAY,
             _ => Duration::ZERO,
         }
     }
