@@ -50,3 +50,17 @@ connected to its 63 peers 0.4 s after its process started.
 Not measured: partitions between two validators, and anything with link delay, because this kernel
 has no `netem`. A reconnection takes three round trips. BBR, the 32 kB `TCP_NOTSENT_LOWAT` and the
 write sizes are therefore untuned.
+
+## Simultaneous TCP dials
+
+Two of three runs of the workspace's tests lost a message right after two nodes had connected over TCP. One such test alone passed 2,000 runs, but
+12 concurrent runs of the whole crate left several tests waiting each time.
+
+| Attempt | Result in 12 concurrent runs |
+|---|---|
+| Skip the tests that spawn processes, whose children could hold an abandoned socket open | Three tests still hung, so that guess was wrong or incomplete |
+| Shut an abandoned dial down explicitly (not kept) | None hung, in one trial. It does not order the close before the other connection's confirmation |
+| **Give outbound TCP sessions the 1 s replacement delay of QUIC** | None hung, in two trials |
+
+The inferred cause is that the close of the abandoned connection arrives after the confirmation of the other, so it still looks open and replaces
+the working one. No trace confirmed that. `accepts_peer_while_idle_sockets_fill_handshake_limit` fails in 2 to 6 of 12 concurrent runs, with or without the delay.
