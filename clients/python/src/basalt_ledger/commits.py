@@ -96,6 +96,8 @@ class CommitVerifier:
         if epoch < len(self._sets):
             self._conflicting_epoch = epoch
         self.check_conflict()
+        for currency in next_validators.new_currencies:
+            self._genesis.add_currency(currency)
         self._sets.append(next_validators)
         self._last_headers.append(header)
         self.epoch_proofs.append(proof)

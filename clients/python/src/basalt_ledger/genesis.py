@@ -4,6 +4,7 @@ import json
 import re
 import struct
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 from uuid import UUID
@@ -15,6 +16,17 @@ from .transactions import format_account_id, parse_account_id
 GENESIS_VERSIONS = (1, 2, 3)
 EPOCHS_FILE_VERSION = 1
 VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
+
+
+@dataclass(frozen=True)
+class AddedCurrency:
+    """A currency that exists from `first_height` on. `treasury` is an account number."""
+
+    code: str
+    decimals: int
+    supply: int
+    treasury: int
+    first_height: int
 
 
 class Genesis:
@@ -35,6 +47,8 @@ class Genesis:
             else VERSION_1_PAYMENT_ID_WINDOW_MS
         )
         self.currency_codes: list[str] = [entry["code"] for entry in document["currencies"]]
+        """In index order. A client appends the codes of the epochs that it learns."""
+        self._added_currencies: dict[str, AddedCurrency] = {}
         self.stakes: list[int] = [entry["stake"] for entry in document["validators"]]
         self.consensus_keys = [
             bytes.fromhex(entry["consensus_key"]) for entry in document["validators"]
@@ -53,6 +67,25 @@ class Genesis:
         if epochs["version"] != EPOCHS_FILE_VERSION:
             raise ValueError(f"{epochs_path} has version {epochs['version']}, expected 1")
         return cls(document, epochs["proofs"])
+
+    def add_currency(self, currency: AddedCurrency) -> None:
+        """Record a currency of a verified epoch. Several verifiers may share this genesis."""
+        if self._added_currencies.setdefault(currency.code, currency) is currency:
+            self._decimals[currency.code] = currency.decimals
+            self.currency_codes.append(currency.code)
+
+    def decode_balances(self, account_id: str, height: int, stored: list[int]) -> dict[str, int]:
+        """Return the balances by code at `height`, from the values that the account's leaf has."""
+        balances = {}
+        for index, code in enumerate(self.currency_codes):
+            amount, added = sum(stored[index : index + 1]), self._added_currencies.get(code)
+            if added and height < added.first_height:
+                break
+            # This leaf stores the balance XORed with the supply, so that it starts with all of it.
+            if added and added.treasury == parse_account_id(account_id):
+                amount ^= added.supply
+            balances[code] = amount
+        return balances
 
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count

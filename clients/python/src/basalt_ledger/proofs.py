@@ -2,8 +2,8 @@
 
 import json
 from collections.abc import Iterator, Sequence
+from copy import deepcopy
 from dataclasses import dataclass, replace
-from itertools import zip_longest
 
 from .encoding import Domain, Json, Reader, compute_hash, compute_padded_hash, verify_path
 from .errors import SHAPE_ERRORS, ProofError
@@ -72,9 +72,7 @@ class ProofVerifier(HeaderVerifier):
         authority_hash = compute_padded_hash(Domain.ACCOUNT_AUTHORITY, authority)
         leaf = compute_padded_hash(Domain.ACCOUNT_LEAF, authority_hash + encoded_balances)
         verify_path(summary.state_root, summary.account_count, {index: leaf}, proof["path"])
-        balances = {
-            code: amount or 0 for code, amount in zip_longest(self._genesis.currency_codes, amounts)
-        }
+        balances = self._genesis.decode_balances(account_id, summary.block.height, amounts)
         return Account(
             summary.block.height, public_key, balances, used_nonces, summary, nonce_floor
         )
@@ -102,7 +100,7 @@ class ProofVerifier(HeaderVerifier):
             verifier = self
             if "epoch_proofs" in document:
                 # A receipt must not teach this verifier an epoch.
-                verifier = type(self)(self._genesis)
+                verifier = type(self)(deepcopy(self._genesis))
                 for proof in [*self.epoch_proofs, *document["epoch_proofs"]]:
                     verifier.add_epoch(proof)
             receipt = verifier.verify_transaction(document["id"], document["proof"])

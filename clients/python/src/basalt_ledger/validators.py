@@ -8,6 +8,7 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from .encoding import Reader
 from .errors import ProofError
+from .genesis import AddedCurrency
 
 SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 CONSENSUS_KEY_BYTES = 96
@@ -24,6 +25,7 @@ class Edit(IntEnum):
     SET_REGION = 3
     ROTATE_KEYS = 4
     ACTIVATE_VERSION = 5
+    ADD_CURRENCY = 6
 
 
 def _read_consensus_key(reader: Reader) -> bytes:
@@ -42,6 +44,8 @@ class ValidatorSet:
     keys: list[bytes]
     stakes: list[int]
     retired: frozenset[int] = frozenset()
+    new_currencies: tuple[AddedCurrency, ...] = ()
+    """The currencies that the change to this epoch adds."""
 
     @cached_property
     def _points(self) -> list[G2Point]:
@@ -77,6 +81,7 @@ class ValidatorSet:
         epoch, _expiry_height, retired = reader.read_integer(4), reader.read_varint(), self.retired
         if epoch != self.epoch + 1:
             raise ProofError(f"the change starts epoch {epoch}, expected {self.epoch + 1}")
+        currencies = []
         for _ in range(reader.read_integer(4)):
             edit = reader.read_integer(1)
             if edit == Edit.ADD_VALIDATOR:
@@ -86,6 +91,11 @@ class ValidatorSet:
                 continue
             if edit == Edit.ACTIVATE_VERSION:
                 _version, _is_forced = reader.read_integer(2), reader.read_integer(1)
+                continue
+            if edit == Edit.ADD_CURRENCY:
+                code = reader.read_bytes(reader.read_integer(4)).decode()
+                fields = reader.read_integer(1), reader.read_varint(), reader.read_varint()
+                currencies.append(AddedCurrency(code, *fields, first_height))
                 continue
             index = reader.read_varint()
             if index >= len(self.keys) or index in retired:
@@ -101,4 +111,4 @@ class ValidatorSet:
             else:
                 raise ProofError(f"the change has edit {edit}, which this SDK does not support")
         reader.check_end()
-        return ValidatorSet(epoch, first_height, keys, stakes, retired)
+        return ValidatorSet(epoch, first_height, keys, stakes, retired, tuple(currencies))

@@ -117,6 +117,10 @@ pub fn print_change(change: &Change) {
                     if *is_forced { ", even if only two-thirds of stake run it" } else { "" };
                 format!("activate protocol version {version}{suffix}")
             }
+            Edit::AddCurrency { currency } => format!(
+                "add the currency {:?} with {} decimals and a supply of {} minor units, held by {}",
+                currency.code, currency.decimals, currency.supply, currency.treasury
+            ),
             Edit::RotateKeys { validator, keys } => {
                 format!("replace the keys of validator {validator} by {}", format_keys(keys))
             }

@@ -1,4 +1,4 @@
-//! `basalt change`: the commands that change the validator set.
+//! `basalt change`: the commands that change the validators and currencies.
 
 mod file;
 mod propose;
@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use basalt_client::{Client, ClientOptions};
 use basalt_config::Home;
-use basalt_files::{NetworkFile, WithPath, read_genesis, save_epochs, write_json};
+use basalt_files::{NetworkFile, WithPath, format_amount, read_genesis, save_epochs, write_json};
 use clap::{Args, Subcommand};
 
 use crate::output::print_line;
@@ -23,7 +23,7 @@ pub enum ChangeCommand {
     Approve(ApproveArguments),
     /// Send an approved change, and wait until it is active
     Submit(submit::SubmitArguments),
-    /// Show the validators and the pending change, and save the epoch proofs beside the genesis
+    /// Show the validators, the currencies and the pending change, and save the epoch proofs beside the genesis
     Status(NetworkArguments),
 }
 
@@ -137,6 +137,10 @@ async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
             if is_online { "online" } else { "offline" },
             member.region.escape_debug()
         );
+    }
+    for currency in client.spec().iter_currencies() {
+        let (code, supply) = (&currency.code, format_amount(currency.supply, currency));
+        print_line!("Currency {code}: supply {supply}, treasury {}", currency.treasury);
     }
     if let Some(pending) = listing.pending_change {
         print_line!("Pending: {}", submit::describe_schedule(pending.first_height));

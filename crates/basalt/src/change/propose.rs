@@ -2,10 +2,10 @@
 
 use std::{fmt::Display, path::Path, path::PathBuf, str::FromStr};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use basalt_files::write_json;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use basalt_files::{parse_amount, write_json};
 use basalt_genesis::Host;
-use basalt_types::{Change, Edit, EpochConfig, ValidatorId, ValidatorKeys};
+use basalt_types::{Amount, Change, Currency, Edit, EpochConfig, ValidatorId, ValidatorKeys};
 use clap::Args;
 
 use super::file::{ChangeFile, print_change};
@@ -45,6 +45,9 @@ struct EditArguments {
     /// Replace a validator's keys, from the descriptor of `validator rotate-keys`
     #[arg(long, value_name = "ID=FILE", value_parser = parse_pair::<u16, PathBuf>)]
     rotate_keys: Vec<(u16, PathBuf)>,
+    /// Add a currency. SUPPLY is in major units, and the existing account TREASURY holds all of it
+    #[arg(long, value_name = "CODE,DECIMALS,SUPPLY,TREASURY", value_parser = parse_currency)]
+    add_currency: Vec<Currency>,
     /// Require this protocol version from the first height of the epoch. Older releases then halt
     #[arg(long, value_name = "VERSION")]
     activate_version: Option<u16>,
@@ -59,6 +62,22 @@ fn parse_pair<K: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) ->
         key.parse().map_err(|error| anyhow!("{key:?}: {error}"))?,
         value.parse().map_err(|error| anyhow!("{value:?}: {error}"))?,
     ))
+}
+
+fn parse_currency(text: &str) -> Result<Currency> {
+    let [code, decimals, supply, treasury] = Vec::from_iter(text.split(',').map(str::trim))[..]
+    else {
+        bail!("expected four values, such as GBP,2,1000000.00,BP98-0");
+    };
+    let decimals = decimals.parse().ok().filter(|&decimals| decimals <= 18);
+    let currency = Currency {
+        code: code.to_ascii_uppercase(),
+        decimals: decimals.context("DECIMALS must be 0 to 18")?,
+        supply: Amount(0),
+        treasury: treasury.parse().map_err(|error| anyhow!("TREASURY: {error}"))?,
+    };
+    let supply = parse_amount(supply, &currency).map_err(|error| anyhow!("SUPPLY: {error}"))?;
+    Ok(Currency { supply, ..currency })
 }
 
 fn read_keys(path: &Path) -> Result<ValidatorKeys> {
@@ -99,6 +118,7 @@ impl EditArguments {
         for (id, path) in self.rotate_keys {
             edits.push(Edit::RotateKeys { validator: ValidatorId(id), keys: read_keys(&path)? });
         }
+        edits.extend(self.add_currency.into_iter().map(|currency| Edit::AddCurrency { currency }));
         edits.extend(
             self.activate_version
                 .map(|version| Edit::ActivateVersion { version, is_forced: self.force_version }),

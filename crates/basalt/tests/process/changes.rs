@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
+use basalt_types::AccountId;
 use serde_json::Value;
 
 use crate::harness::{Network, NetworkOptions};
@@ -70,4 +71,54 @@ async fn collects_approvals_in_copies_and_keeps_backups_and_receipts_verifiable(
     network.workspace.run_command(&format!("snapshot restore --dir backup --home {home}"));
     network.start_nodes([index]).await;
     assert_eq!(network.ledger.nodes[index].get_node_status().await.unwrap().epoch, 1);
+}
+
+#[tokio::test]
+async fn adds_a_currency_that_every_tool_then_handles() {
+    let options =
+        NetworkOptions { init_arguments: "--block-interval-ms 300", ..Default::default() };
+    let network = Network::start(options).await;
+    let (workspace, treasury) = (&network.workspace, AccountId(7));
+    let propose = |currency: &str| {
+        format!("change propose {NETWORK} --output gbp.json --add-currency {currency}")
+    };
+    workspace.assert_failure(&propose(&format!("usd,2,5,{treasury}")), "must be unique");
+    workspace.assert_failure(&propose("GBP,2,5,7"), "TREASURY");
+    workspace.assert_failure(&propose(&format!("GBP,2,1,000,{treasury}")), "four values");
+    let unopened = AccountId(1 << 20);
+    workspace.assert_failure(&propose(&format!("GBP,2,5,{unopened}")), "has not been opened");
+    workspace.run_command(&propose(&format!("GBP,3,1000,{treasury}")));
+    let homes = Vec::from_iter(
+        network.list_node_indexes().into_iter().map(|index| network.get_home(index)),
+    );
+    workspace.run_command(&format!("change approve gbp.json --home {}", homes.join(" ")));
+    let transfer = |from: u64, to: u64, amount: &str| {
+        format!("transfer {NETWORK} --from {from} --to {to} --amount {amount} --currency GBP")
+    };
+    workspace.assert_failure(&transfer(7, 2, "1"), "expected one of USD, EUR, MXN");
+    workspace.run_command(&format!("change submit gbp.json {NETWORK}"));
+
+    // Each command starts from the genesis alone.
+    let run_from_genesis = |command: &str| {
+        let _ = fs::remove_file(workspace.resolve_path("net/genesis.epochs.json"));
+        workspace.run_command(command)
+    };
+    let assert_output = |command: &str, expected: &str| {
+        let output = run_from_genesis(command);
+        assert!(output.contains(expected), "{command} printed {output}");
+    };
+    assert_output(&format!("balance 7 {NETWORK}"), "1000.000 GBP");
+    run_from_genesis(&transfer(7, 2, "400.5"));
+    run_from_genesis(&transfer(2, 7, "0.25"));
+    workspace.assert_failure(&transfer(7, 2, "599.751"), "InsufficientFunds");
+    assert_output(&format!("balance 7 {NETWORK}"), "599.750 GBP");
+    assert_output(&format!("balance 2 {NETWORK}"), "400.250 GBP");
+    for expected in ["MXN, 1000.000 GBP", "599.500", "MXN, 599.750 GBP"] {
+        assert_output(&format!("statement 7 {NETWORK}"), expected);
+    }
+    assert_output(&format!("audit {NETWORK}"), "GBP");
+    let export = format!("trial-balance {NETWORK} --output balances.csv");
+    assert_output(&export, "GBP 1000.000 in balances + 0.000 in flight = supply 1000.000");
+    assert!(workspace.read_file("balances.csv").contains(&format!("{treasury},GBP,599.750")));
+    assert!(!workspace.run_command(&format!("{export} --height 2")).contains("GBP"));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use basalt_runtime::{Account, Balances};
-use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, PublicKey, ShardId};
+use basalt_types::{AccountId, Amount, ChainSpec, Height, Nonce, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,7 +24,7 @@ pub struct AccountResponse {
     /// The key that signs the account's transactions.
     #[schema(value_type = schema::PublicKey)]
     pub public_key: PublicKey,
-    /// Minor units by currency code, for every currency of the genesis.
+    /// Minor units by currency code, for every currency at `height`.
     #[schema(value_type = BTreeMap<String, schema::Amount>)]
     pub balances: BTreeMap<String, Amount>,
     /// The lowest nonce above all used ones. Pending transactions are not counted.
@@ -51,7 +51,7 @@ impl AccountResponse {
             height,
             shard: spec.get_shard(id),
             public_key: account.public_key(),
-            balances: describe_balances(spec, &account.balances),
+            balances: describe_balances(spec, id, height, &account.balances),
             next_nonce: account.authority.nonces.get_next_nonce(),
             nonce_floor: account.authority.nonces.floor(),
             proof: None,
@@ -59,10 +59,14 @@ impl AccountResponse {
     }
 }
 
-/// Returns minor units by currency code, for every currency of the genesis.
-pub fn describe_balances(spec: &ChainSpec, balances: &Balances) -> BTreeMap<String, Amount> {
-    let currencies = spec.genesis().currencies.iter().zip(0..);
-    currencies
-        .map(|(currency, index)| (currency.code.clone(), balances.get(CurrencyId(index))))
-        .collect()
+/// Returns the minor units of `account` by currency code, for every currency at `height`.
+pub fn describe_balances(
+    spec: &ChainSpec,
+    account: AccountId,
+    height: Height,
+    balances: &Balances,
+) -> BTreeMap<String, Amount> {
+    let amounts = balances.iter_unmasked(spec, account, spec.count_currencies(height));
+    let pairs = spec.iter_currencies().zip(amounts);
+    pairs.map(|(currency, (_, amount))| (currency.code.clone(), amount)).collect()
 }

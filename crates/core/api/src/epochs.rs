@@ -1,7 +1,7 @@
 //! Validator sets, the proofs that link them, and changes.
 
 use basalt_types::{
-    AggregateSignature, BlsPublicKey, Change, EpochProof, Hash, Height, ValidatorId,
+    AggregateSignature, BlsPublicKey, Change, Currency, EpochProof, Hash, Height, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,14 @@ pub struct ValidatorListResponse {
     pub validators: Vec<ValidatorJson>,
     /// At most one change is pending.
     pub pending_change: Option<PendingChangeJson>,
+}
+
+/// The currencies of the genesis and of all changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CurrencyListResponse {
+    /// In the order of their indexes, each with `code`, `decimals`, `supply` and `treasury`.
+    #[schema(value_type = Vec<Object>)]
+    pub currencies: Vec<Currency>,
 }
 
 /// A change to submit or to check.

@@ -34,8 +34,8 @@ pub use chain::{
 };
 pub use encoded::Encoded;
 pub use epochs::{
-    ChangeRequest, ChangeResponse, ChangeState, EpochJson, EpochListResponse, EpochQuery,
-    PendingChangeJson, ValidatorJson, ValidatorListResponse,
+    ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse, EpochJson, EpochListResponse,
+    EpochQuery, PendingChangeJson, ValidatorJson, ValidatorListResponse,
 };
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,

@@ -10,10 +10,9 @@ use utoipa::ToSchema;
 
 use crate::{ErrorCode, Problem, schema};
 
-/// Returns the code of `currency`, or `#` and its index if the genesis has no such currency.
+/// Returns the code of `currency`, or `#` and its index if no such currency is known.
 pub fn get_currency_code(spec: &ChainSpec, currency: CurrencyId) -> String {
-    let entry = spec.genesis().currencies.get(currency.as_index());
-    entry.map_or_else(|| format!("#{currency}"), |entry| entry.code.clone())
+    spec.get_currency(currency).map_or_else(|| format!("#{currency}"), |entry| entry.code.clone())
 }
 
 /// What a transaction does.
@@ -27,7 +26,7 @@ pub enum OperationJson {
         /// The recipient.
         #[schema(value_type = schema::AccountId)]
         to: AccountId,
-        /// A currency code of the genesis.
+        /// A code from `/v1/currencies`.
         currency: String,
         /// Minor units.
         #[schema(value_type = schema::Amount)]
@@ -66,12 +65,12 @@ impl OperationJson {
         }
     }
 
-    /// Converts to the wire type. Fails if the genesis has no such currency.
+    /// Converts to the wire type. Fails if no such currency is known.
     pub fn to_operation(&self, spec: &ChainSpec) -> Result<Operation, Problem> {
         Ok(match self.clone() {
             Self::Transfer { to, currency, amount, reference } => {
                 let currency = spec.find_currency(&currency).ok_or_else(|| {
-                    let detail = format!("currency {currency:?} is not in the genesis");
+                    let detail = format!("currency {currency:?} does not exist");
                     Problem::new(ErrorCode::MalformedRequest, detail)
                 })?;
                 Operation::Transfer { to, currency, amount, reference }

@@ -43,9 +43,9 @@ impl AcceptedChange {
         revealer: Option<ValidatorId>,
     ) {
         self.revealers.extend(revealer);
-        // A validator without stake cannot influence a seed or hold a seat.
-        let needs_reveals =
-            !self.change.edits.iter().all(|edit| matches!(edit, Edit::AddValidator { .. }));
+        // Neither a validator without stake nor a currency can influence a seed or hold a seat.
+        let needs_reveals = !(self.change.edits.iter())
+            .all(|edit| matches!(edit, Edit::AddValidator { .. } | Edit::AddCurrency { .. }));
         if !needs_reveals
             || signers.sum_stake(self.revealers.iter().copied()) > signers.total_stake() / 3
         {

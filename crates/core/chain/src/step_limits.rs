@@ -1,6 +1,7 @@
 //! The limits of one change. They protect liveness and recoverability: safety needs only that under
 //! a third of the stake is faulty in every epoch.
 
+use basalt_runtime::{WitnessLimitError, validate_added_currencies};
 use basalt_types::{
     ChainSpec, Change, ChangeError, Edit, EpochConfig, Height, Placement, ProtocolVersion,
     SignedChange, ValidatorId, compute_max_seat_count,
@@ -87,7 +88,30 @@ impl ChainState {
         check_fixed_committee(spec, &next)?;
         self.check_online_stake(current, &next)?;
         self.check_shards(spec, current, &next)?;
+        self.check_currencies(spec, current, &next)?;
         Ok(next)
+    }
+
+    /// Checks that each new treasury exists, and that the larger leaves cannot stop a shard.
+    fn check_currencies(
+        &self,
+        spec: &ChainSpec,
+        current: &EpochConfig,
+        next: &EpochConfig,
+    ) -> Result<(), ChangeError> {
+        let added = &next.currencies[current.currencies.len()..];
+        if added.is_empty() {
+            return Ok(());
+        }
+        if let Some(currency) = added.iter().find(|one| !self.ledger().has_account(one.treasury)) {
+            return Err(ChangeError::UnknownTreasury { treasury: currency.treasury });
+        }
+        validate_added_currencies(spec.genesis(), &next.currencies).map_err(
+            |WitnessLimitError { required_bytes, max_witness_bytes }| ChangeError::WitnessLimit {
+                required_bytes,
+                max_witness_bytes,
+            },
+        )
     }
 
     /// Like [`Self::validate_change`], and checks that enough signers are ready for a new protocol

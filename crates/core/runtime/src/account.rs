@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 use basalt_trie::{LeafHasher, ProofError, compute_root};
 use basalt_types::encoding::{build_invalid_data, read_varint, write_varints};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, MAX_CURRENCY_COUNT, Nonce, Parameters,
-    PublicKey, ShardSummary, Transaction,
+    AccountId, Amount, ChainSpec, Credit, CurrencyId, Hash, HashDomain, Height, MAX_CURRENCY_COUNT,
+    Nonce, Parameters, PublicKey, ShardSummary, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -14,17 +14,40 @@ use smallvec::SmallVec;
 use crate::nonces::{HeapRanges, RangeList};
 use crate::{NonceError, NonceSet, append_encoded};
 
-/// An account's balances, indexed by currency, without trailing zeros.
+/// An account's balances as its leaf stores them: indexed by currency, without trailing zeros, and
+/// XORed with [`ChainSpec::get_balance_mask`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Balances(SmallVec<[u64; 3]>);
 
 impl Balances {
-    /// Returns the balance in `currency`.
+    /// Returns the balance in `currency`, given that these are the balances of `account`.
+    #[inline]
+    pub fn get_unmasked(
+        &self,
+        spec: &ChainSpec,
+        account: AccountId,
+        currency: CurrencyId,
+    ) -> Amount {
+        Amount(self.get(currency).0 ^ spec.get_balance_mask(account, currency))
+    }
+
+    /// Iterates over the balances of `account` in the first `currency_count` currencies.
+    pub fn iter_unmasked(
+        &self,
+        spec: &ChainSpec,
+        account: AccountId,
+        currency_count: usize,
+    ) -> impl Iterator<Item = (CurrencyId, Amount)> {
+        let currencies = (0..currency_count as u8).map(CurrencyId);
+        currencies.map(move |currency| (currency, self.get_unmasked(spec, account, currency)))
+    }
+
+    /// Returns the stored value for `currency`.
     pub fn get(&self, currency: CurrencyId) -> Amount {
         Amount(self.0.get(currency.as_index()).copied().unwrap_or(0))
     }
 
-    /// Replaces the balance in `currency`.
+    /// Replaces the stored value for `currency`.
     pub fn set(&mut self, currency: CurrencyId, amount: Amount) {
         if self.0.len() <= currency.as_index() {
             self.0.resize(currency.as_index() + 1, 0);
@@ -35,24 +58,40 @@ impl Balances {
         }
     }
 
-    /// Adds `amount`. Returns `None` and changes nothing if the balance would overflow.
+    /// Adds `credit`. Returns `None` and changes nothing if the balance would overflow.
     #[must_use]
-    pub(crate) fn add_amount(&mut self, currency: CurrencyId, amount: Amount) -> Option<()> {
-        self.set(currency, Amount(self.get(currency).0.checked_add(amount.0)?));
-        Some(())
+    pub(crate) fn add_credit(&mut self, spec: &ChainSpec, credit: Credit) -> Option<()> {
+        let Credit { account, currency, amount } = credit;
+        self.update_balance(spec, account, currency, |balance| balance.checked_add(amount.0))
+            .map(drop)
     }
 
     /// Subtracts `amount`. Returns `None` and changes nothing if it exceeds the balance.
     #[must_use]
-    pub(crate) fn subtract_amount(&mut self, currency: CurrencyId, amount: Amount) -> Option<()> {
-        self.set(currency, Amount(self.get(currency).0.checked_sub(amount.0)?));
-        Some(())
+    pub(crate) fn subtract_amount(
+        &mut self,
+        spec: &ChainSpec,
+        account: AccountId,
+        currency: CurrencyId,
+        amount: Amount,
+    ) -> Option<()> {
+        self.update_balance(spec, account, currency, |balance| balance.checked_sub(amount.0))
+            .map(drop)
     }
 
-    /// Iterates over the nonzero balances in currency order.
-    pub fn iter(&self) -> impl Iterator<Item = (CurrencyId, Amount)> {
-        let nonzero = self.0.iter().enumerate().filter(|(_, amount)| **amount > 0);
-        nonzero.map(|(index, &amount)| (CurrencyId(index as u8), Amount(amount)))
+    /// Replaces the balance of `account` in `currency` by any result of `update`, and returns that.
+    #[inline]
+    pub fn update_balance(
+        &mut self,
+        spec: &ChainSpec,
+        account: AccountId,
+        currency: CurrencyId,
+        update: impl FnOnce(u64) -> Option<u64>,
+    ) -> Option<Amount> {
+        let mask = spec.get_balance_mask(account, currency);
+        let balance = update(self.get(currency).0 ^ mask)?;
+        self.set(currency, Amount(balance ^ mask));
+        Some(Amount(balance))
     }
 
     /// Decodes into `self`, which must be empty. Moving a just-decoded value would stall the CPU.
@@ -143,7 +182,7 @@ impl Account {
         self.authority.public_key
     }
 
-    /// Returns the balance in `currency`.
+    /// Returns the balance in `currency` of the genesis. See [`Balances::get_unmasked`] for others.
     pub fn get_balance(&self, currency: CurrencyId) -> Amount {
         self.balances.get(currency)
     }

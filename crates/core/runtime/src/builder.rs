@@ -262,7 +262,9 @@ impl<'a> Selector<'a> {
     /// Returns the credit of `transaction` if it is a transfer that would be applied next.
     fn find_applied_credit(&self, transaction: &Transaction, sender_index: u32) -> Option<Credit> {
         let credit = transaction.operation.get_credit()?;
-        let balance = i128::from(self.state.get_leaf(sender_index).get_balance(credit.currency).0)
+        let balances = &self.state.get_leaf(sender_index).balances;
+        let balance = balances.get_unmasked(self.input.spec, transaction.from, credit.currency);
+        let balance = i128::from(balance.0)
             + self.balance_changes.get(&(transaction.from, credit.currency)).unwrap_or(&0);
         let has_funds = balance >= credit.amount.0.into();
         (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)

@@ -194,8 +194,7 @@ impl BuiltChunk {
             }
         }
         // A supply is below 2^63, so a balance cannot overflow while the credits sum to no more.
-        let mut supplies =
-            Vec::from_iter(spec.genesis().currencies.iter().map(|currency| currency.supply.0));
+        let mut supplies = Vec::from_iter(spec.iter_currencies().map(|currency| currency.supply.0));
         let mut size = WitnessSizeCounter::new(spec, state, false);
         let mut try_select = |batch: &ReceiptBatch| {
             let grant = grants.get_mut(batch.id.source.as_index())?;

@@ -142,6 +142,12 @@ impl<'a> ChunkInput<'a> {
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         validate_transaction(self.spec, transaction)?;
+        if let Some(Credit { currency, .. }) = transaction.operation.get_credit()
+            && currency.as_index() >= self.spec.genesis().currencies.len()
+            && currency.as_index() >= self.spec.count_currencies(self.height)
+        {
+            return Err(TransactionError::UnknownCurrency { currency });
+        }
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
         }
@@ -358,9 +364,11 @@ impl Executor<'_> {
             Operation::Transfer { to, .. } if !self.input.has_recipient(index, to) => {
                 Ok(Outcome::Declined(DeclineReason::UnknownRecipient))
             }
-            Operation::Transfer { to, currency, amount, .. } => {
-                self.apply_transfer(sender_position, Credit { account: to, currency, amount })
-            }
+            Operation::Transfer { to, currency, amount, .. } => self.apply_transfer(
+                transaction.from,
+                sender_position,
+                Credit { account: to, currency, amount },
+            ),
             Operation::OpenAccount { public_key } => Ok(self.open_account(public_key)),
             Operation::RotateKey { .. } => Ok(Outcome::Applied),
         }
@@ -386,11 +394,15 @@ impl Executor<'_> {
 
     fn apply_transfer(
         &mut self,
+        sender: AccountId,
         sender_position: usize,
         credit: Credit,
     ) -> Result<Outcome, ExecutionError> {
         let balances = &mut self.state.leaves[sender_position].balances;
-        if balances.subtract_amount(credit.currency, credit.amount).is_none() {
+        if balances
+            .subtract_amount(self.input.spec, sender, credit.currency, credit.amount)
+            .is_none()
+        {
             return Ok(Outcome::Declined(DeclineReason::InsufficientFunds));
         }
         if self.input.spec.get_shard(credit.account) == self.input.shard {

@@ -76,7 +76,8 @@ pub use transaction_rules::{
 };
 pub use witness::{WITNESS_VERSION, WitnessError, validate_transfer_witness, validate_witness};
 pub use witness_size::{
-    WitnessLimitError, compute_max_mandatory_witness_bytes, validate_witness_limit,
+    WitnessLimitError, compute_max_mandatory_witness_bytes, validate_added_currencies,
+    validate_witness_limit,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

@@ -123,8 +123,8 @@ impl PartialState {
         credit: Credit,
     ) -> Result<(), ExecutionError> {
         let mut add_amount = || {
-            spec.genesis().currencies.get(credit.currency.as_index())?;
-            self.leaves[position?].balances.add_amount(credit.currency, credit.amount)
+            spec.get_currency(credit.currency)?;
+            self.leaves[position?].balances.add_credit(spec, credit)
         };
         add_amount().ok_or(ExecutionError::Credit { credit })
     }

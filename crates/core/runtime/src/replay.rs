@@ -131,9 +131,11 @@ impl SubtreeReplay {
         let account = self.accounts.get_mut(position);
         match posting.effect {
             Effect::Debit(currency, amount) => {
-                account?.balances.subtract_amount(currency, amount)?
+                account?.balances.subtract_amount(spec, posting.account, currency, amount)?
             }
-            Effect::Credit(currency, amount) => account?.balances.add_amount(currency, amount)?,
+            Effect::Credit(currency, amount) => account?
+                .balances
+                .add_credit(spec, Credit { account: posting.account, currency, amount })?,
             Effect::Opening(public_key) => self.accounts.push(Account::new(public_key, [])),
             Effect::KeyRotation(public_key) => account?.authority.public_key = public_key,
         }

@@ -23,7 +23,7 @@ pub struct VerifiedTransaction {
 pub enum TransactionError {
     #[error("amount must be greater than 0")]
     ZeroAmount,
-    #[error("currency {currency} is not in the genesis")]
+    #[error("currency {currency} does not exist")]
     UnknownCurrency { currency: CurrencyId },
     #[error("public_key {public_key} is not a curve point or has small order")]
     UnusableKey { public_key: PublicKey },
@@ -49,17 +49,17 @@ pub enum TransactionError {
     PaymentTooEarly { created_ms: u64, max_created_ms: u64 },
 }
 
-/// Checks the rules that depend only on `transaction` and the genesis.
+/// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
 pub fn validate_transaction(
     spec: &ChainSpec,
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
     match transaction.operation {
         Operation::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
-        Operation::Transfer { currency, .. } => {
-            let is_known = currency.as_index() < spec.genesis().currencies.len();
-            if is_known { Ok(()) } else { Err(TransactionError::UnknownCurrency { currency }) }
-        }
+        Operation::Transfer { currency, .. } => spec
+            .get_currency(currency)
+            .map(drop)
+            .ok_or(TransactionError::UnknownCurrency { currency }),
         Operation::OpenAccount { public_key } => {
             let from = transaction.from;
             let registrar = spec.get_registrar_account(spec.get_shard(from));

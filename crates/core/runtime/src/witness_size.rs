@@ -4,7 +4,8 @@ use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountAccess, ChainSpec, Credit, Genesis, MAX_ACCOUNTS_PER_SHARD, SignedTransaction,
+    AccountAccess, ChainSpec, Credit, Currency, Genesis, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
+    SignedTransaction,
 };
 
 use crate::witness::{count_receipt_proof_hashes, pack_credit};
@@ -188,7 +189,20 @@ pub(crate) fn count_max_mandatory_witness_bytes(genesis: &Genesis, limits: Credi
 
 /// Checks that the mandatory credits of any chunk fit the `max_witness_bytes` of `genesis`.
 pub fn validate_witness_limit(genesis: &Genesis) -> Result<(), WitnessLimitError> {
-    let required_bytes = compute_max_mandatory_witness_bytes(genesis);
+    check_witness_bytes(genesis, compute_max_mandatory_witness_bytes(genesis))
+}
+
+/// Like [`validate_witness_limit`], after the chain of `genesis` has come to have `currencies`.
+pub fn validate_added_currencies(
+    genesis: &Genesis,
+    currencies: &[Currency],
+) -> Result<(), WitnessLimitError> {
+    let limits = CreditLimits::new(genesis, ProtocolVersion::LATEST);
+    let extended = Genesis { currencies: currencies.to_vec(), ..genesis.clone() };
+    check_witness_bytes(genesis, count_max_mandatory_witness_bytes(&extended, limits))
+}
+
+fn check_witness_bytes(genesis: &Genesis, required_bytes: usize) -> Result<(), WitnessLimitError> {
     let max_witness_bytes = genesis.parameters.max_witness_bytes;
     if required_bytes > max_witness_bytes as usize {
         return Err(WitnessLimitError { required_bytes, max_witness_bytes });

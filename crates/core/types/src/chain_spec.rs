@@ -1,14 +1,15 @@
 //! A validated genesis with its chain id, the later epochs that a verifier has learned, and
 //! verification of certificates against them.
 
-use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock, RwLockReadGuard};
 use std::{collections::BTreeSet, fmt};
 
 use crate::bls::{BlsScheme, ValidatorScheme};
 use crate::{
-    AccountId, BlockHeader, CertificateError, Commit, CurrencyId, EpochConfig, EpochError,
-    EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height, Parameters, Placement,
-    ShardId, SigningPayload, ValidatorId, ValidatorSet, VoteCertificate,
+    AccountId, BlockHeader, CertificateError, Commit, Currency, CurrencyId, EpochConfig,
+    EpochError, EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height,
+    MAX_CURRENCY_COUNT, Parameters, Placement, ShardId, SigningPayload, ValidatorId, ValidatorSet,
+    VoteCertificate,
 };
 
 /// An epoch after the first.
@@ -27,6 +28,8 @@ pub struct ChainSpec {
     placement: Arc<Placement>,
     /// Epoch `n` is at index `n - 1`.
     later_epochs: RwLock<Vec<ProvenEpoch>>,
+    /// The currencies that `later_epochs` add, in order. Execution reads them without a lock.
+    added_currencies: [OnceLock<Currency>; MAX_CURRENCY_COUNT],
 }
 
 impl fmt::Debug for ChainSpec {
@@ -57,6 +60,7 @@ impl ChainSpec {
             members,
             retired: BTreeSet::new(),
             min_version: 0,
+            currencies: genesis.currencies.clone(),
         };
         let validators = Arc::new(ValidatorSet::new(config.into(), scheme));
         let placement =
@@ -67,6 +71,7 @@ impl ChainSpec {
             validators,
             placement,
             later_epochs: RwLock::default(),
+            added_currencies: Default::default(),
         })
     }
 
@@ -77,6 +82,7 @@ impl ChainSpec {
             validators: self.validators.clone(),
             placement: self.placement.clone(),
             later_epochs: RwLock::default(),
+            added_currencies: Default::default(),
             ..*self
         }
     }
@@ -84,7 +90,16 @@ impl ChainSpec {
     /// Returns a copy that knows the epochs through `epoch`, and learns later ones by itself.
     pub fn clone_through_epoch(&self, epoch: u32) -> Self {
         let epochs = self.read_epochs().iter().take(epoch as usize).cloned().collect();
-        Self { later_epochs: RwLock::new(epochs), ..self.clone_without_epochs() }
+        let copy = Self { later_epochs: RwLock::new(epochs), ..self.clone_without_epochs() };
+        copy.record_currencies(copy.get_latest_validators().config());
+        copy
+    }
+
+    fn record_currencies(&self, config: &EpochConfig) {
+        let added = &config.currencies[self.genesis.currencies.len()..];
+        for (slot, currency) in self.added_currencies.iter().zip(added) {
+            slot.get_or_init(|| currency.clone());
+        }
     }
 
     fn read_epochs(&self) -> RwLockReadGuard<'_, Vec<ProvenEpoch>> {
@@ -112,6 +127,7 @@ impl ChainSpec {
         if let Some(known) = epochs.get(index) {
             return if is_same(known) { Ok(false) } else { Err(EpochError::Conflict { epoch }) };
         }
+        self.record_currencies(&config);
         let validators = Arc::new(previous.with_config(config.into()));
         epochs.push(ProvenEpoch { proof: proof.into(), validators });
         Ok(true)
@@ -184,11 +200,40 @@ impl ChainSpec {
         AccountId(first.0 + u64::from(offset))
     }
 
-    /// Returns the currency with `code`, ignoring ASCII case.
+    /// Iterates over the currencies of the latest known epoch, in the order of their ids.
+    pub fn iter_currencies(&self) -> impl Iterator<Item = &Currency> {
+        self.genesis.currencies.iter().chain(self.added_currencies.iter().map_while(OnceLock::get))
+    }
+
+    /// Returns the number of currencies at `height`, provided its epoch is known.
+    pub fn count_currencies(&self, height: Height) -> usize {
+        self.get_validator_set(height).config().currencies.len()
+    }
+
+    /// Returns the currency with `id` in the latest known epoch.
+    #[inline]
+    pub fn get_currency(&self, id: CurrencyId) -> Option<&Currency> {
+        self.genesis.currencies.get(id.as_index()).or_else(|| self.get_added_currency(id))
+    }
+
+    #[inline]
+    fn get_added_currency(&self, id: CurrencyId) -> Option<&Currency> {
+        self.added_currencies.get(id.as_index().checked_sub(self.genesis.currencies.len())?)?.get()
+    }
+
+    /// Returns the currency with `code` in the latest known epoch, ignoring ASCII case.
     pub fn find_currency(&self, code: &str) -> Option<CurrencyId> {
-        let mut currencies = self.genesis.currencies.iter();
-        let index = currencies.position(|currency| currency.code.eq_ignore_ascii_case(code))?;
+        let index = self.iter_currencies().position(|one| one.code.eq_ignore_ascii_case(code))?;
         Some(CurrencyId(index as u8))
+    }
+
+    /// Returns the value by which the leaf of `account` stores its balance in `currency` XORed: the
+    /// supply for the treasury of an added currency, and otherwise 0. That treasury's unchanged
+    /// leaf thus holds the whole supply, so no chunk ever creates money.
+    #[inline]
+    pub fn get_balance_mask(&self, account: AccountId, currency: CurrencyId) -> u64 {
+        let added = self.get_added_currency(currency).filter(|added| added.treasury == account);
+        added.map_or(0, |added| added.supply.0)
     }
 
     /// Checks that `commit` finalizes the block with `header`.

@@ -1,13 +1,15 @@
-//! Changes of the validator set, and the configuration that each one leads to.
+//! Changes of the validators and currencies, and the configuration that each one leads to.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::genesis::validate_currencies;
 use crate::{
-    AggregateSignature, BlsPublicKey, BlsSignature, CertificateError, GenesisValidator, Hash,
-    HashDomain, Height, MAX_VALIDATOR_COUNT, PublicKey, ShardId, SigningPayload, ValidatorId,
+    AccountId, AggregateSignature, BlsPublicKey, BlsSignature, CertificateError, Currency,
+    GenesisError, GenesisValidator, Hash, HashDomain, Height, MAX_VALIDATOR_COUNT, PublicKey,
+    ShardId, SigningPayload, ValidatorId,
 };
 
 /// Maximum number of edits in one change.
@@ -31,7 +33,7 @@ pub struct ValidatorKeys {
     pub network_key: PublicKey,
 }
 
-/// One modification of the validator set.
+/// One modification of the configuration.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs)]
@@ -50,6 +52,8 @@ pub enum Edit {
     /// that the validator's release supports it. Unless `is_forced`, the change needs approvals by
     /// five-sixths of stake and by three replicas of each shard.
     ActivateVersion { version: u16, is_forced: bool },
+    /// Gives the next index to a currency whose treasury, an existing account, holds its whole supply.
+    AddCurrency { currency: Currency },
 }
 
 impl Edit {
@@ -161,11 +165,19 @@ pub enum ChangeError {
         "{ready_count} replicas of shard {shard} approve the new version, expected {required_count}"
     )]
     ReadyReplicas { shard: ShardId, ready_count: usize, required_count: usize },
+    #[error(transparent)]
+    Currency(GenesisError),
+    #[error("the treasury account {treasury} has not been opened")]
+    UnknownTreasury { treasury: AccountId },
+    #[error(
+        "with these currencies, mandatory credits can need a witness of {required_bytes} bytes, but max_witness_bytes is {max_witness_bytes}"
+    )]
+    WitnessLimit { required_bytes: usize, max_witness_bytes: u32 },
     #[error("approvals: {0}")]
     Approvals(#[from] CertificateError),
 }
 
-/// The validators of one epoch.
+/// The validators and currencies of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EpochConfig {
     /// Number of the epoch. The genesis set is epoch 0.
@@ -178,6 +190,8 @@ pub struct EpochConfig {
     pub retired: BTreeSet<ValidatorId>,
     /// The lowest protocol version of the epoch's blocks, or 0. A release may not know it yet.
     pub min_version: u16,
+    /// Indexed by id.
+    pub currencies: Vec<Currency>,
 }
 
 impl EpochConfig {
@@ -225,6 +239,7 @@ impl EpochConfig {
             }
             next.apply_edit(self, edit)?;
         }
+        validate_currencies(&next.currencies).map_err(ChangeError::Currency)?;
         let staked_count = next.members.iter().filter(|member| member.stake > 0).count();
         if staked_count < MIN_STAKED_VALIDATORS {
             return Err(ChangeError::ValidatorCount { staked_count });
@@ -277,6 +292,7 @@ impl EpochConfig {
             Edit::ActivateVersion { version, .. } => {
                 self.min_version = self.min_version.max(version)
             }
+            Edit::AddCurrency { ref currency } => self.currencies.push(currency.clone()),
         }
         Ok(())
     }

@@ -180,6 +180,22 @@ pub struct Currency {
     pub treasury: AccountId,
 }
 
+/// Checks the currencies of a genesis or of an epoch.
+pub(crate) fn validate_currencies(currencies: &[Currency]) -> Result<(), GenesisError> {
+    check_range("currency count", currencies.len(), 1, MAX_CURRENCY_COUNT as u64)?;
+    let mut codes = BTreeSet::new();
+    for Currency { code, decimals, supply, .. } in currencies {
+        let is_well_formed = (3..=8).contains(&code.len())
+            && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+        if !is_well_formed || !codes.insert(code) {
+            return Err(GenesisError::CurrencyCode { code: code.clone() });
+        }
+        check_range("decimals", *decimals, 0, 18)?;
+        check_range("supply", supply.0, 1, i64::MAX as u64)?;
+    }
+    Ok(())
+}
+
 /// A member of the validator set.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -222,7 +238,7 @@ pub struct Genesis {
     /// Committees must tolerate as much faulty stake as these sizes do together. A single size also
     /// fixes their length, and version 1 permits no others. In ascending order of `seat_count`.
     pub committee_sizes: Vec<CommitteeSize>,
-    /// Indexed by `CurrencyId`.
+    /// The first currencies, indexed by `CurrencyId`. [`crate::ChainSpec`] also has the added ones.
     pub currencies: Vec<Currency>,
     /// The registrar has one account per shard, with consecutive numbers from this one.
     pub first_registrar_account: AccountId,
@@ -321,7 +337,7 @@ impl Genesis {
         let last_start = account_count - self.shards.len() as u64;
         check_range("first_registrar_account", self.first_registrar_account.0, 0, last_start)?;
         self.validate_parameters()?;
-        self.validate_currencies()?;
+        validate_currencies(&self.currencies)?;
         self.validate_validators()?;
         self.validate_committee_sizes()
     }
@@ -372,21 +388,6 @@ impl Genesis {
             check_range("seat_count", seat_count, min_seat_count, max_seat_count.into())?;
             check_range("quorum", size.quorum, 2 * seat_count / 3 + 1, seat_count)?;
             min_seat_count = seat_count + 1;
-        }
-        Ok(())
-    }
-
-    fn validate_currencies(&self) -> Result<(), GenesisError> {
-        check_range("currency count", self.currencies.len(), 1, MAX_CURRENCY_COUNT as u64)?;
-        let mut codes = BTreeSet::new();
-        for Currency { code, decimals, supply, .. } in &self.currencies {
-            let is_well_formed = (3..=8).contains(&code.len())
-                && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-            if !is_well_formed || !codes.insert(code) {
-                return Err(GenesisError::CurrencyCode { code: code.clone() });
-            }
-            check_range("decimals", *decimals, 0, 18)?;
-            check_range("supply", supply.0, 1, i64::MAX as u64)?;
         }
         Ok(())
     }

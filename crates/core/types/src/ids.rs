@@ -58,7 +58,7 @@ define_integer! {
     PeerId, u16
 }
 define_integer! {
-    /// Index of a currency in the genesis.
+    /// Index of a currency: those of the genesis, then the added ones.
     #[derive(Serialize, Deserialize)]
     CurrencyId, u8
 }

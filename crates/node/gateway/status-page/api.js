@@ -3,7 +3,7 @@
 const REQUEST_TIMEOUT_MS = 15000;
 
 // With a min_height of 1, the page also works while the chain is halted and read barriers fail.
-export const chain = { genesis: null, height: 1, nodeTimeMs: 0 };
+export const chain = { genesis: null, currencies: [], height: 1, nodeTimeMs: 0 };
 
 const PROBLEM_MESSAGES = {
   account_not_found: "This account has not been opened.",

@@ -29,7 +29,7 @@ export function formatTime(timestampMs) {
 
 // Amounts can exceed 2^53, so they are never converted to Number.
 export function formatAmount(minorUnits, code) {
-  const { decimals } = chain.genesis.currencies.find((currency) => currency.code === code);
+  const { decimals } = chain.currencies.find((currency) => currency.code === code);
   const digits = minorUnits.padStart(decimals + 1, "0");
   const integerPart = BigInt(digits.slice(0, digits.length - decimals)).toLocaleString("en");
   return `${integerPart}${decimals ? "." + digits.slice(-decimals) : ""} ${code}`;

@@ -102,11 +102,10 @@ pub fn check_transactions(
         let payment_id = replay_key.get_payment_id();
         let proof = payment_id.map(|id| check_payment_id(spec, state, from, id));
         let proof = proof.transpose()?.unwrap_or_default();
-        let balance = signed
-            .transaction
-            .operation
-            .get_credit()
-            .map_or(Amount(0), |credit| account.get_balance(credit.currency));
+        let balance =
+            signed.transaction.operation.get_credit().map_or(Amount(0), |credit| {
+                account.balances.get_unmasked(spec, from, credit.currency)
+            });
         let hash = signed.transaction.compute_hash(spec.chain_id());
         Ok(CheckedTransaction {
             witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0),

@@ -82,7 +82,7 @@ fn format_balances(
     balances: Option<&BTreeMap<String, Amount>>,
 ) -> String {
     let Some(balances) = balances else { return String::new() };
-    let currencies = wallet.spec().genesis().currencies.iter();
+    let currencies = wallet.spec().iter_currencies();
     let amounts = currencies
         .filter_map(|currency| Some(format_money(*balances.get(&currency.code)?, currency)));
     format!("{name} balance {}\n", Vec::from_iter(amounts).join(", "))

@@ -130,7 +130,8 @@ pub fn describe_transaction(
             if !reference.is_empty() {
                 details += &format!("\nReference {reference}");
             }
-            let money = format_money(*amount, &spec.genesis().currencies[currency.as_index()]);
+            let currency = spec.get_currency(*currency).expect("a proved currency is known");
+            let money = format_money(*amount, currency);
             format!("Transfer of {money} from {} to {to}", id.from)
         }
         (Some(Operation::RotateKey { .. }), _) => format!("Key rotation of {}", id.from),

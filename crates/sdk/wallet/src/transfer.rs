@@ -43,7 +43,7 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let to = wallet.parse_account_argument("--to", &arguments.to)?;
     let currency = match &arguments.currency {
-        Some(code) => wallet.parse_currency(code)?,
+        Some(code) => wallet.parse_with_current_currencies(|| wallet.parse_currency(code)).await?,
         None if wallet.is_test_network() => CurrencyId(0),
         None => bail!("--currency is required"),
     };

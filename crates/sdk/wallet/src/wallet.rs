@@ -146,10 +146,22 @@ impl Wallet {
 
     pub fn parse_currency(&self, code: &str) -> anyhow::Result<CurrencyId> {
         self.spec().find_currency(code).with_context(|| {
-            let currencies = &self.spec().genesis().currencies;
-            let codes: Vec<&str> = currencies.iter().map(|entry| &entry.code[..]).collect();
+            let codes: Vec<&str> =
+                self.spec().iter_currencies().map(|entry| &entry.code[..]).collect();
             format!("the currency is {code:?}, expected one of {}", codes.join(", "))
         })
+    }
+
+    /// Calls `parse`, and again if it fails and the network has a currency that the saved epochs lack.
+    pub async fn parse_with_current_currencies<T>(
+        &self,
+        parse: impl Fn() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let (known_count, result) = (self.spec().iter_currencies().count(), parse());
+        let has_new_currency = result.is_err()
+            && self.client.update_epochs().await.is_ok()
+            && self.spec().iter_currencies().count() > known_count;
+        if has_new_currency { parse() } else { result }
     }
 
     /// Parses a positive amount in major units.
@@ -160,7 +172,7 @@ impl Wallet {
     }
 
     pub fn get_currency(&self, currency: CurrencyId) -> &Currency {
-        &self.spec().genesis().currencies[currency.as_index()]
+        self.spec().get_currency(currency).expect("a parsed or proved currency is known")
     }
 
     /// Formats `amount` in major units, without the currency code.

@@ -1,10 +1,10 @@
-//! The stakes of each epoch, derived from the edits that nodes list. Proofs are not verified.
+//! The stakes and currencies of each epoch, derived from the edits that nodes list. Proofs are not verified.
 
 use serde::Deserialize;
 
 use crate::CheckError;
 use crate::chain::Chain;
-use crate::network::{Genesis, Network, Validator};
+use crate::network::{Genesis, GenesisCurrency, Network, Validator};
 use crate::values::Height;
 
 #[derive(Deserialize)]
@@ -32,9 +32,10 @@ enum Edit {
     SetRegion,
     RotateKeys,
     ActivateVersion,
+    AddCurrency { currency: GenesisCurrency },
 }
 
-/// For each epoch, its first height and the genesis with that epoch's stakes.
+/// For each epoch, its first height and the genesis with that epoch's stakes and currencies.
 pub struct Epochs(Vec<(Height, Genesis)>);
 
 impl Epochs {
@@ -52,7 +53,7 @@ impl Epochs {
             let list: EpochList = network.fetch_with_failover(None, rotation, &path)?;
             for Epoch { first_height, change } in list.epochs {
                 for edit in change.edits {
-                    apply_edit(&mut genesis.validators, edit).ok_or_else(|| {
+                    apply_edit(&mut genesis, first_height, edit).ok_or_else(|| {
                         let cause = "an edit names an unknown validator".to_owned();
                         CheckError::Response { url: path.clone(), cause }
                     })?;
@@ -72,8 +73,12 @@ impl Epochs {
     }
 }
 
-fn apply_edit(validators: &mut Vec<Validator>, edit: Edit) -> Option<()> {
+fn apply_edit(genesis: &mut Genesis, first_height: Height, edit: Edit) -> Option<()> {
+    let Genesis { validators, currencies, .. } = genesis;
     match edit {
+        Edit::AddCurrency { currency } => {
+            currencies.push(GenesisCurrency { first_height, ..currency })
+        }
         Edit::AddValidator => validators.push(Validator { stake: 0, shards: Vec::new() }),
         Edit::RemoveValidator { validator } => validators.get_mut(validator)?.stake = 0,
         Edit::SetStake { validator, stake } => validators.get_mut(validator)?.stake = stake,

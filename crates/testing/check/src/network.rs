@@ -85,8 +85,11 @@ pub struct CommitteeSize {
 #[derive(Clone, Deserialize)]
 pub struct GenesisCurrency {
     pub code: Currency,
-    supply: Decimal,
-    treasury: Account,
+    pub supply: Decimal,
+    pub treasury: Account,
+    /// Above 0 for a currency that a change has added.
+    #[serde(default)]
+    pub first_height: Height,
 }
 
 #[derive(Clone, Deserialize)]
@@ -141,17 +144,16 @@ impl Network {
         self.test_account_count.is_some()
     }
 
-    /// Returns the balance at height 0, which is known only for a test network.
+    /// Returns the balance at height 0, which is known only for a test network. The supply of an
+    /// added currency counts as its treasury's.
     pub fn get_genesis_balance(&self, account: Account, currency: Currency) -> Option<i128> {
         let user_count = self.test_account_count?;
         let user_balance = if currency == Currency::USD { TEST_BALANCE } else { 0 };
-        if account.0 < user_count {
-            return Some(user_balance);
-        }
         let mut currencies = self.genesis.currencies.iter();
         let issued = currencies.find(|entry| entry.code == currency && entry.treasury == account);
         let user_total = user_balance * i128::from(user_count);
-        Some(issued.map_or(0, |entry| i128::from(entry.supply.0) - user_total))
+        let own_balance = if account.0 < user_count { user_balance } else { 0 };
+        Some(issued.map_or(own_balance, |entry| i128::from(entry.supply.0) - user_total))
     }
 
     fn build_request(&self, node: &Node, path: &str) -> RequestBuilder {

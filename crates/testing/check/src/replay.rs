@@ -260,7 +260,10 @@ impl ShardModel<'_> {
         while let Some(read) = self.history.reads.pop_if(|read| read.height < end_height) {
             let AccountRead { account, height, balances } = read;
             let mut is_compared = false;
-            for currency in self.context.network.genesis.currencies.iter().map(|entry| entry.code) {
+            let entries = self.context.network.genesis.currencies.iter();
+            for currency in
+                entries.filter(|entry| entry.first_height <= height).map(|entry| entry.code)
+            {
                 let actual = balances.get(&currency).map_or(0, |amount| i128::from(amount.0));
                 let Balance { opening, change } = self.get_balance(account, currency);
                 is_compared |= opening.is_some();

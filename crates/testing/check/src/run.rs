@@ -101,7 +101,12 @@ fn check_chain(
     let chain = Chain::fetch(network, first_height..=head_height)?;
     chain.check_hashes(network.chain_id, history, report);
     chain.check_seeds(network.chain_id, &network.genesis, report);
-    chain.check_certificates(&Epochs::fetch(network, &chain)?, report);
+    let epochs = Epochs::fetch(network, &chain)?;
+    chain.check_certificates(&epochs, report);
+    network
+        .genesis
+        .currencies
+        .clone_from(&epochs.get_genesis(epochs.get_epoch(head_height)).currencies);
 
     let context = ReplayContext {
         network,

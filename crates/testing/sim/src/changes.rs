@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_types::bls::ShareSigner;
-use basalt_types::{ChainSpec, Edit, PeerId, SecretKey, ValidatorId};
+use basalt_types::{AccountId, Amount, ChainSpec, Currency, Edit, PeerId, SecretKey, ValidatorId};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,6 +27,16 @@ pub struct PlannedChange {
 /// Returns the id from which the second keys of `validator` are derived.
 pub(crate) fn get_rotated_key_id(validator: ValidatorId) -> ValidatorId {
     ValidatorId(validator.0 + 20_000)
+}
+
+/// The treasury and the supply of the only currency that a scenario can add.
+pub(crate) const ADDED_TREASURY: AccountId = AccountId(1);
+pub(crate) const ADDED_SUPPLY: Amount = Amount(5000);
+
+/// Returns the edit that adds a currency, after those of the genesis.
+pub fn build_currency_addition() -> Edit {
+    let (supply, treasury) = (ADDED_SUPPLY, ADDED_TREASURY);
+    Edit::AddCurrency { currency: Currency { code: "GBP".into(), decimals: 2, supply, treasury } }
 }
 
 /// Returns the edit that gives `validator` its second keys.
@@ -89,6 +99,7 @@ impl Scenario {
                 self.plan_change(edits);
             }
         }
+        self.changes[0].edits.push(build_currency_addition());
         let factor = FAULT_DELAY_PER_CHANGE * self.changes.len() as f64;
         for fault in self.faults.iter_mut().chain(&mut self.lasting_fault) {
             fault.start = fault.start.mul_f64(factor);

@@ -31,7 +31,7 @@ mod workload;
 
 pub use adversary::{AdversaryPlan, Behavior};
 pub use basalt_attacks::Attack;
-pub use changes::{PlannedChange, build_rotation};
+pub use changes::{PlannedChange, build_currency_addition, build_rotation};
 pub use checker::BlockRecord;
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, Outage};

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Model;
-use crate::genesis::{ACCOUNT_KEYS, CURRENCY_CODES, TestChain, get_account_key};
+use crate::genesis::{ACCOUNT_KEYS, TestChain, get_account_key};
 use crate::{OPENING_BALANCE, Scenario};
 
 /// The shard of each transfer's recipient.
@@ -161,7 +161,7 @@ impl Wallets {
         let max_amount = if self.rng.random_bool(0.2) { 3 * OPENING_BALANCE.0 } else { 100 };
         Operation::Transfer {
             to: self.draw_account(destination, model.count_accounts(destination) + 1),
-            currency: CurrencyId(self.rng.random_range(0..CURRENCY_CODES.len() as u8)),
+            currency: CurrencyId(self.rng.random_range(0..model.currency_count)),
             amount: Amount(self.rng.random_range(1..=max_amount)),
             reference: Reference::default(),
         }

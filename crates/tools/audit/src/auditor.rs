@@ -225,7 +225,8 @@ impl Auditor {
         if self.shards.len() < genesis.shards.len() {
             return Ok(Vec::new());
         }
-        let shard_sums: Vec<_> = self.states.par_iter().map(sum_balances).collect();
+        let shard_sums: Vec<_> =
+            self.states.par_iter().map(|state| sum_balances(&self.head, state)).collect();
         check_supply(&self.head, &shard_sums, self.credits.iter_in_flight())
     }
 

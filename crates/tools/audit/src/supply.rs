@@ -2,11 +2,11 @@
 
 use basalt_chain::ChainHead;
 use basalt_runtime::ShardState;
-use basalt_types::{Amount, Credit, CurrencyId, MAX_CURRENCY_COUNT};
+use basalt_types::{AccountId, Amount, ChainSpec, Credit, CurrencyId, MAX_CURRENCY_COUNT};
 
 use crate::{AuditError, CurrencySupply, Result};
 
-/// A sum for each currency id that a genesis can define.
+/// A sum for each currency id that a chain can have.
 pub(crate) type CurrencySums = [u128; MAX_CURRENCY_COUNT];
 
 fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> CurrencySums {
@@ -19,8 +19,22 @@ fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> CurrencyS
     sums
 }
 
-pub(crate) fn sum_balances(state: &ShardState) -> CurrencySums {
-    sum_amounts(state.iter_accounts().flat_map(|account| account.balances.iter()))
+/// Iterates over the balances above zero of `state`, which is a shard's state at `head`.
+pub(crate) fn iter_balances(
+    head: &ChainHead,
+    state: &ShardState,
+) -> impl Iterator<Item = (AccountId, (CurrencyId, Amount))> {
+    let spec: &ChainSpec = head.spec();
+    let currency_count = spec.count_currencies(head.height());
+    state.iter_accounts().zip(0..).flat_map(move |(account, index)| {
+        let id = AccountId::from_leaf_index(state.shard(), index, spec.shard_count());
+        let balances = account.balances.iter_unmasked(spec, id, currency_count);
+        balances.filter(|(_, amount)| amount.0 > 0).map(move |balance| (id, balance))
+    })
+}
+
+pub(crate) fn sum_balances(head: &ChainHead, state: &ShardState) -> CurrencySums {
+    sum_amounts(iter_balances(head, state).map(|(_, balance)| balance))
 }
 
 /// Checks the supply at `head`, given the sums of all shards and all credits in flight.
@@ -30,8 +44,9 @@ pub(crate) fn check_supply<'a>(
     in_flight: impl Iterator<Item = &'a Credit>,
 ) -> Result<Vec<CurrencySupply>> {
     let in_flight = sum_amounts(in_flight.map(|credit| (credit.currency, credit.amount)));
+    let currency_count = head.spec().count_currencies(head.height());
     let currencies =
-        head.spec().genesis().currencies.iter().enumerate().map(|(index, currency)| {
+        head.spec().iter_currencies().take(currency_count).enumerate().map(|(index, currency)| {
             let balances: u128 = shard_sums.iter().map(|sums| sums[index]).sum();
             let (code, actual, expected) =
                 (currency.code.clone(), balances + in_flight[index], currency.supply.0);

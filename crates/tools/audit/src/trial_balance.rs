@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, io::Write, path::Path, sync::Arc};
 
 use basalt_api::HeadQuery;
+use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
 use basalt_files::{AtomicFile, WithPath, format_amount};
 use basalt_runtime::ShardState;
@@ -11,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use crate::download::{download_base, download_state_to_memory};
-use crate::supply::{CurrencySums, check_supply, sum_balances};
+use crate::supply::{CurrencySums, check_supply, iter_balances, sum_balances};
 use crate::tasks::{count_cores, run_blocking};
 use crate::{CurrencySupply, NodePool, Record, Result};
 
@@ -41,7 +42,7 @@ impl TrialBalance {
                 "trial balance at height {}, block {}",
                 self.height, self.block_hash
             )?;
-            for (totals, currency) in self.supply.iter().zip(&spec.genesis().currencies) {
+            for (totals, currency) in self.supply.iter().zip(spec.iter_currencies()) {
                 let [balances, in_flight, supply] =
                     [totals.balances, totals.in_flight, currency.supply]
                         .map(|amount| format_amount(amount, currency));
@@ -73,8 +74,10 @@ pub async fn export_trial_balance(
     let base = download_base(pool, height, &shards).await?;
     let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec());
     let exports = stream::iter(summaries).map(async |(shard, summary)| -> Result<_> {
-        let (state, spec) = (download_state_to_memory(pool, shard, summary).await?, spec.clone());
-        Ok(run_blocking(move || (format_balances(&spec, &state), sum_balances(&state))).await)
+        let (state, head) =
+            (download_state_to_memory(pool, shard, summary).await?, base.head.clone());
+        Ok(run_blocking(move || (format_balances(&head, &state), sum_balances(&head, &state)))
+            .await)
     });
     let (mut exports, mut shard_sums) =
         (exports.buffered(count_cores()), Vec::<CurrencySums>::new());
@@ -116,13 +119,9 @@ async fn fetch_latest_height(pool: &NodePool) -> Result<Height> {
 }
 
 /// Returns a row for each balance above zero.
-fn format_balances(spec: &ChainSpec, state: &ShardState) -> String {
-    let rows = state.iter_accounts().zip(0..).flat_map(|(account, index)| {
-        let id = AccountId::from_leaf_index(state.shard(), index, spec.shard_count());
-        let balances = account.balances.iter().filter(|(_, amount)| amount.0 > 0);
-        balances.map(move |balance| format_row(spec, id, balance, None))
-    });
-    rows.collect()
+fn format_balances(head: &ChainHead, state: &ShardState) -> String {
+    let balances = iter_balances(head, state);
+    balances.map(|(id, balance)| format_row(head.spec(), id, balance, None)).collect()
 }
 
 /// No cell needs quotes: a currency code has only letters and digits.
@@ -132,7 +131,7 @@ fn format_row(
     (currency, amount): (CurrencyId, Amount),
     debit_height: Option<Height>,
 ) -> String {
-    let currency = &spec.genesis().currencies[currency.as_index()];
+    let currency = spec.get_currency(currency).expect("a proved amount has a known currency");
     let (code, amount) = (&currency.code, format_amount(amount, currency));
     match debit_height {
         Some(height) => format!("in_flight,{account},{code},{amount},{height}\n"),

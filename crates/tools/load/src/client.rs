@@ -111,7 +111,11 @@ impl Client {
             id: *id,
             from: scheduled.from,
             to: scheduled.to,
-            currency: &self.spec.genesis().currencies[scheduled.currency.as_index()].code,
+            currency: &self
+                .spec
+                .get_currency(scheduled.currency)
+                .expect("a schedule has known currencies")
+                .code,
             amount: scheduled.amount,
             payment_id: signed.transaction.replay_key.get_payment_id(),
             expiry_height: id.expiry_height,

@@ -368,3 +368,40 @@ fn refuses_stakes_that_cannot_fill_a_fixed_committee() {
         Err(ChangeError::SeatCount { seat_count, max_seat_count: seat_count - 5 })
     );
 }
+
+#[test]
+fn adds_only_a_valid_currency_with_an_opened_treasury_whose_leaves_fit_a_witness() {
+    let currency =
+        Currency { code: "GBP".into(), decimals: 2, supply: Amount(900), treasury: AccountId(1) };
+    let add_currency = |currency| vec![Edit::AddCurrency { currency }];
+    let mut network = Network::new();
+    let treasury = AccountId(8);
+    for (refused, expected) in [
+        (Currency { code: "USD".into(), ..currency.clone() }, "must be unique"),
+        (Currency { code: "gbp".into(), ..currency.clone() }, "uppercase"),
+        (Currency { supply: Amount(1 << 63), ..currency.clone() }, "supply is"),
+        (Currency { treasury, ..currency.clone() }, "has not been opened"),
+    ] {
+        let error = network.validate_edits(add_currency(refused)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    let many = (0..31).map(|index| Currency { code: format!("C{index:02}"), ..currency.clone() });
+    let error = network.validate_edits(many.flat_map(add_currency).collect()).unwrap_err();
+    assert!(error.to_string().contains("currency count is 33"), "{error}");
+
+    network.activate_change(add_currency(currency.clone()));
+    let (spec, height) = (network.chain.head.spec(), network.chain.head.height());
+    assert_eq!([height, height.next()].map(|height| spec.count_currencies(height)), [2, 3]);
+    assert_eq!(spec.get_currency(CurrencyId(2)), Some(&currency));
+    assert_eq!(spec.clone_through_epoch(1).find_currency("gbp"), Some(CurrencyId(2)));
+    assert_eq!(spec.clone_through_epoch(0).find_currency("GBP"), None);
+    assert!(network.validate_edits(add_currency(currency.clone())).is_err());
+
+    let (mut genesis, states) = build_genesis(4, 4);
+    genesis.parameters.max_witness_bytes =
+        basalt_runtime::compute_max_mandatory_witness_bytes(&genesis) as u32;
+    let mut network = Network { chain: TestChain::new((genesis, states)), ..Network::new() };
+    network.append_blocks(2);
+    let result = network.validate_edits(add_currency(currency));
+    assert!(matches!(result, Err(ChangeError::WitnessLimit { .. })), "{result:?}");
+}

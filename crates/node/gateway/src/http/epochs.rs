@@ -5,8 +5,9 @@ use std::sync::Arc;
 use axum::{Json, extract::State, response::Response};
 use basalt_api::limits::MAX_LISTED_EPOCHS;
 use basalt_api::{
-    ChangeRequest, ChangeResponse, ChangeState, EpochListResponse, EpochQuery, ErrorCode,
-    PendingChangeJson, Problem, ReadQuery, ValidatorJson, ValidatorListResponse, routes, schema,
+    ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse, EpochListResponse,
+    EpochQuery, ErrorCode, PendingChangeJson, Problem, ReadQuery, ValidatorJson,
+    ValidatorListResponse, routes, schema,
 };
 use basalt_chain::ChainHead;
 use basalt_types::{ChangeError, SignedChange, ValidatorId};
@@ -25,6 +26,14 @@ pub(super) async fn list_epochs(
 ) -> Json<EpochListResponse> {
     let proofs = gateway.spec.list_epoch_proofs(query.after, MAX_LISTED_EPOCHS);
     Json(EpochListResponse { epochs: proofs.into_iter().map(Into::into).collect() })
+}
+
+/// List the currencies of the latest epoch that the node knows
+#[utoipa::path(get, path = routes::CURRENCIES, tag = "chain",
+    responses((status = 200, description = "The currencies", body = CurrencyListResponse)),
+)]
+pub(super) async fn list_currencies(State(gateway): GatewayState) -> Json<CurrencyListResponse> {
+    Json(CurrencyListResponse { currencies: gateway.spec.iter_currencies().cloned().collect() })
 }
 
 async fn select_chain_head(gateway: &Gateway, query: ReadQuery) -> Result<Arc<ChainHead>, Problem> {
@@ -64,7 +73,7 @@ pub(super) async fn list_validators(
     }))
 }
 
-/// Submit a change of the validator set, or check one that has no approvals
+/// Submit a change of the validators or currencies, or check one that has no approvals
 #[utoipa::path(post, path = routes::CHANGES, tag = "chain", params(ReadQuery),
     request_body(content((ChangeRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
     responses((status = 200, description = "The progress of the change",

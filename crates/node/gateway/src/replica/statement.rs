@@ -104,14 +104,19 @@ impl Query for StatementQuery {
     }
 }
 
-fn change_balance(balances: &mut Balances, currency: CurrencyId, change: i64) -> Amount {
-    // Only a false anchor from a peer can wrap.
-    let balance = Amount(balances.get(currency).0.wrapping_add_signed(change));
-    balances.set(currency, balance);
-    balance
-}
-
 impl Replica {
+    fn change_balance(
+        &self,
+        balances: &mut Balances,
+        account: AccountId,
+        currency: CurrencyId,
+        change: i64,
+    ) -> Amount {
+        // Only a false anchor from a peer can wrap.
+        let add_change = |balance: u64| Some(balance.wrapping_add_signed(change));
+        balances.update_balance(&self.spec, account, currency, add_change).unwrap_or_default()
+    }
+
     async fn read_anchor(&self, query: &StatementQuery) -> Result<Anchor, Problem> {
         let anchor = self.read_state(query.min_chunk_height, |state| {
             let balances = state.get_account(&self.spec, query.account)?.balances.clone();
@@ -144,7 +149,7 @@ impl Replica {
         let mut opening_balances = Vec::new();
         for records in activity.chunk_by(|left, right| left.height == right.height).rev() {
             for record in records {
-                change_balance(&mut balances, record.currency, -record.change);
+                self.change_balance(&mut balances, query.account, record.currency, -record.change);
             }
             if query.is_after_cursor(query.get_end_cursor(records[0].height)) {
                 opening_balances.push((records[0].height, balances.clone()));
@@ -201,7 +206,8 @@ impl Replica {
                 if let Some((currency, change)) =
                     changes.find(|&(_, change)| (change > 0) == event.is_credit)
                 {
-                    let balance = change_balance(&mut balances, currency, change);
+                    let balance =
+                        self.change_balance(&mut balances, query.account, currency, change);
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
                 }
             },

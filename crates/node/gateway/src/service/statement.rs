@@ -82,7 +82,12 @@ impl Gateway {
                 let query =
                     StatementQuery { from_height, cursor, order, limit: 0, ..query.clone() };
                 let reply = Box::pin(self.fetch_statement_page(query, view.height())).await?;
-                *balances = Some(describe_balances(&self.spec, &reply.opening_balances));
+                *balances = Some(describe_balances(
+                    &self.spec,
+                    account,
+                    response.to_height,
+                    &reply.opening_balances,
+                ));
             }
         }
         Ok(response)

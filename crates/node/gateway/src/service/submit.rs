@@ -183,8 +183,19 @@ impl Gateway {
         known_height: Height,
         timestamp_ms: Option<u64>,
     ) -> Result<(), Problem> {
-        validate_transaction(&self.spec, &signed.transaction)
-            .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
+        validate_transaction(&self.spec, &signed.transaction).map_err(|error| {
+            // A change may add the currency, or may have done so above this node's head.
+            let code = match error {
+                TransactionError::UnknownCurrency { .. }
+                    if known_height > self.chain.get_head_height() =>
+                {
+                    ErrorCode::NodeBehind
+                }
+                TransactionError::UnknownCurrency { .. } => ErrorCode::MalformedRequest,
+                _ => ErrorCode::InvalidTransaction,
+            };
+            Problem::new(code, error)
+        })?;
         if let Some((payment_id, timestamp_ms)) =
             signed.transaction.replay_key.get_payment_id().zip(timestamp_ms)
             && let Err(TransactionError::PaymentTooEarly { created_ms, .. }) =

@@ -165,6 +165,7 @@ impl Checker {
             );
         }
         let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
+        self.model.currency_count = head.validators().config().currencies.len() as u8;
         self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
         result.and(self.claims.check_outcomes(&self.model))
@@ -243,8 +244,9 @@ impl Checker {
         {
             return Err(Violation::WrongStateRoot { node, shard, height });
         }
-        let mut pairs = view.state.iter_accounts().zip(self.model.get_accounts(shard, height));
-        if let Some(index) = pairs.position(|(actual, expected)| *expected != actual.into()) {
+        let mut pairs = model::iter_account_values(self.genesis_head.spec(), &view.state)
+            .zip(self.model.get_accounts(shard, height));
+        if let Some(index) = pairs.position(|(actual, expected)| *expected != actual) {
             let shard_count = self.head().spec().shard_count();
             let account = AccountId::from_leaf_index(shard, index as u32, shard_count);
             return Err(Violation::WrongAccount { node, account, height });

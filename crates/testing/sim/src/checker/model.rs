@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_runtime::{Account, CreditLimits};
+use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Hash, Height,
     Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey, ShardId, SignedTransaction,
@@ -11,6 +11,7 @@ use basalt_types::{
 };
 
 use super::payment_model::{PaymentModel, is_in_window};
+use crate::changes::{ADDED_SUPPLY, ADDED_TREASURY};
 use crate::genesis::{CURRENCY_CODES, TestChain};
 use crate::{Counters, Violation};
 
@@ -18,18 +19,30 @@ const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
 const STALL_BLOCKS: u64 = 4;
 const MAX_INCLUSION_DELAY_BLOCKS: u8 = 2;
 const MAX_INCLUSION_DELAY_INTERVALS: u64 = 5;
+/// The index of the currency that a change may add. Its treasury holds the supply from the start.
+const ADDED_INDEX: usize = CURRENCY_CODES.len();
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct AccountValue {
     public_key: PublicKey,
-    balances: [u64; CURRENCY_CODES.len()],
+    balances: [u64; ADDED_INDEX + 1],
 }
 
-impl From<&Account> for AccountValue {
-    fn from(account: &Account) -> Self {
-        let balances = std::array::from_fn(|index| account.get_balance(CurrencyId(index as u8)).0);
-        Self { public_key: account.public_key(), balances }
-    }
+/// Iterates over the accounts of `state`, in leaf order.
+pub(super) fn iter_account_values(
+    spec: &ChainSpec,
+    state: &ShardState,
+) -> impl Iterator<Item = AccountValue> {
+    state.iter_accounts().zip(0..).map(|(account, leaf_index)| {
+        let mut balances =
+            std::array::from_fn(|index| account.balances.get(CurrencyId(index as u8)).0);
+        if AccountId::from_leaf_index(state.shard(), leaf_index, spec.shard_count())
+            == ADDED_TREASURY
+        {
+            balances[ADDED_INDEX] ^= ADDED_SUPPLY.0;
+        }
+        AccountValue { public_key: account.public_key(), balances }
+    })
 }
 
 type CreditSums = BTreeMap<(AccountId, CurrencyId), u64>;
@@ -46,6 +59,8 @@ fn sum_transfers(transfers: &[Transaction]) -> CreditSums {
 
 pub(crate) struct Model {
     spec: Arc<ChainSpec>,
+    /// The number of currencies at the next height.
+    pub currency_count: u8,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
     /// The execution height at which each nonce was used.
@@ -68,9 +83,10 @@ pub(crate) struct Model {
 impl Model {
     pub(super) fn new(chain: &TestChain) -> Self {
         let shards = chain.opening_states.iter();
-        let accounts = shards.map(|state| state.iter_accounts().map(Into::into).collect());
+        let accounts = shards.map(|state| iter_account_values(&chain.spec, state).collect());
         Self {
             spec: chain.spec.clone(),
+            currency_count: CURRENCY_CODES.len() as u8,
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
             payments: vec![PaymentModel::default(); chain.opening_states.len()],
@@ -278,6 +294,11 @@ impl Model {
             execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let sender = self.find_account(from, height);
         if !sender.is_some_and(|sender| sender.public_key.verify(&hash, &signed.signature))
+            || signed
+                .transaction
+                .operation
+                .get_credit()
+                .is_some_and(|credit| credit.currency.0 >= self.currency_count)
             || !(height..=max_expiry_height).contains(&expiry_height)
             || replay_key.get_payment_id().is_some_and(|id| {
                 [execution_height, height].into_iter().any(|height| {
@@ -347,7 +368,7 @@ impl Model {
     }
 
     fn check_supply(&self) -> Result<(), Violation> {
-        let (height, mut totals) = (self.height(), [0_u128; CURRENCY_CODES.len()]);
+        let (height, mut totals) = (self.height(), [0_u128; ADDED_INDEX + 1]);
         for account in self.history[height.0 as usize].iter().flatten() {
             for (total, balance) in totals.iter_mut().zip(account.balances) {
                 *total += u128::from(balance);
@@ -358,10 +379,10 @@ impl Model {
                 totals[currency.as_index()] += u128::from(amount);
             }
         }
-        for (index, (actual, entry)) in
-            (0..).zip(totals.into_iter().zip(&self.spec.genesis().currencies))
-        {
-            let (currency, expected) = (CurrencyId(index), entry.supply.0.into());
+        let supplies =
+            self.spec.genesis().currencies.iter().map(|entry| entry.supply).chain([ADDED_SUPPLY]);
+        for (index, (actual, supply)) in (0..).zip(totals.into_iter().zip(supplies)) {
+            let (currency, expected) = (CurrencyId(index), supply.0.into());
             if actual != expected {
                 return Err(Violation::Supply { currency, height, actual, expected });
             }

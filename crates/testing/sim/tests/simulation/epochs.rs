@@ -2,10 +2,14 @@
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
 use basalt_protocol::{HaltCause, HistoryRecords, Message, SafetyMessage, VotingState};
-use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Violation, build_rotation};
+use basalt_sim::{
+    FaultKind, Outage, Recipients, Scenario, Simulation, Violation, build_currency_addition,
+    build_rotation,
+};
 use basalt_types::{
-    Block, ChangeError, Commit, Edit, FinalizedBlock, Height, PeerId, Round, ShardId,
-    SigningPayload, ValidatorId, Vote, VoteKind,
+    AccountId, Amount, Block, ChangeError, Commit, CurrencyId, Edit, FinalizedBlock, Height,
+    Operation, PeerId, Reference, Round, ShardId, SigningPayload, Transaction, ValidatorId, Vote,
+    VoteKind,
 };
 
 use crate::support::*;
@@ -259,5 +263,37 @@ fn credits_of_a_stalled_shard_apply_once_after_a_replica_and_an_endorser_has_ret
     simulation.inject_lasting_fault(POWER_LOSS, vec![LEAVING.into()]);
     finalize_blocks(&mut simulation, 20)?;
     simulation.set_interceptor(None);
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn added_currency_circulates_from_its_treasury_and_survives_the_loss_of_its_shard() -> TestResult {
+    const GBP: CurrencyId = CurrencyId(3);
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.workload.requests_per_second = 0;
+    scenario.plan_change(vec![build_currency_addition()]);
+    let mut simulation = start_simulation(scenario)?;
+    let [treasury, local, remote] = [1, 5, 2].map(AccountId);
+    let send_pounds = |simulation: &mut Simulation, [from, to]: [AccountId; 2], nonce, amount| {
+        let (amount, reference) = (Amount(amount), Reference::default());
+        let operation = Operation::Transfer { to, currency: GBP, amount, reference };
+        let transfer = build_transfer(simulation, [from, to], nonce, 1);
+        let node = list_replicas(simulation, simulation.head().spec().get_shard(from))[0];
+        simulation.submit_transaction(node, Transaction { operation, ..transfer });
+        finalize_blocks(simulation, 5)?;
+        Ok([treasury, local, remote].map(|account| simulation.get_balance(account, GBP).0))
+    };
+    assert_eq!(send_pounds(&mut simulation, [treasury, remote], 0, 1)?, [5000, 0, 0]);
+    simulation.finish_changes()?;
+    finalize_blocks(&mut simulation, 2)?;
+    assert_eq!(send_pounds(&mut simulation, [treasury, remote], 1, 5001)?, [5000, 0, 0]);
+    assert_eq!(send_pounds(&mut simulation, [treasury, remote], 2, 3000)?, [2000, 0, 3000]);
+    assert_eq!(send_pounds(&mut simulation, [treasury, local], 3, 2000)?, [0, 2000, 3000]);
+    let replicas = list_replicas(&simulation, ShardId(1));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), replicas, SECOND);
+    simulation.run_until_recovered()?;
+    // An empty treasury gets no second supply.
+    assert_eq!(send_pounds(&mut simulation, [treasury, local], 4, 1)?, [0, 2000, 3000]);
+    assert_eq!(send_pounds(&mut simulation, [remote, treasury], 0, 700)?, [700, 2000, 2300]);
     simulation.run_until_recovered()
 }
