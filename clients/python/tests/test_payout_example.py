@@ -2,10 +2,11 @@
 
 import json
 import os
+import re
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
@@ -21,6 +22,7 @@ from basalt_ledger import (
     Transfer,
     format_account_id,
 )
+from basalt_ledger.payout_files import check_split_amount
 from basalt_ledger.payout_ids import PayoutIds, Round, Row
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
@@ -95,6 +97,17 @@ def test_agrees_with_the_shared_vectors(vector):
     }
 
 
+@pytest.mark.parametrize(
+    ("header", "line", "second_reading"),
+    json.loads((PACKAGE_DIRECTORY.parent / "payout-file-vectors.json").read_bytes()),
+)
+def test_finds_the_split_amounts_of_the_shared_vectors(header, line, second_reading):
+    fields = [field.strip() for field in line.split(",")]
+    refusal = pytest.raises(ValueError, match=re.escape(f"reads as {second_reading};"))
+    with refusal if second_reading else nullcontext():
+        check_split_amount(fields, header.split(",").index("amount"), "USD")
+
+
 def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, get_received_amount):
     references = ["7", "7", *(f"row {index}" for index in range(520))]
     for name, prefix in [("a.csv", ""), ("b.csv", "converted "), ("c.csv", "")]:
@@ -163,11 +176,8 @@ def test_pays_a_declined_row_after_its_correction(check_run, wallet_command, get
     [
         ("to,amount,ccy\nBP95-1,20000.00,MXN\n", "line 1: the header is ['to', 'amount', 'ccy']"),
         (HEADER.replace("reference", "memo"), "'memo'], expected"),
-        ("to,currency,amount,reference\nBP95-1,USD,12,50\n", "line 2: the amount may be 12,50"),
-        ("to,currency,amount,id\nBP95-1,USD,1200.00,50\nBP92-2,USD,12,50\n", "line 3: the amount"),
-        ("to,currency,reference,amount\nBP95-1,USD,1,250.00\n", "may be 1,250.00; move its column"),
-        ("to,currency,amount,reference\nBP95-1,USD,12,50$\n", "the amount may be 12,50$"),
-        ("to,currency,amount,reference\nBP95-1,USD,1, 250\n", "the amount may be 1,250"),
+        ("to,currency,amount,id\nBP95-1,USD,1200.00,50\nBP92-2,USD,12,5\n", "line 3: the amount"),
+        ("Amounts in cents\n" + HEADER + "BP95-1,500,USD,\n", "line 1: the header is ['amounts in"),
         ("id,to,amount,currency\n7,BP95-1,1,USD\n7,BP92-2,1,USD\n", "line 3: id '7' is empty or"),
         (HEADER + "BP95-1,1,250.00,USD,a\n", "line 2: the row has 5 fields"),
         (HEADER + 'BP95-1,10.00,USD,"screen 27""\nBP92-2,20.00,USD,"cable"\n', "line 2: "),

@@ -2,7 +2,7 @@
 
 import csv
 import re
-from itertools import pairwise
+from itertools import product
 from pathlib import Path
 
 from .genesis import Genesis
@@ -11,6 +11,10 @@ from .transactions import Transfer
 
 REQUIRED_COLUMNS = {"to", "amount", "currency"}
 OPTIONAL_COLUMNS = {"reference", "id"}
+# A number with a decimal comma, or with commas between its groups of digits.
+NUMBER_WITH_COMMA = re.compile(
+    r"(\d+|[1-9]\d{0,2}([. '\u2019\xa0\u202f]\d{3})+),\d+|[1-9]\d{0,2}(,\d{3})+(\.\d+)?"
+)
 
 
 def read_rows(genesis: Genesis, path: Path) -> list[Row]:
@@ -42,24 +46,25 @@ def _parse_row(genesis: Genesis, header: list[str], fields: list[str]) -> Row:
         raise ValueError(f"the row has {len(fields)} fields, expected {len(header)}")
     if any(len(field.splitlines()) > 1 and field.count(",") >= len(header) - 1 for field in fields):
         raise ValueError("a stray quote joins this row with the next one")
-    _check_split_amount(header, fields)
     values = dict(zip(header, fields, strict=True))
     currency, reference = values["currency"], values.get("reference", "")
     amount = genesis.parse_amount(values["amount"], currency)
+    check_split_amount(fields, header.index("amount"), currency)
     return Row(Transfer(values["to"].upper(), currency, amount, reference), values.get("id", ""))
 
 
-def _check_split_amount(header: list[str], fields: list[str]) -> None:
-    """Raise `ValueError` if the amount and an adjacent field also read as one amount."""
-    # The field count reveals a split amount, unless the row has also omitted a field.
-    for index, columns in enumerate(pairwise(header)):
-        joined = ",".join(fields[index : index + 2])
-        # An omitted id or middle field is less likely, so one digit after the comma does not count.
-        min_digit_count = 1 if columns[0] == "amount" and header[-1] == "reference" else 2
-        pattern = rf"(\d+,\d{{{min_digit_count},3}}|\d{{1,3}},\d{{3}}\.\d+) ?[$€£¥]?"
-        if not re.fullmatch(pattern, joined):
-            continue
-        if columns[0] == "amount" and (columns[1] != "to" or header[-1] in OPTIONAL_COLUMNS):
-            raise ValueError(f"the amount may be {joined}; write it with a decimal point")
-        if columns[0] in OPTIONAL_COLUMNS and columns[1] == "amount":
-            raise ValueError(f"the amount may be {joined}; move its column before {columns[0]}")
+def check_split_amount(fields: list[str], index: int, currency: str) -> None:
+    """Raise `ValueError` if the amount at `index` also reads as a part of one that commas split.
+
+    The field count does not reveal that if the row has omitted other fields.
+    """
+    for first, last in product(range(index, -1, -1), range(index, len(fields))):
+        text = ",".join(fields[first : last + 1])
+        number = re.sub(rf"{re.escape(currency)}|[A-Z]{{0,2}}\$|[€£¥]", "", text).strip()
+        if NUMBER_WITH_COMMA.fullmatch(number):
+            advice = (
+                "write it with a decimal point and no comma, such as 1250.00"
+                if first == index
+                else "make it the first column"
+            )
+            raise ValueError(f"the amount also reads as {text}; {advice}")

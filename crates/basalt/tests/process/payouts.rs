@@ -47,21 +47,15 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,reference\n1,10,\"screen 27\"\"\n2,20,\"cable\"\n", "line 2: a quoted value"),
         ("to,Amount (€)\n1,5\n".as_bytes(), "does not hold amounts in USD"),
         (b"a,1,1\nname,to,amount\nz,2,2\n", "line 1: the row has values, but is above the header"),
-        (b"Payroll\nCurrency: MXN\nto,amount\n1,5\n", "line 2: the title \"Currency: MXN\" names"),
-        (b"to,amount,reference\n1,1,250.00\n", "line 2: column amount has the value \"1\": with"),
-        (b"to,amount,notes\n1,$5,000\n", "it reads as $5,000"),
-        (b"to,amount,reference\nBP95-1,1,250\n", "it reads as 1,250"),
-        (b"to,amount,reference\nBP92-2,12,50\n", "it reads as 12,50"),
-        (b"to,amount,id\n1,1200.00,50\n2,12,50\n", "1 invalid row(s); nothing was sent\n  line 3"),
-        (b"to,reference,amount\n1,1,250.00\n", "it reads as 1,250.00; move the amount column"),
-        (b"to,id,amount\n1,12,50\n", "it reads as 12,50; move the amount column"),
-        ("to,amount,reference\n1,12,50€\n".as_bytes(), "it reads as 12,50€; write the amount"),
-        (b"to,amount,reference\n1,1, 250\n", "it reads as 1,250"),
-        (b"to,amount,name,notes\n1,1 200,5,Ann\n", "it reads as 1 200,5"),
-        (
-            b"Amounts in cents\nto,amount\n1,500\n",
-            "line 1: the title \"Amounts in cents\" names a unit",
-        ),
+        (b"Payroll\nCurrency: MXN\nto,amount\n1,5\n", "line 2: the title \"Currency: MXN\" could"),
+        (b"Amounts in cents\nto,amount\n1,500\n", "line 1: the title \"Amounts in cents\" could"),
+        ("単位：千円\nto,amount\n1,500\n".as_bytes(), "could name a unit or a currency"),
+        (b"to,amount,reference\nBP95-1,1,250\n", "line 2: column amount has the value \"1\": the"),
+        (b"to,amount,notes\n1,$5,000\n", "reads as $5,000"),
+        (b"to,amount,id\n1,1200.00,50\n11,12,5\n", "reads as 12,5; write it with a decimal point"),
+        (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; make it the first column"),
+        (b"id,to,amount\n11,12,5\n", "reads as 12,5"),
+        (b"to,amount,name,notes\n1,1 200,5,Ann\n", "reads as 1 200,5"),
         (b"to;amount\n1;1.250\n2;2.000,500\n", "line 2: column amount has the value \"1.250\""),
         (
             b"id,to,amount\n7,1,1\n7,2,1\n",
@@ -76,13 +70,14 @@ async fn refuses_invalid_and_edited_files() {
     }
     workspace.write_file(
         "rows.csv",
-        "USD payroll\nto,amount,reference\n1,1.00,250\n1,1.00,250.00\n1,1,2027.01\n1,1,000123\nTotal,4,\n",
+        "Payroll\nto,amount,reference\n1,1.00,250\n1,1.00,250.00\n1,1,2027.01\n1,1.0,000123\nTotal,4,\n",
     );
-    assert_eq!(run_json(workspace, &format!("{payout} --dry-run"))["totals"]["USD"], "400");
-    let plan = workspace.run_command(&format!("{payout} --dry-run {NETWORK}"));
+    let dry_run = format!("{payout} --dry-run --ignore-title Payroll");
+    assert_eq!(run_json(workspace, &dry_run)["totals"]["USD"], "400");
+    let plan = workspace.run_command(&format!("{dry_run} {NETWORK}"));
     for expected in [
         "   5   -  BP95-1  1.00 USD  to send  2027.01\n",
-        "Skipped line 1: USD payroll\nSkipped line 7: total 4\n4 valid row(s), 4 to send\n",
+        "Skipped line 1: Payroll\nSkipped line 7: total 4\n4 valid row(s), 4 to send\n",
     ] {
         assert!(plan.contains(expected), "{plan}");
     }
@@ -149,7 +144,7 @@ async fn id_column_separates_rows_with_equal_terms() {
     let network = Network::start(NetworkOptions::default()).await;
     let workspace = &network.workspace;
     let write_orders = |path: &str, ids: &[&str]| {
-        let rows = String::from_iter(ids.iter().map(|id| format!("2,1,{id}\n")));
+        let rows = String::from_iter(ids.iter().map(|id| format!("2,1.00,{id}\n")));
         workspace.write_file(path, format!("to,amount,id\n{rows}"));
         format!("payout {path} --from 0 --currency USD --payout-id orders")
     };

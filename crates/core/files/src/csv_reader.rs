@@ -147,24 +147,19 @@ impl CsvReader {
         Ok(reader)
     }
 
-    /// Returns the line and the text of each non-empty row above the header.
+    /// Returns the line and the text of each non-empty row above the header, except for the `sep=`
+    /// line with which spreadsheets declare the separator.
     pub fn iter_titles(&self) -> impl Iterator<Item = (u64, String)> {
         self.title_rows.iter().filter_map(|(line, record)| {
             let fields = record.iter().filter(|field| !is_blank(field)).map(<[u8]>::trim_ascii);
             let text = Vec::from_iter(fields.map(String::from_utf8_lossy)).join(" ");
-            (!text.is_empty()).then_some((*line, text))
+            (!text.is_empty() && text != "sep=").then_some((*line, text))
         })
     }
 
     /// Returns the byte that separates the fields.
     pub fn get_separator(&self) -> u8 {
         self.row.separator
-    }
-
-    /// Returns the header's last column, if it is a required or an optional one.
-    pub fn get_last_column(&self) -> Option<&'static str> {
-        let is_last = |cell: &&Cell| cell.field_index == Some(self.header.len() - 1);
-        self.row.cells.iter().find(is_last).map(|cell| cell.column)
     }
 
     /// Returns whether the header has the optional `column`.
@@ -274,43 +269,43 @@ impl CsvRow {
         find_column(&self.record, label).next().is_some()
     }
 
-    /// Returns whether the column `right` directly follows the column `left`.
-    pub fn is_adjacent(&self, left: &str, right: &str) -> bool {
-        let [left, right] = [left, right].map(|column| self.get_cell(column).field_index);
-        left.is_some_and(|index| right == Some(index + 1))
-    }
-
-    /// Fails if `column`, a comma and the next field also read as one amount, as in `1,250`,
-    /// `1,250.00` or `12,50` without quotes. That field must start with `min_digit_count` digits.
+    /// Fails if the row also reads as one that omits fields, and whose amount in `column` is split
+    /// by commas, as in `12,5` or `1,250.00`. That reading still needs a value for `key_column`, so
+    /// it counts only if `is_key` accepts a remaining field on that side of the amount.
     pub fn check_split_amount(
         &self,
         column: &str,
         currency: &Currency,
-        min_digit_count: usize,
+        key_column: &str,
+        is_key: impl Fn(&str) -> bool,
     ) -> Result<(), FileError> {
-        let Cell { field_index, value, .. } = self.get_cell(column);
-        let next_field = field_index.and_then(|index| self.record.get(index + 1));
-        let next_value = String::from_utf8_lossy(next_field.unwrap_or_default());
-        let next_value = next_value.trim();
-        let digit_count = next_value.bytes().take_while(u8::is_ascii_digit).count();
-        if self.separator == b','
-            && !value.is_empty()
-            && (min_digit_count..=currency.decimals.max(3).into()).contains(&digit_count)
-            && let Ok(_) | Err(AmountError::Ambiguous { .. }) = parse_amount(
-                &format!("{value},{}", next_value.trim_end_matches(['$', '€', '£', '¥'])),
-                currency,
-            )
-        {
-            let advice = match column {
-                "amount" => {
-                    "write the amount with a decimal point and no thousands separator, such as 1250.00"
+        let indexes = [column, key_column].map(|column| self.get_cell(column).field_index);
+        let (b',', [Some(index), Some(key_index)]) = (self.separator, indexes) else {
+            return Ok(());
+        };
+        let fields = Vec::from_iter(self.record.iter().map(String::from_utf8_lossy));
+        let fields = Vec::from_iter(fields.iter().map(|field| field.trim()));
+        let is_digit = |character: char| character.is_ascii_digit();
+        let is_split =
+            |pair: &&[&str]| pair[0].ends_with(is_digit) && pair[1].starts_with(is_digit);
+        let min_first = index - fields[..=index].windows(2).rev().take_while(is_split).count();
+        let max_last = index + fields[index..].windows(2).take_while(is_split).count();
+        for first in (min_first..=index).rev() {
+            for last in index.max(first + 1)..=max_last {
+                let text = fields[first..=last].join(",");
+                let number = text.trim_matches(['$', '€', '£', '¥']);
+                let others = if key_index < index { &fields[..first] } else { &fields[last + 1..] };
+                if parse_amount(number, currency) != Err(AmountError::Malformed)
+                    && others.iter().any(|field| is_key(field))
+                {
+                    let advice = match first == index {
+                        true => "write it with a decimal point and no comma, such as 1250.00",
+                        false => "make it the first column, or separate the fields with semicolons",
+                    };
+                    let cause = format!("the amount also reads as {text}; {advice}");
+                    return Err(self.build_error(column, cause));
                 }
-                _ => {
-                    "move the amount column before this one, or separate the fields with semicolons"
-                }
-            };
-            let cause = format!("with the next field it reads as {value},{next_value}; {advice}");
-            return Err(self.build_error(column, cause));
+            }
         }
         Ok(())
     }
@@ -434,6 +429,24 @@ mod tests {
         let code_units = "\u{feff}host,api_port\né,1".encode_utf16();
         let utf16: Vec<u8> = code_units.flat_map(u16::to_le_bytes).collect();
         assert_eq!(read_rows(utf16).unwrap(), ["2:é:1"]);
+    }
+
+    #[test]
+    fn finds_the_split_amounts_of_the_shared_vectors() {
+        let text = include_str!("../../../../clients/payout-file-vectors.json");
+        let (supply, treasury) = Default::default();
+        let currency = Currency { code: "USD".into(), decimals: 2, supply, treasury };
+        let vectors: Vec<(String, String, Option<String>)> = serde_json::from_str(text).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (header, line, second_reading) in vectors {
+            std::fs::write(file.path(), format!("{header}\n{line}")).unwrap();
+            let mut reader = CsvReader::open(file.path(), &["to", "amount"], &[]).unwrap();
+            let row = reader.read_row().unwrap().unwrap();
+            let result = row.check_split_amount("amount", &currency, "to", |to| to == "BP95-1");
+            let message = result.err().map(|error| error.to_string()).unwrap_or_default();
+            let reading = message.split_once("reads as ").and_then(|parts| parts.1.split_once(';'));
+            assert_eq!(reading.map(|parts| parts.0), second_reading.as_deref(), "{line}");
+        }
     }
 
     #[test]

@@ -15,10 +15,7 @@ use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    ids::MAX_ROW_COUNT,
-    title::{names_other_currency, names_other_unit},
-};
+use super::ids::MAX_ROW_COUNT;
 use crate::wallet::Wallet;
 
 const MAX_REPORTED_ERRORS: usize = 20;
@@ -40,6 +37,9 @@ pub struct FormatArguments {
     /// A column that has no effect on the payments; repeat the option for several
     #[arg(long = "ignore-column", value_name = "NAME")]
     ignored_columns: Vec<String>,
+    /// The exact text of a title above the header that names no other unit or currency
+    #[arg(long = "ignore-title", value_name = "TEXT")]
+    ignored_titles: Vec<String>,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
@@ -116,19 +116,19 @@ pub fn read_file(
     let has_ids = reads_ids
         && reader.has_column("id")
         && !format.ignored_columns.iter().any(|name| name.eq_ignore_ascii_case("id"));
-    // A split amount shifts the later fields, so the field count reveals it unless the row has also
-    // omitted the last one.
-    let can_omit_last_field = match reader.get_last_column() {
-        Some("to" | "amount") => false,
-        Some("currency") => default_currency.is_some(),
-        Some("id") => !has_ids,
-        _ => true,
-    };
     let amount_column = reader.get_column_name("amount");
     let titles = Vec::from_iter(reader.iter_titles());
     let mut notation = AmountNotation::new(reader.get_separator());
     let (mut rows, mut errors, mut totals) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut lines_by_id, mut uses_default) = (HashMap::new(), false);
+    let mut lines_by_id = HashMap::new();
+    // A title can state a unit or a currency in any language, so only a person can rule that out.
+    for (line, title) in titles.iter().filter(|(_, title)| !format.ignored_titles.contains(title)) {
+        errors.push(format!(
+            "line {line}: the title {title:?} could name a unit or a currency. Amounts are read in \
+             major units, so 500 pays 500.00, not 5.00. If that is right, delete the title or pass \
+             --ignore-title {title:?}"
+        ));
+    }
     while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
         let line = row.line();
         let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
@@ -138,23 +138,9 @@ pub fn read_file(
                 totals.push((line, format!("total {}", row.get("amount"))));
                 return check_total(wallet, row, &rows);
             }
-            uses_default |= row.get("currency").is_empty();
             let payment = parse_payment(wallet, row, sender, default_currency)?;
             let currency = wallet.get_currency(payment.currency);
-            // A row may also lack its id, or a field in the middle. That is less likely, so a single
-            // digit after the comma does not count.
-            if can_omit_last_field || has_ids || !row.is_adjacent("amount", "to") {
-                row.check_split_amount(
-                    "amount",
-                    currency,
-                    if can_omit_last_field { 1 } else { 2 },
-                )?;
-            }
-            for column in ["reference", "id"] {
-                if row.is_adjacent(column, "amount") {
-                    row.check_split_amount(column, currency, 2)?;
-                }
-            }
+            row.check_split_amount("amount", currency, "to", |to| wallet.parse_account(to).is_ok())?;
             notation.add_amount(line, row.get("amount"), currency);
             let id = if has_ids { parse_row_id(row, &mut lines_by_id)? } else { String::new() };
             rows.push(PayoutRow { line, id, payment });
@@ -163,24 +149,6 @@ pub fn read_file(
         errors.extend(add_row().err().map(|error| error.kind.to_string()));
     }
     errors.extend(notation.check_consistency().err().map(|error| error.to_string()));
-    let default_code = default_currency
-        .filter(|_| uses_default)
-        .map(|currency| &wallet.get_currency(currency).code);
-    let is_ledger_code = |word: &str| wallet.parse_currency(word).is_ok();
-    for (line, title) in &titles {
-        if let Some(code) =
-            default_code.filter(|code| names_other_currency(title, code, is_ledger_code))
-        {
-            errors.push(format!(
-                "line {line}: the title {title:?} names another currency than --currency {code}"
-            ));
-        } else if names_other_unit(title) {
-            errors.push(format!(
-                "line {line}: the title {title:?} names a unit, but amounts are read in major \
-                 units such as 12.50; convert them if necessary, and remove the title"
-            ));
-        }
-    }
     report_errors(path, &errors)?;
     check_column_symbol(wallet, &amount_column, &rows)?;
     ensure!(!rows.is_empty(), "{} has no rows below its header", path.display());

@@ -13,7 +13,6 @@ mod journal_file;
 mod matching;
 mod report;
 mod run;
-mod title;
 
 use std::{
     io,
