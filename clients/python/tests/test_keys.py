@@ -3,7 +3,7 @@
 import pytest
 
 from basalt_ledger import OpenAccount, RotateKey, SigningKey
-from basalt_ledger.keys import has_prime_order
+from basalt_ledger.keys import has_prime_order, parse_public_key
 
 
 def test_generates_a_private_file_once(tmp_path):
@@ -20,6 +20,9 @@ def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_p
         path.write_text(seed.hex() + "\n")
         public_key = SigningKey(seed).public_key
         assert SigningKey.from_file(path).public_key == public_key
+        assert parse_public_key(f"basalt-public-key:{public_key.hex()}") == public_key
+        with pytest.raises(ValueError, match="no public key"):
+            parse_public_key(path.read_text())
         path.write_text(public_key.hex() + "\n")
         for operation_type in (OpenAccount, RotateKey):
             with pytest.raises(ValueError, match="appears to hold a public key"):

@@ -152,12 +152,12 @@ def test_retried_opening_opens_one_account(client, localnet):
     key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
     payment_id = client.generate_payment_id()
     attempts = [client.prepare_opening(key, key.public_key, payment_id=payment_id) for _ in "ab"]
-    receipts = client.submit_attempts(attempts)
-    for registrar in map(client.genesis.get_registrar_account, range(2)):
-        opening = OpenAccount(key.public_key)
-        attempt = client.prepare_attempt(registrar, key, opening, payment_id=payment_id)
-        receipts.append(client.submit_attempt(attempt))
-    assert len({receipt.opened_account for receipt in receipts}) == 1
+    opening, registrars = OpenAccount(key.public_key), client.genesis.get_registrar_account
+    for registrar in map(registrars, range(2)):
+        attempts.append(client.prepare_attempt(registrar, key, opening, payment_id=payment_id))
+        generated = client.prepare_attempt(registrar, key, opening)
+        assert client.genesis.select_registrar(generated.payment_id) == registrar
+    assert len({receipt.opened_account for receipt in client.submit_attempts(attempts)}) == 1
 
 
 def test_proves_unopened_account_and_decline(client, derive_sender):

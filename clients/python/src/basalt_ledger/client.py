@@ -264,13 +264,13 @@ class Client:
         """Sign `operation` under `payment_id` or a new id, without submitting it.
 
         Of all attempts with one sender and id, from any process, at most one executes, and each
-        gets that one's outcome. An opening whose id another registrar account has used is a repeat
-        of that account's payment. Raises `RejectedError` for a wrong key or an unusable id.
+        gets that one's outcome. An opening comes from the registrar account that has used the id,
+        or else from the one it selects. Raises `RejectedError` for a wrong key or an unusable id.
         """
         parse_account_id(sender)
         supplied_id = None if payment_id is None else parse_payment_id(payment_id, sender)
         if supplied_id and isinstance(operation, OpenAccount):
-            sender = self._find_used_registrar(sender.upper(), supplied_id)
+            sender = self._find_registrar(supplied_id)
         return self._sign_operation(sender, key, operation, expiry_blocks, supplied_id)
 
     def prepare_opening(
@@ -361,14 +361,19 @@ class Client:
                 if supplied_id is None or self._is_proved_unused(sender, supplied_id):
                     raise
             payment_id = supplied_id or self.generate_payment_id()
+            if not supplied_id and isinstance(operation, OpenAccount):
+                # A retry under this id must select the same registrar account.
+                selector = self.genesis.get_shard(sender).to_bytes(2)
+                payment_id = UUID(bytes=payment_id.bytes[:14] + selector)
             height, expiry_height = self.verified_height, self.choose_expiry_height(expiry_blocks)
         # With random expiries, processes that race for one id can usually tell which of them won.
         expiry_height -= system_random.randint(0, max(0, expiry_height - height) // 3)
         transaction = Transaction(sender, 0, expiry_height, operation, payment_id)
         return transaction.sign(self.genesis.chain_id, self.genesis.currency_codes, key, height)
 
-    def _find_used_registrar(self, sender: str, payment_id: UUID) -> str:
-        """Return the registrar account that has used `payment_id`, by default `sender`."""
+    def _find_registrar(self, payment_id: UUID) -> str:
+        """Return the registrar account that has used `payment_id`, or else the one it selects."""
+        sender = self.genesis.select_registrar(payment_id)
         registrars = map(self.genesis.get_registrar_account, range(self.genesis.shard_count))
         keys = [(account, payment_id) for account in dict.fromkeys([sender, *registrars])]
         statuses = self._read_at_head(partial(self._session.fetch_payments, keys))

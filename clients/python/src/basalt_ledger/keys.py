@@ -8,6 +8,7 @@ from time import monotonic
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 SECRET_KEY_PREFIX = "basalt-secret-key-2:"
+PUBLIC_KEY_PREFIX = "basalt-public-key:"
 MAX_CHECKED_KEYS = 65_536
 RECHECK_INTERVAL_SECONDS = 1.0
 FIELD_PRIME = (1 << 255) - 19
@@ -24,6 +25,14 @@ def has_prime_order(public_key: bytes) -> bool:
         return _NEGATING_SCALAR.exchange(X25519PublicKey.from_public_bytes(u)) == u
     except ValueError:  # The point has small order.
         return False
+
+
+def parse_public_key(text: str) -> bytes:
+    """Parse the output of `basalt key show`. Digits alone are refused: they may be a secret key."""
+    match = re.fullmatch(f"{PUBLIC_KEY_PREFIX}([0-9a-fA-F]{{64}})", text.strip())
+    if not match or not has_prime_order(public_key := bytes.fromhex(match[1])):
+        raise ValueError(f"text is no public key, expected {PUBLIC_KEY_PREFIX} and its 64 digits")
+    return public_key
 
 
 class AmbiguousPublicKey(bytes):

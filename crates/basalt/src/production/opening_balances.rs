@@ -90,9 +90,8 @@ fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<BalanceRow> {
         currency: CurrencyId(index as u8),
         amount: row.parse_with("amount", |text| parse_amount(text, &currencies[index].currency))?,
         // The usual error would quote the cell, which may hold a secret key.
-        public_key: row.get("public_key").parse().map_err(|_| {
-            anyhow::anyhow!("line {}: public_key: {}", row.line(), PublicKeyError::Malformed)
-        })?,
+        public_key: basalt_files::decode_public_key(row.get("public_key"))
+            .map_err(|error| anyhow::anyhow!("line {}: public_key: {error}", row.line()))?,
         line: row.line(),
     })
 }

@@ -58,10 +58,10 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,name,notes\n1,1 200,5,Ann\n", "reads as 1 200,5"),
         (b"to;amount\n1;1.250\n2;2.000,500\n", "line 2: column amount has the value \"1.250\""),
         (
-            b"id,to,amount\n7,1,1\n7,2,1\n",
+            b"id,to,amount\n7,1,1.00\n7,2,1.00\n",
             "line 3: column id has the value \"7\": line 2 has it too",
         ),
-        (b"id,to,amount\n7,1,1\n,2,1\n", "it is empty"),
+        (b"id,to,amount\n7,1,1.00\n,2,1.00\n", "it is empty"),
         (b"to,amount,reference\n1,1,Jos\xe9\n", "--encoding"),
         (b"to,amount\n1,1\n2,2\nTotal,4\n", "the rows above this total sum to 3.00"),
     ] {

@@ -33,8 +33,23 @@ fn extract_fixture(workspace: &Workspace, fixture: Fixture, member: &str) {
     assert!(command.status().unwrap().success());
 }
 
+fn list_stores() -> impl Iterator<Item = String> {
+    HOMES.iter().map(|home| format!("{home}/data")).chain(["backup/store".to_owned()])
+}
+
 fn read_json(workspace: &Workspace, path: &str) -> Value {
     workspace.read_file(path).parse().unwrap()
+}
+
+/// Returns whether releases 0.1.0 and 0.2.0 exit on the store in `directory` before they change it.
+///
+/// Both first read `chain-id`. They exit if it starts with their magic, a version other than 1 and
+/// the CRC-32 of both. They replace any other content as corrupt, and continue.
+fn is_refused_by_released_readers(workspace: &Workspace, directory: &str) -> bool {
+    let bytes = fs::read(workspace.resolve_path(directory).join("chain-id")).unwrap();
+    let (header, checksum) = bytes[..16].split_at(12);
+    header.strip_prefix(b"BSLTCHID").is_some_and(|version| version != 1_u32.to_le_bytes())
+        && checksum == crc32fast::hash(header).to_le_bytes()
 }
 
 /// Asserts equality, except that objects in `actual` may have further fields, and that
@@ -74,6 +89,9 @@ impl RecordedNetwork {
     async fn extract(fixture: Fixture) -> Self {
         let (reservation, workspace) = (Reservation::acquire().await, Workspace::new());
         extract_fixture(&workspace, fixture, ".");
+        for directory in list_stores() {
+            assert!(!is_refused_by_released_readers(&workspace, &directory), "{directory}");
+        }
         let config_paths = HOMES.map(|home| format!("{home}/config.toml"));
         for path in config_paths.iter().map(String::as_str).chain(["bundle/network.json"]) {
             let replace_port = |text: String, offset| {
@@ -235,6 +253,9 @@ impl RecordedNetwork {
             "transfer {NETWORK} --key user.key --from BP98-0 --to BP95-1 --amount 7 --currency JPY"
         ));
         self.check_audit_and_backup(height, transaction_count + 1);
+        for directory in list_stores() {
+            assert!(is_refused_by_released_readers(workspace, &directory), "{directory}");
+        }
         let is_protected = |shard: &Value| shard["certified_snapshot_height"].is_u64();
         let are_protected =
             |list: &Value| list["shards"].as_array().unwrap().iter().all(is_protected);
@@ -315,10 +336,16 @@ fn open_files(fixture: Fixture) {
     workspace.run_command("snapshot restore --dir backup --home new --offline");
 
     let registrar_key = workspace.run_command("key generate registrar.key");
-    workspace.run_command(&format!(
+    let creation = format!(
         "genesis create --name next --shards 2 --validators validators.csv --output next
          --currencies currencies.csv --payment-id-window-ms 60000 --registrar-key {registrar_key}"
-    ));
+    );
+    workspace.assert_failure(&creation, "treasury_key: digits without a prefix");
+    let treasury_key = workspace.run_command("key show user.key");
+    let (currencies, digits) =
+        (workspace.read_file("currencies.csv"), treasury_key.split_once(':').unwrap().1);
+    workspace.write_file("currencies.csv", currencies.replace(digits, &treasury_key));
+    workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");
     assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [3, 60_000]);
 

@@ -51,11 +51,13 @@ async fn opens_funds_and_rotates_an_account() {
 
     let rotation = format!("account rotate-key {account} --key old.key --new-key");
     workspace.write_file("public.key", workspace.run_command("key show new.key"));
-    assert_failure(workspace, &format!("{rotation} public.key"), "appears to hold a public key");
-    workspace.assert_failure("key show public.key", "appears to hold a public key");
+    assert_failure(workspace, &format!("{rotation} public.key"), "holds a public key");
+    workspace.assert_failure("key show public.key", "holds a public key");
     let secret_key = fs::read_to_string(workspace.resolve_path("new.key")).unwrap();
     let opening = format!("account open --public-key {secret_key}");
     assert_failure(workspace, &opening, "--public-key: this is a secret key");
+    let unmarked = format!("account open --public-key {}", public_key.split_once(':').unwrap().1);
+    assert_failure(workspace, &unmarked, "may be a secret key");
     run_json(workspace, &format!("{rotation} new.key"));
     let transfer = format!("transfer --from {account} --to 2");
     assert_failure(
@@ -174,8 +176,10 @@ async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid(
     let public_key = workspace.run_command("key generate new.key");
     let opening =
         format!("account open --public-key {public_key} --payment-id {payment_id} {NETWORK}");
-    let accounts = ["", "", "--shard 0", "--shard 1"]
-        .map(|shard| workspace.run_command(&format!("{opening} {shard}")));
+    // The last two bytes of the id select shard 1.
+    workspace.assert_failure(&format!("{opening} --shard 0"), "--payment-id selects shard 1");
+    let accounts =
+        ["", "", "--shard 1"].map(|shard| workspace.run_command(&format!("{opening} {shard}")));
     assert!(accounts.iter().all(|account| *account == accounts[0]), "{accounts:?}");
 
     let [paid_text, unused_text] = [payment_id, unused_id]

@@ -39,6 +39,8 @@ pub enum FileErrorKind {
          its digits"
     )]
     KeyAmbiguous,
+    #[error("the file holds a public key, expected a secret key from `basalt key generate`")]
+    KeyPublic,
     #[error("the file exists, and a key file is never overwritten")]
     KeyExists,
     #[error("the file is a payout journal or a database, which is never overwritten")]

@@ -1,7 +1,7 @@
 //! Secret key files, and public keys in arguments.
 //!
-//! A key file has mode 0600 and one line: [`SECRET_KEY_PREFIX`] and 64 hexadecimal digits. Releases
-//! up to 0.2.0 wrote only the digits, which is also the text of a public key.
+//! A key file has mode 0600 and one line: [`SECRET_KEY_PREFIX`] and 64 hexadecimal digits. A public
+//! key has [`PUBLIC_KEY_PREFIX`] instead. Releases up to 0.2.0 wrote only the digits of both.
 
 use std::{
     fmt,
@@ -20,6 +20,7 @@ use crate::{
 
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 pub(crate) const SECRET_KEY_PREFIX: &str = "basalt-secret-key-2:";
+const PUBLIC_KEY_PREFIX: &str = "basalt-public-key:";
 
 /// Text that is not a public key. No variant quotes the text, which may be a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,19 +28,36 @@ pub(crate) const SECRET_KEY_PREFIX: &str = "basalt-secret-key-2:";
 pub enum PublicKeyError {
     #[error("this is a secret key; `basalt key show FILE` prints its public key")]
     SecretKey,
-    #[error("expected a public key of 64 hexadecimal digits, as `basalt key show FILE` prints it")]
+    #[error(
+        "digits without a prefix may be a secret key of release 0.2.0 or earlier; use the output of \
+         `basalt key show FILE`, or ask the key's owner for it. It starts with {PUBLIC_KEY_PREFIX}"
+    )]
+    Unmarked,
+    #[error("expected {PUBLIC_KEY_PREFIX} and 64 digits, as `basalt key show FILE` prints it")]
     Malformed,
     #[error("this is not an Ed25519 public key; it is mistyped, or it is a secret key")]
     NotOnCurve,
 }
 
+/// Returns the text of `key` that [`parse_public_key`] accepts.
+pub fn format_public_key(key: PublicKey) -> String {
+    format!("{PUBLIC_KEY_PREFIX}{key}")
+}
+
 /// Parses a public key that a person has supplied.
 pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
-    if text.contains(SECRET_KEY_PREFIX) {
-        return Err(PublicKeyError::SecretKey);
-    }
-    let key: PublicKey = text.trim().parse().map_err(|_| PublicKeyError::Malformed)?;
+    let key = decode_public_key(text)?;
     if key.has_prime_order() { Ok(key) } else { Err(PublicKeyError::NotOnCurve) }
+}
+
+/// Like [`parse_public_key`], but leaves the slow [`PublicKey::has_prime_order`] to the caller.
+pub fn decode_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
+    match text.trim().strip_prefix(PUBLIC_KEY_PREFIX) {
+        _ if text.contains(SECRET_KEY_PREFIX) => Err(PublicKeyError::SecretKey),
+        Some(digits) => digits.parse().map_err(|_| PublicKeyError::Malformed),
+        None if parse_seed(text.as_bytes()).is_some() => Err(PublicKeyError::Unmarked),
+        None => Err(PublicKeyError::Malformed),
+    }
 }
 
 /// Fails if `path` is a key file, which an output must not replace.
@@ -103,6 +121,9 @@ impl KeySeed {
         let file = File::open(path).with_path(path)?;
         let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
         let content = read_prefix(file).with_path(path)?;
+        if content.trim_ascii().starts_with(PUBLIC_KEY_PREFIX.as_bytes()) {
+            return Err(FileErrorKind::KeyPublic).with_path(path);
+        }
         let (seed, is_marked) =
             parse_seed(&content).ok_or(FileErrorKind::KeyFormat).with_path(path)?;
         let is_ambiguous = !is_marked && PublicKey(seed).has_prime_order();
@@ -179,7 +200,7 @@ mod tests {
             write_file(digits.clone(), 0o600);
             assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
             let is_ambiguous = KeySeed::read_unambiguous_file(&path).is_err();
-            assert_eq!(parse_public_key(&digits).is_ok(), is_ambiguous);
+            assert_eq!(parse_public_key(&digits), Err(PublicKeyError::Unmarked));
             ambiguous_count += usize::from(is_ambiguous);
 
             let marked = format!("{SECRET_KEY_PREFIX}{digits}");
@@ -187,7 +208,7 @@ mod tests {
             write_file(marked, 0o600);
             assert_eq!(KeySeed::read_unambiguous_file(&path).unwrap(), seed);
 
-            assert_eq!(parse_public_key(&public_key.to_string()), Ok(public_key));
+            assert_eq!(parse_public_key(&format_public_key(public_key)), Ok(public_key));
             for mode in [0o600, 0o644] {
                 write_file(public_key.to_string(), mode);
                 let error = KeySeed::read_unambiguous_file(&path).unwrap_err();

@@ -21,5 +21,7 @@ pub use disk::{
 pub use encoding_rs::Encoding;
 pub use epochs::{load_epochs, read_spec, save_epochs};
 pub use error::{FileError, FileErrorKind, WithPath};
-pub use key_file::{KeySeed, PublicKeyError, parse_public_key};
+pub use key_file::{
+    KeySeed, PublicKeyError, decode_public_key, format_public_key, parse_public_key,
+};
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

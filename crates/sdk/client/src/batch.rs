@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Sender,
+    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
     client::build_call_options,
     outcomes::OpenAttempts,
     submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
@@ -75,7 +75,13 @@ impl Client {
             self.validate_operation(sender.account(), entry.get_operation())?;
             match entry {
                 BatchEntry::New(_) => unsigned.push_back((index, None)),
-                BatchEntry::Payment(payment_id, _) => {
+                BatchEntry::Payment(payment_id, operation) => {
+                    let expected = self.select_sender(sender.account(), *payment_id, operation);
+                    if expected != sender.account() {
+                        let cause =
+                            format!("an opening with id {payment_id} must come from {expected}");
+                        return Err(Rejection::InvalidOperation(cause).into());
+                    }
                     unsigned.push_back((index, Some(*payment_id)))
                 }
                 BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
@@ -162,9 +168,10 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.pending.len());
         let (client, mut attempts) = (self.client, Vec::new());
         for (index, payment_id) in self.unsigned.drain(..capacity.min(self.unsigned.len())) {
-            let payment_id = payment_id.unwrap_or_else(|| client.generate_payment_id());
-            let operation = self.entries[index].get_operation().clone();
-            let attempt = client.build_attempt(self.sender.account(), payment_id, operation);
+            let (from, operation) = (self.sender.account(), self.entries[index].get_operation());
+            let payment_id =
+                payment_id.unwrap_or_else(|| client.generate_operation_id(from, operation));
+            let attempt = client.build_attempt(from, payment_id, operation.clone());
             self.open.add_attempt(client, index, attempt.clone());
             attempts.push((index, attempt));
         }

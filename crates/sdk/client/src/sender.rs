@@ -2,9 +2,13 @@
 
 use std::time::UNIX_EPOCH;
 
-use basalt_api::{AccountResponse, PaymentKey, TransactionState, has_window_ended};
+use basalt_api::{
+    AccountResponse, PaymentKey, TransactionState, has_window_ended, select_registrar,
+};
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
-use basalt_types::{AccountId, Height, Operation, PaymentId, ReplayKey, SecretKey, Transaction};
+use basalt_types::{
+    AccountId, Height, Operation, PaymentId, ReplayKey, SecretKey, ShardId, Transaction,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -62,6 +66,12 @@ impl Sender {
     }
 }
 
+/// Returns `payment_id` with the last two bytes that [select](select_registrar) `shard`.
+fn pin_opening_id(mut payment_id: PaymentId, shard: ShardId) -> PaymentId {
+    payment_id.0[14..].copy_from_slice(&shard.0.to_be_bytes());
+    payment_id
+}
+
 impl Client {
     /// Returns the proved account of `sender` after checking that the sender's key controls it.
     pub async fn get_sender_account(
@@ -81,14 +91,15 @@ impl Client {
         let from = sender.account;
         operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
         self.refresh_for_signing(sender).await?;
-        let build_attempt =
-            |operation| self.build_attempt(from, self.generate_payment_id(), operation);
+        let build_attempt = |operation| {
+            self.build_attempt(from, self.generate_operation_id(from, &operation), operation)
+        };
         Ok(operations.into_iter().map(build_attempt).collect())
     }
 
     /// Prepares an attempt with the caller's `payment_id`. Of all attempts with one sender and
     /// id, from any process, at most one executes, and each returns that one's outcome. An opening
-    /// whose id another registrar account has used is a repeat of that account's payment.
+    /// comes from the registrar account that has used the id, or else from the one that it selects.
     pub async fn prepare_payment(
         &self,
         sender: &Sender,
@@ -98,6 +109,7 @@ impl Client {
         let from = sender.account;
         self.validate_operation(from, &operation)?;
         apply_deadline(self.options.read_timeout, async {
+            let from = self.select_sender(from, payment_id, &operation);
             if matches!(operation, Operation::OpenAccount { .. })
                 && let Some(registrar) = self.find_used_registrar(from, payment_id).await?
             {
@@ -195,11 +207,42 @@ impl Client {
         Ok(self.generate_payment_id())
     }
 
+    /// Returns a new payment id that selects `shard` for an opening.
+    pub async fn create_opening_id(&self, shard: ShardId) -> Result<PaymentId, ClientError> {
+        Ok(pin_opening_id(self.create_payment_id().await?, shard))
+    }
+
     /// Returns a random id whose creation time is the local time, corrected by the chain's.
     pub(crate) fn generate_payment_id(&self) -> PaymentId {
         let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let chain_ms = self.get_verified_timestamp_ms();
         PaymentId::new(local_ms.clamp(chain_ms, chain_ms + MAX_CLOCK_LEAD_MS), rand::random())
+    }
+
+    /// Returns a new id for `operation`. That of an opening selects the registrar account `from`.
+    pub(crate) fn generate_operation_id(
+        &self,
+        from: AccountId,
+        operation: &Operation,
+    ) -> PaymentId {
+        let payment_id = self.generate_payment_id();
+        match operation {
+            Operation::OpenAccount { .. } => pin_opening_id(payment_id, self.spec.get_shard(from)),
+            _ => payment_id,
+        }
+    }
+
+    /// Returns `from`, or for an opening the registrar account that `payment_id` selects.
+    pub(crate) fn select_sender(
+        &self,
+        from: AccountId,
+        payment_id: PaymentId,
+        operation: &Operation,
+    ) -> AccountId {
+        match operation {
+            Operation::OpenAccount { .. } => select_registrar(&self.spec, payment_id),
+            _ => from,
+        }
     }
 
     /// Checks that `payment_id` can execute after the latest verified block.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use basalt_api::{AccountResponse, PaymentIdText, PaymentKey, select_registrar};
-use basalt_files::{KeySeed, parse_public_key};
+use basalt_files::{KeySeed, format_public_key, parse_public_key};
 use basalt_types::{Operation, ShardId};
 use clap::{Args, Subcommand};
 
@@ -30,10 +30,10 @@ enum AccountCommand {
 #[derive(Debug, Args)]
 struct OpenArguments {
     /// The public key of the new account, as `basalt key` prints it
-    #[arg(long, value_name = "HEX")]
+    #[arg(long, value_name = "KEY")]
     // Parsed later, because a usage error would quote a secret key.
     public_key: String,
-    /// The shard of the new account [default: selected by the payment id]
+    /// The shard of the new account [default: any, or the one that --payment-id selects]
     #[arg(long)]
     shard: Option<ShardId>,
     /// The registrar's key file [default: derived on a test network]
@@ -81,21 +81,23 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let public_key = parse_public_key(&arguments.public_key).context("--public-key")?;
     let (spec, mut payment) = (wallet.spec(), arguments.payment);
-    let registrar_account = match (arguments.shard, &payment.payment_id) {
-        (Some(shard), _) => {
-            let shard_count = spec.shard_count();
-            ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
-            spec.get_registrar_account(shard)
-        }
-        (None, Some(text)) => select_registrar(spec, text.get_unverified_id()),
-        (None, None) => {
-            let payment_id = wallet.client.create_payment_id().await?;
-            let from = select_registrar(spec, payment_id);
-            payment.payment_id = Some(PaymentIdText::from_key(PaymentKey { from, payment_id }));
-            from
-        }
+    let shard_count = spec.shard_count();
+    if let Some(shard) = arguments.shard {
+        ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
+    }
+    let payment_id = match (&payment.payment_id, arguments.shard) {
+        (Some(text), _) => text.get_unverified_id(),
+        (None, Some(shard)) => wallet.client.create_opening_id(shard).await?,
+        (None, None) => wallet.client.create_payment_id().await?,
     };
-    let registrar = wallet.load_sender(registrar_account, arguments.key.as_deref())?;
+    let from = select_registrar(spec, payment_id);
+    let selected_shard = spec.get_shard(from);
+    ensure!(
+        arguments.shard.is_none_or(|shard| shard == selected_shard),
+        "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
+    );
+    payment.payment_id.get_or_insert(PaymentIdText::from_key(PaymentKey { from, payment_id }));
+    let registrar = wallet.load_sender(from, arguments.key.as_deref())?;
     let operation = Operation::OpenAccount { public_key };
     let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
@@ -113,7 +115,7 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
         .await?;
     Ok(build_receipt_output(
         wallet.spec(),
-        format!("Account {account} now has public key {public_key}"),
+        format!("Account {account} now has the key {}", format_public_key(public_key)),
         &receipt,
     ))
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use basalt_files::KeySeed;
+use basalt_files::{KeySeed, format_public_key};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
@@ -38,5 +38,6 @@ pub fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
         KeyCommand::Show { file } => KeySeed::read_unambiguous_file(&file)?,
     };
     let public_key = seed.to_secret_key().get_public_key();
-    Ok(Output::new(public_key.to_string(), &json!({ "public_key": public_key })))
+    let text = format_public_key(public_key);
+    Ok(Output::new(text.clone(), &json!({ "public_key": public_key, "public_key_text": text })))
 }

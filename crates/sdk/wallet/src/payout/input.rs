@@ -140,7 +140,9 @@ pub fn read_file(
             }
             let payment = parse_payment(wallet, row, sender, default_currency)?;
             let currency = wallet.get_currency(payment.currency);
-            row.check_split_amount("amount", currency, "to", |to| wallet.parse_account(to).is_ok())?;
+            row.check_split_amount("amount", currency, "to", |to| {
+                wallet.parse_account(to).is_ok()
+            })?;
             notation.add_amount(line, row.get("amount"), currency);
             let id = if has_ids { parse_row_id(row, &mut lines_by_id)? } else { String::new() };
             rows.push(PayoutRow { line, id, payment });
