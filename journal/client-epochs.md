@@ -11,14 +11,28 @@ the keys of a past epoch sign, and those keys no longer have a reason to stay se
 |---|---|
 | Refuse to run without a header verified in the last 14 days | Rejected. A client cannot know that a chain has had no change, so every program that has only a genesis would stop on a chain older than that. Timestamps in proofs do not help, because the forger chooses them |
 | Learn epochs only when a header names an unknown one | Kept as the ordinary path, but not sufficient: a forged header names the old epoch, and would raise the verified height before an honest node answers |
-| Ask three nodes for epochs before the first verification, and hourly | Chosen. One honest answer suffices. It costs one round trip, or 0.5 s if a listed node hangs and no other is left to ask. A saved file removes the assumption for the epochs in it |
-| Authenticate old blocks by parent links or an accumulator | Not built. Links cost one header per second of age, and an accumulator changes the header |
-| Accept an old header whose signers still hold over a third of stake, and otherwise compare its block between nodes | Chosen. The first rule needs no request and works offline. It shows that an honest validator precommitted the block, which is weaker than finality |
+| Ask three nodes for epochs before the first verification, and hourly | First version. A third of the nodes being faulty makes all three lie once in 27 tries, and one near liar outran two distant honest nodes |
+| Ask 12 nodes, each minute, and ignore no more slow nodes than have answered | Chosen. One honest answer suffices. It costs one round trip, or 0.5 s if a listed node hangs. A saved file removes the assumption for the epochs in it |
+| Accept an old header whose signers still hold over a third of stake, and otherwise compare its block between nodes | First version, and wrong. It shows only that an honest validator precommitted the block. Faulty proposers can collect such precommits in a round that fails, and leaked keys complete the commit later |
+| Require a quorum of keys that are still current | Rejected. A commit has barely two-thirds, so one removal would invalidate most receipts |
+| Apply that first rule to the *successor* | Chosen. An honest precommit does prove the parent final. It needs one request and no format change, and fits in a receipt |
+| For the rest, parent links | One header per second of age. Kept only for blocks before version 3 |
+| For the rest, an accumulator of block hashes | Rejected. Its proofs need a new store and route on every node, and a node that synced from a checkpoint lacks the old hashes |
+| For the rest, a skip link in each header | Chosen. It costs 32 bytes a header and at most 64 hashes in the chain state. A path uses only blocks above its target, which the target's archive has too |
+
+The skip heights are skew-binary. Clearing the lowest bit is simpler, but gives paths of `log2(height)^2 / 2` links instead of `3 log2(height)`.
+Links start in the latest epoch, and not at the header of an epoch proof, because that header may itself be a completed commit.
+
+## What cannot be removed
+
+A verifier that knows only set `e` and hears only liars sees the same bytes whether `e` is current or has leaked, timestamps included.
+A trust period of 14 days would turn that into a refusal, but equally on every honest chain of that age whose client has only the
+genesis: a stateless worker, or a receipt's reader. So the client asks nodes, and the operator publishes the epochs file.
 
 ## Pitfalls
 
 Verified headers were cached by height and hash. A header that was forged for a height after the end of its epoch would then
-stay valid after the client had learned the next epoch. The cache key now includes the latest known epoch.
+stay valid after the client had learned the next epoch. The keys of that cache and of the links now include the latest known epoch.
 
 A second proof of a known epoch does not always fail as a conflict: if its header is above the known end, it fails as a header
 of the wrong epoch, which any node can produce without keys. The tracker therefore verifies it again against a copy that ends at the

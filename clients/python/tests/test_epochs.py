@@ -1,6 +1,7 @@
 """Changes of the validator set, and nodes that hold the retired keys."""
 
 import json
+import time
 
 import pytest
 
@@ -24,7 +25,16 @@ def build_routes(chain):
         after = int(handler.path.partition("after=")[2])
         return {"epochs": [{"proof": proof} for proof in chain["proofs"][after:]]}
 
-    return {"epochs": list_epochs, "head": chain["head"]}
+    def get_block(handler):
+        return chain["blocks"][int(handler.path.rpartition("/")[2].partition("?")[0]) - 1]
+
+    return {"epochs": list_epochs, "head": chain["head"], "blocks/": get_block}
+
+
+def get_response(case):
+    """Return the node's response from which the receipt of `case` was exported."""
+    receipt = case["receipt"]
+    return {key: receipt[key] for key in receipt.keys() - {"epoch_proofs", "descendants"}}
 
 
 def test_verifies_each_header_by_its_epoch(vectors, epochs):
@@ -45,14 +55,18 @@ def test_refuses_a_proof_with_any_altered_byte(genesis, epochs):
     assert verifier.epoch_proofs == []
 
 
-def test_verifies_a_receipt_by_its_own_proofs(vectors, genesis, epochs):
-    verifier, receipts = ProofVerifier(genesis), epochs["receipts"]
-    for receipt in receipts:
-        assert verifier.verify_receipt(json.dumps(receipt)).id == receipt["id"]
+def test_verifies_a_receipt_of_an_ended_epoch_by_its_descendants(vectors, genesis, epochs):
+    verifier = ProofVerifier(genesis)
+    for case in epochs["receipts"][:4]:
+        assert verifier.verify_receipt(json.dumps(case["receipt"])).id == case["receipt"]["id"]
     assert verifier.epoch_proofs == []
-    verifier = ProofVerifier(Genesis(vectors["genesis"], epochs["proofs"]))
-    with pytest.raises(ProofError, match="retired keys"):
-        verifier.verify_receipt(json.dumps(receipts[0]))
+    for case in epochs["receipts"]:
+        verifier = ProofVerifier(Genesis(vectors["genesis"], epochs["proofs"]))
+        if case["error"]:
+            with pytest.raises(ProofError, match=case["error"]):
+                verifier.verify_receipt(json.dumps(case["receipt"]))
+        else:
+            assert verifier.verify_receipt(json.dumps(case["receipt"])).state == "credited"
 
 
 def test_learns_an_epoch_between_calls_and_saves_it(
@@ -89,27 +103,36 @@ def test_stops_at_two_histories_unless_it_trusts_one(
         assert client.get_head_height() == epochs["head"]["height"]
 
 
-@pytest.mark.parametrize("is_confirmed", [True, False])
-def test_accepts_an_old_block_of_retired_keys_only_if_nodes_agree(
-    epochs, start_mock_node, create_client, is_confirmed
+def test_hears_slow_nodes_that_outnumber_the_fast_one(epochs, start_mock_node, create_client):
+    def list_epochs_slowly(handler):
+        time.sleep(1)
+        return build_routes(epochs)["epochs"](handler)
+
+    forger = start_mock_node({"head": epochs["head"] | epochs["headers"][3]})
+    slow_routes = build_routes(epochs) | {"epochs": list_epochs_slowly, "head": {"status": 400}}
+    client = create_client(forger, start_mock_node(slow_routes), start_mock_node(slow_routes))
+    with pytest.raises(UnavailableError, match="belongs to epoch 2"):
+        client.get_head_height()
+
+
+def test_refuses_a_block_of_an_ended_epoch_although_all_nodes_serve_it(
+    epochs, start_mock_node, create_client
 ):
-    receipt = epochs["receipts"][0]
-    routes = build_routes(epochs) | {"transactions/": receipt}
-    for key in ("debit", "credit"):
-        header = receipt["proof"][key]["shard"]["header"]
-        routes[f"blocks/{receipt[f'{key}_height']}"] = bytes.fromhex(header)
-    other_block = {f"blocks/{receipt['debit_height']}": bytes.fromhex(epochs["head"]["header"])}
-    last_routes = routes if is_confirmed else routes | other_block
-    client = create_client(*map(start_mock_node, (routes, routes, last_routes)))
-    if is_confirmed:
-        assert client.get_receipt(receipt["id"]).state == "credited"
-    else:
-        with pytest.raises(OutcomeUnknownError, match="retired keys"):
-            client.get_receipt(receipt["id"])
+    response = get_response(epochs["receipts"][5])
+    routes = build_routes(epochs) | {"transactions/": response}
+    client = create_client(start_mock_node(routes), start_mock_node(routes))
+    with pytest.raises(OutcomeUnknownError, match="block hash differs"):
+        client.get_receipt(response["id"])
 
 
-def test_exports_a_receipt_with_its_epochs(epochs, start_mock_node, create_client):
-    receipt = epochs["receipts"][2]
-    response = {key: value for key, value in receipt.items() if key != "epoch_proofs"}
+@pytest.mark.parametrize("index", [1, 2, 3])
+def test_exports_a_receipt_with_its_epochs_and_descendants(
+    vectors, epochs, start_mock_node, create_client, index
+):
+    response = get_response(case := epochs["receipts"][index])
     client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))
-    assert json.loads(client.export_receipt(receipt["id"])) == receipt
+    text = client.export_receipt(response["id"])
+    assert json.loads(text)["descendants"] == case["receipt"]["descendants"]
+    for proofs in ([], epochs["proofs"]):
+        receipt = ProofVerifier(Genesis(vectors["genesis"], proofs)).verify_receipt(text)
+        assert receipt.id == response["id"]

@@ -163,7 +163,8 @@ class Client:
 
     def export_receipt(self, transaction_id: str) -> str:
         """Like `get_receipt`, as JSON with its proof, for `ProofVerifier.verify_receipt`."""
-        return json.dumps(self._fetch_receipt(transaction_id)[1], indent=2)
+        _, response = self._fetch_receipt(transaction_id)
+        return json.dumps(run_coroutine(self._session.complete_receipt(response)), indent=2)
 
     def iter_statement(
         self,

@@ -1,16 +1,26 @@
 """Block headers with their commits, and the epochs whose validators sign them."""
 
+from copy import deepcopy
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Self
 
-from .encoding import Domain, Json, Reader, compute_hash, encode_varint
+from .encoding import HASH_BYTES, Domain, Json, Reader, compute_hash, encode_varint
 from .errors import ProofError
 from .genesis import Genesis
 from .validators import SIGNATURE_BYTES, ValidatorSet
 
 HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER_V2, 3: Domain.BLOCK_HEADER_V3}
-MAX_TRUSTED_HEADERS = 65_536
+MAX_LINKED_HASHES = 65_536
+ZERO_HASH = bytes(HASH_BYTES)
+
+
+def compute_skip_height(height: int) -> int:
+    """Return `height` minus the last term of its greedy decomposition into terms `2**k - 1`."""
+    remainder = height
+    while (term := (1 << (remainder + 1).bit_length() - 1) - 1) != remainder:
+        remainder -= term
+    return height - term
 
 
 @dataclass(frozen=True, order=True)
@@ -24,17 +34,28 @@ class BlockHeader:
     epoch: int = 0
     chain_state_hash: bytes = b""
     block_hash: bytes = b""
+    parent_hash: bytes = b""
+    skip_hash: bytes = ZERO_HASH
 
     @classmethod
     def from_reader(cls, reader: Reader) -> Self:
         version, epoch = reader.read_integer(2), reader.read_integer(4)
         if version not in HEADER_DOMAINS:
             raise ProofError(f"the header has version {version}, which this SDK does not support")
-        height, _parent_hash = reader.read_varint(), reader.read_hash()
+        height, parent_hash = reader.read_varint(), reader.read_hash()
         timestamp_ms, _proposer = reader.read_integer(8), reader.read_varint()
         _body_hash, shards_root, chain_state_hash = (reader.read_hash() for _ in range(3))
+        skip_hash = reader.read_hash() if version >= 3 else ZERO_HASH
         block_hash = compute_hash(HEADER_DOMAINS[version], reader.data[: reader.offset])
-        return cls(height, timestamp_ms, version, shards_root, epoch, chain_state_hash, block_hash)
+        hashes = (chain_state_hash, block_hash, parent_hash, skip_hash)
+        return cls(height, timestamp_ms, version, shards_root, epoch, *hashes)
+
+
+def split_finalized_header(encoded: str) -> tuple[bytes, bytes]:
+    """Split the hexadecimal concatenation of a header and its commit."""
+    reader = Reader(bytes.fromhex(encoded))
+    BlockHeader.from_reader(reader)
+    return reader.data[: reader.offset], reader.data[reader.offset :]
 
 
 class UnknownEpochError(ProofError):
@@ -46,24 +67,29 @@ class UnknownEpochError(ProofError):
 
 
 class RetiredKeysError(ProofError):
-    """The header may be authentic, but only nodes can confirm that."""
+    """The header may be authentic: the verifier needs a descendant that links to `height`."""
 
-    def __init__(self, header: BlockHeader) -> None:
+    def __init__(self, height: int) -> None:
         super().__init__(
-            f"the signers of block {header.height} hold at most a third of the current stake, "
+            f"no block of current validators links to block {height}, "
             "so retired keys could have forged it"
         )
-        self.header = header
+        self.height = height
 
 
 class CommitVerifier:
-    """Checks that more than two-thirds of the stake of a header's epoch have signed it."""
+    """Checks that a header is final, even if the keys that have left the set have leaked.
+
+    A commit proves that only in the latest known epoch. A header of an ended epoch also needs a
+    hash link from a descendant, which is linked itself or signed by over a third of the latest
+    stake. One of those signers is honest, and precommits only a block whose ancestors are final.
+    """
 
     def __init__(self, genesis: Genesis) -> None:
         self._genesis = genesis
         self._sets = [ValidatorSet(0, 0, genesis.consensus_keys, genesis.stakes)]
         self._last_headers: list[BlockHeader] = []
-        self._trusted_hashes: set[bytes] = set()
+        self._linked_hashes: dict[int, bytes] = {}
         self._conflicting_epoch: int | None = None
         self._verify_cached_commit = lru_cache(maxsize=256)(self._verify_encoded_commit)
         self.latest_header = BlockHeader()
@@ -102,6 +128,7 @@ class CommitVerifier:
         self._last_headers.append(header)
         self.epoch_proofs.append(proof)
         self._verify_cached_commit.cache_clear()
+        self._linked_hashes.clear()
         return epoch
 
     def check_conflict(self) -> None:
@@ -112,11 +139,35 @@ class CommitVerifier:
                 "have forged one; get genesis.epochs.json from the network's operator"
             )
 
-    def trust_header(self, header: BlockHeader) -> None:
-        """Record that `header` is authentic, although retired keys have signed it."""
-        if len(self._trusted_hashes) >= MAX_TRUSTED_HEADERS:
-            self._trusted_hashes.clear()
-        self._trusted_hashes.add(header.block_hash)
+    def copy_verifier(self) -> Self:
+        """Return a verifier with the same epochs and no links."""
+        verifier = type(self)(deepcopy(self._genesis))
+        for proof in self.epoch_proofs:
+            verifier.add_epoch(proof)
+        return verifier
+
+    def verify_descendant(self, header: bytes, commit: bytes) -> BlockHeader:
+        """Check that the ancestors of `header` are final, and link the two that it names."""
+        descendant, has_honest_signer = self._verify_cached_commit(header, commit)
+        if not has_honest_signer:
+            self._check_link(descendant)
+        if len(self._linked_hashes) >= MAX_LINKED_HASHES:
+            self._linked_hashes.clear()
+        self._linked_hashes[descendant.height - 1] = descendant.parent_hash
+        if descendant.skip_hash != ZERO_HASH:
+            self._linked_hashes[compute_skip_height(descendant.height)] = descendant.skip_hash
+        return descendant
+
+    def find_next_link(self, height: int) -> int:
+        """Return the lowest linked height from `height` on, or else one of the latest epoch."""
+        linked_heights = (linked for linked in self._linked_hashes if linked >= height)
+        return min(linked_heights, default=max(self._sets[-1].first_height, height + 1))
+
+    def _check_link(self, header: BlockHeader) -> None:
+        if header.height not in self._linked_hashes:
+            raise RetiredKeysError(header.height)
+        if header.block_hash != self._linked_hashes[header.height]:
+            raise ProofError("the block hash differs from the proved value")
 
     def verify_header(self, proof: Json) -> int:
         """Return the height of `proof["header"]`, which `proof["commit"]` must finalize."""
@@ -124,13 +175,18 @@ class CommitVerifier:
 
     def _verify_block(self, proof: Json) -> BlockHeader:
         self.check_conflict()
-        header = self._verify_cached_commit(
+        header, _ = self._verify_cached_commit(
             bytes.fromhex(proof["header"]), bytes.fromhex(proof["commit"])
         )
+        if header.epoch < self._sets[-1].epoch:
+            self._check_link(header)
         self.latest_header = max(self.latest_header, header)
         return header
 
-    def _verify_encoded_commit(self, encoded_header: bytes, commit: bytes) -> BlockHeader:
+    def _verify_encoded_commit(
+        self, encoded_header: bytes, commit: bytes
+    ) -> tuple[BlockHeader, bool]:
+        """Return the header, and whether its signers hold over a third of the latest stake."""
         header_reader, commit_reader = Reader(encoded_header), Reader(commit)
         header, latest = BlockHeader.from_reader(header_reader), self._sets[-1]
         header_reader.check_end()
@@ -144,10 +200,7 @@ class CommitVerifier:
             )
         signers = self._verify_signers(validators, header, commit_reader)
         commit_reader.check_end()
-        is_trusted = header.block_hash in self._trusted_hashes
-        if not is_trusted and not latest.has_honest_signer({validators.keys[i] for i in signers}):
-            raise RetiredKeysError(header)
-        return header
+        return header, latest.has_honest_signer({validators.keys[index] for index in signers})
 
     def _verify_signers(
         self, validators: ValidatorSet, header: BlockHeader, commit: Reader

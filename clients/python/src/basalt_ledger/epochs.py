@@ -1,29 +1,29 @@
 """Following the validator sets, and refusing what retired keys have signed.
 
 The keys of a past epoch may have leaked, and can then sign any height. Signatures cannot reveal
-that, so the client asks several nodes, of which one honest node suffices: for later epochs before
-it verifies anything, and for the block of a header that too little current stake has signed.
+that the epoch has ended, so the client asks several nodes for later epochs before it verifies
+anything. One honest answer suffices. A header of an ended epoch then needs hash links from a later
+one, for which no node is trusted.
 """
 
 import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from .commits import BlockHeader, CommitVerifier, RetiredKeysError, UnknownEpochError
 from .encoding import Reader
 from .errors import ProofError, UnavailableError
 from .node import MAX_BULK_BYTES, Node, NodeError
-from .node_pool import NodePool
+from .node_pool import MAX_COMPARED_NODES, NodePool
 
 T = TypeVar("T")
 
-CONFIRMATION_COUNT = 3
 MAX_LISTED_EPOCHS = 64
 # The latest known epoch is trusted for this long without asking several nodes again.
-TRUST_PERIOD_SECONDS = 3600
+TRUST_PERIOD_SECONDS = 60
 
 
 class EpochFollower:
@@ -36,12 +36,12 @@ class EpochFollower:
         self._updated_at = -math.inf
 
     async def verify_response(self, node: Node, verify: Callable[[], T]) -> T:
-        """Return `verify()`, after fetching the epochs and the confirmations that it requires."""
+        """Return `verify()`, after fetching the epochs and the descendants that it requires."""
         async with self._update_lock:
             # The monotonic clock stops while a machine is suspended.
             if not 0 <= time.time() - self._updated_at < TRUST_PERIOD_SECONDS:
                 try:
-                    await self._poll_nodes(self._fetch_epochs)
+                    await self._poll_nodes(self._fetch_epochs, MAX_COMPARED_NODES)
                 except UnavailableError as error:
                     self._verifier.check_conflict()
                     raise NodeError(str(error), is_temporary=error.is_temporary) from None
@@ -54,13 +54,44 @@ class EpochFollower:
                 if len(self._verifier.epoch_proofs) < error.epoch:
                     raise
             except RetiredKeysError as error:
-                if not await self._is_confirmed(error.header):
-                    raise
-                self._verifier.trust_header(error.header)
+                try:
+                    await self.link_height(self._verifier, error.height)
+                except UnavailableError as cause:
+                    raise ProofError(f"{error}: {cause}") from None
 
-    async def _poll_nodes(self, request: Callable[[Node], Awaitable[None]]) -> None:
+    async def link_height(self, verifier: CommitVerifier, height: int) -> list[str]:
+        """Link `height` in `verifier`, and return the encoded descendants that this took.
+
+        It starts from the successor if that suffices, and otherwise from the latest epoch.
+        """
+        descendants: list[str | None] = []
+        while (next_height := verifier.find_next_link(height)) != height:
+            next_height = next_height if descendants else height + 1
+            request = partial(self._fetch_descendant, verifier, next_height)
+            descendants.append(await self._poll_nodes(request, 1))
+        return list(filter(None, descendants))
+
+    async def _fetch_descendant(
+        self, verifier: CommitVerifier, height: int, node: Node
+    ) -> str | None:
+        block = await node.fetch_json(f"blocks/{height}", None, MAX_BULK_BYTES)
+        header, commit = bytes.fromhex(block["header"]), bytes.fromhex(block["commit"])
+        stated = BlockHeader.from_reader(Reader(header))
+        if stated.height != height:
+            raise ProofError(f"the block has height {stated.height}, expected {height}")
+        if stated.epoch > len(verifier.epoch_proofs):
+            await self._fetch_epochs(node)
+            for proof in self._verifier.epoch_proofs:
+                verifier.add_epoch(proof)
+        try:
+            verifier.verify_descendant(header, commit)
+        except RetiredKeysError:
+            return None
+        return (header + commit).hex()
+
+    async def _poll_nodes(self, request: Callable[[Node], Awaitable[T]], response_count: int) -> T:
         pool, timeout_seconds = self._pool.copy_pool(), self._timeout_seconds
-        await pool.call_any(request, timeout_seconds, response_count=CONFIRMATION_COUNT)
+        return await pool.call_any(request, timeout_seconds, response_count=response_count)
 
     async def _fetch_epochs(self, node: Node) -> None:
         after, listed_count = self._trusted_epoch, MAX_LISTED_EPOCHS
@@ -77,15 +108,3 @@ class EpochFollower:
                 if self._verifier.add_epoch(entry["proof"]) != after + 1:
                     raise ProofError(f"the proof does not continue epoch {after}")
                 after += 1
-
-    async def _is_confirmed(self, header: BlockHeader) -> bool:
-        """Return whether two nodes have `header`, or the only node, and none has another."""
-        headers: list[BlockHeader] = []
-
-        async def fetch_header(node: Node) -> None:
-            block = await node.fetch_binary(f"blocks/{header.height}")
-            headers.append(BlockHeader.from_reader(Reader(block)))
-
-        with suppress(UnavailableError):
-            await self._poll_nodes(fetch_header)
-        return len(headers) >= min(2, len(self._pool.nodes)) and set(headers) == {header}

@@ -28,6 +28,7 @@ MAX_ROUTING_NODES = 4
 # Each this many failures add a concurrent request, so that a pass over many nodes ends soon.
 FAILURES_PER_EXTRA_REQUEST = 8
 MAX_REPORTED_CAUSES = 4
+MAX_COMPARED_NODES = 12
 
 _deadline = ContextVar("deadline", default=math.inf)
 # Independent of the application's seed, and of the parent's state after a fork.
@@ -138,7 +139,8 @@ class _Call(Generic[T]):
                     await asyncio.sleep(delay)
                     continue
                 done, _ = await asyncio.wait(tasks, timeout=delay, return_when="FIRST_COMPLETED")
-                if not done and not nodes and self.responses:
+                # No more slow nodes are ignored than have answered.
+                if not done and not nodes and len(self.responses) >= len(tasks):
                     break
                 if not done and not is_due:
                     due_count, hedge_delay = due_count + 1, 2 * hedge_delay

@@ -2,9 +2,9 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from copy import deepcopy
 from dataclasses import dataclass, replace
 
+from .commits import split_finalized_header
 from .encoding import Domain, Json, Reader, compute_hash, compute_padded_hash, verify_path
 from .errors import SHAPE_ERRORS, ProofError
 from .headers import ChunkHeader, HeaderVerifier, ShardSummary
@@ -100,9 +100,11 @@ class ProofVerifier(HeaderVerifier):
             verifier = self
             if "epoch_proofs" in document:
                 # A receipt must not teach this verifier an epoch.
-                verifier = type(self)(deepcopy(self._genesis))
-                for proof in [*self.epoch_proofs, *document["epoch_proofs"]]:
+                verifier = self.copy_verifier()
+                for proof in document["epoch_proofs"]:
                     verifier.add_epoch(proof)
+            for descendant in document.get("descendants", ()):
+                verifier.verify_descendant(*split_finalized_header(descendant))
             receipt = verifier.verify_transaction(document["id"], document["proof"])
         except SHAPE_ERRORS as error:
             raise ProofError(f"the receipt is malformed or has no proof: {error}") from error

@@ -18,7 +18,7 @@ from .errors import ProofError, UnavailableError
 from .genesis import Genesis
 from .keys import KeyChecks
 from .node import MAX_BULK_BYTES, Node, NodeError
-from .node_pool import HEDGE_DELAY_SECONDS, NodePool, apply_deadline
+from .node_pool import HEDGE_DELAY_SECONDS, MAX_COMPARED_NODES, NodePool, apply_deadline
 from .payment_set import PaymentKey
 from .proofs import Account, ProofVerifier
 from .receipts import PaymentStatus, Receipt
@@ -29,7 +29,6 @@ T = TypeVar("T")
 MAX_STALENESS_SECONDS = 1.0
 # The number of nodes whose heads are compared, so that one of them may be stale.
 HEAD_CONFIRMATION_COUNT = 2
-MAX_COMPARED_NODES = 12
 HEAD_WAIT_BLOCKS = 3
 BARRIER_BLOCKS = 2
 MAX_CREDIT_DELAY_BLOCKS = 10
@@ -54,8 +53,8 @@ class Session:
         self.read_timeout_seconds = read_timeout_seconds
         self.block_interval_seconds = genesis.block_interval_ms / 1000
         trusted_epoch = len(genesis.epoch_proofs)
-        epochs = EpochFollower(verifier, trusted_epoch, pool, read_timeout_seconds)
-        self.verify_response = epochs.verify_response
+        self._epochs = EpochFollower(verifier, trusted_epoch, pool, read_timeout_seconds)
+        self.verify_response = self._epochs.verify_response
         self.key_checks = KeyChecks()
         self._head_lock = asyncio.Lock()
         self._confirmation_locks: dict[Node, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -202,15 +201,35 @@ class Session:
             receipt = await self.verify_response(node, verify)
             if receipt.state == "debited":
                 raise NodeError("the credit is not final", is_temporary=True)
-            response.pop("epoch_proofs", None)
-            receipt = self.verifier.verify_receipt(json.dumps(response))
-            chunks = filter(None, map(response["proof"].get, ("debit", "credit")))
-            headers = [bytes.fromhex(chunk["shard"]["header"]) for chunk in chunks]
-            if epoch := max(BlockHeader.from_reader(Reader(header)).epoch for header in headers):
-                response["epoch_proofs"] = self.verifier.epoch_proofs[:epoch]
-            return receipt, response
+            for key in ("epoch_proofs", "descendants"):
+                response.pop(key, None)
+            return self.verifier.verify_receipt(json.dumps(response)), response
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
+
+    async def complete_receipt(self, response: Json) -> Json:
+        """Add the epoch proofs and the descendants to a verified `response`.
+
+        It waits for the block after the credit, and omits that descendant if the chain is halted.
+        """
+        verifier, descendants = self.verifier.copy_verifier(), []
+        chunks = filter(None, map(response["proof"].get, ("credit", "debit")))
+        encoded_headers = [chunk["shard"]["header"] for chunk in chunks]
+
+        def decode_header(encoded: str) -> BlockHeader:
+            return BlockHeader.from_reader(Reader(bytes.fromhex(encoded)))
+
+        wait_seconds = HEAD_WAIT_BLOCKS * self.block_interval_seconds
+        for header in map(decode_header, encoded_headers):
+            try:
+                await self.wait_for_height(header.height + 1, wait_seconds)
+                descendants += await self._epochs.link_height(verifier, header.height)
+            except UnavailableError:
+                if header.epoch < len(self.verifier.epoch_proofs):
+                    raise
+        epoch = max(decode_header(encoded).epoch for encoded in encoded_headers + descendants)
+        fields = {"epoch_proofs": self.verifier.epoch_proofs[:epoch], "descendants": descendants}
+        return response | {key: value for key, value in fields.items() if value}
 
     async def fetch_replicas(self, shard: int) -> list[int]:
         lists: list[list[int]] = []

@@ -84,6 +84,12 @@ pub struct BlockResponse {
     /// The block hash.
     #[schema(value_type = schema::Hash)]
     pub hash: Hash,
+    /// The block header.
+    #[schema(value_type = schema::Encoded)]
+    pub header: Encoded<BlockHeader>,
+    /// This node's precommits that finalize `header`.
+    #[schema(value_type = schema::Encoded)]
+    pub commit: Encoded<Commit>,
     /// Hash of the preceding block, or the chain id at height 1.
     #[schema(value_type = schema::Hash)]
     pub parent_hash: Hash,

@@ -45,6 +45,7 @@ pub fn finalize_chunks<'a>(
         body_hash: body.compute_hash(),
         shards_root: build_shards_trie(ledger.ledger().shards()).root(),
         chain_state_hash: Hash::default(),
+        skip_hash: Hash::default(),
     };
     ledger.context.parent_hash = header.compute_hash();
     let commit = sign_commit(ledger.spec(), &header, signer_count);

@@ -247,6 +247,7 @@ impl ChainHead {
         check_hash("body_hash", header.body_hash, expected.body_hash)?;
         check_hash("shards_root", header.shards_root, expected.shards_root)?;
         check_hash("chain_state_hash", header.chain_state_hash, expected.chain_state_hash)?;
+        check_hash("skip_hash", header.skip_hash, expected.skip_hash)?;
         // The duties that were drawn in advance assumed no switch.
         let next_duties = if state.version() == self.state.version() {
             self.duties[1].clone()
@@ -428,6 +429,7 @@ impl ChainHead {
         if let Some(shard) = self.ledger().find_wrong_chunk_form(body) {
             return Err(BlockError::ChunkForm { shard });
         }
+        let skip_hash = state.record_parent(self.hash);
         let header = BlockHeader {
             version: body.version,
             epoch: self.validators().epoch(),
@@ -438,6 +440,7 @@ impl ChainHead {
             body_hash: body.compute_hash(),
             shards_root: build_shards_trie(state.ledger().shards()).root(),
             chain_state_hash: state.compute_hash(),
+            skip_hash,
         };
         Ok((header, state))
     }

@@ -1,12 +1,13 @@
 //! The state that every node derives from the finalized blocks.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BlockBody, ChainSpec, EpochProof, Hash, HashDomain, Height, ProtocolVersion, Readiness,
-    ShardId, ValidatorId, ValidatorSet,
+    BlockBody, BlockHeader, ChainSpec, EpochProof, Hash, HashDomain, Height, ProtocolVersion,
+    Readiness, ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -34,6 +35,8 @@ pub struct ChainState {
     pub(crate) open_heights: Vec<OpenHeight>,
     snapshot_cycles: SnapshotCycles,
     epochs: EpochState,
+    /// The hashes of the ancestors to which this block or a later one has a skip link.
+    ancestor_hashes: BTreeMap<Height, Hash>,
 }
 
 impl BorshSerialize for ChainState {
@@ -46,6 +49,7 @@ impl BorshSerialize for ChainState {
             open_heights,
             snapshot_cycles,
             epochs,
+            ancestor_hashes,
         } = self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
@@ -56,6 +60,7 @@ impl BorshSerialize for ChainState {
             &(repair, placements, open_heights),
             writer,
         )?;
+        self.version().write_field(ProtocolVersion::V3, ancestor_hashes, writer)?;
         self.version().write_field(ProtocolVersion::V3, &(snapshot_cycles, epochs), writer)
     }
 }
@@ -73,6 +78,7 @@ impl BorshDeserialize for ChainState {
             open_heights: Vec::new(),
             snapshot_cycles: SnapshotCycles::default(),
             epochs: EpochState::default(),
+            ancestor_hashes: BTreeMap::new(),
         };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
@@ -81,6 +87,7 @@ impl BorshDeserialize for ChainState {
             [state.draw_inputs[0].placement, state.draw_inputs[1].placement],
             state.open_heights,
         ) = state.version().read_field::<(_, [_; 2], _)>(ProtocolVersion::V3, reader)?;
+        state.ancestor_hashes = state.version().read_field(ProtocolVersion::V3, reader)?;
         (state.snapshot_cycles, state.epochs) =
             state.version().read_field(ProtocolVersion::V3, reader)?;
         Ok(state)
@@ -105,6 +112,7 @@ impl ChainState {
             open_heights: Vec::new(),
             snapshot_cycles: SnapshotCycles::default(),
             epochs: EpochState::default(),
+            ancestor_hashes: BTreeMap::new(),
         }
     }
 
@@ -138,6 +146,17 @@ impl ChainState {
         let state_hash = self.compute_state_hash();
         let change = self.epochs.find_starting_change(self.height());
         change.map_or(state_hash, |change| EpochProof::compute_commitment(&state_hash, change))
+    }
+
+    /// Records the parent of the last applied block, and returns that block's `skip_hash`.
+    pub(crate) fn record_parent(&mut self, parent_hash: Hash) -> Hash {
+        let skip_height = BlockHeader::compute_skip_height(self.height());
+        if self.version() >= ProtocolVersion::V3 {
+            self.ancestor_hashes.insert(self.height().saturating_sub(1), parent_hash);
+            // Skip links never cross, so no later block names a height that this one skips.
+            self.ancestor_hashes.retain(|&height, _| height <= skip_height);
+        }
+        self.ancestor_hashes.get(&skip_height).copied().unwrap_or_default()
     }
 
     pub(crate) fn compute_state_hash(&self) -> Hash {
@@ -282,6 +301,7 @@ impl ChainState {
             open_heights: Vec::new(),
             snapshot_cycles,
             epochs,
+            ancestor_hashes: self.ancestor_hashes.clone(),
         })
     }
 }

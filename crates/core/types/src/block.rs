@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The part of a block that validators vote on and light clients verify.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockHeader {
     /// Version of the block format and of everything that the block commits to.
     pub version: ProtocolVersion,
@@ -34,9 +34,52 @@ pub struct BlockHeader {
     /// Hash of the chain state after this block, which includes every inbox. The last block of an
     /// epoch has [`crate::EpochProof::compute_commitment`] instead.
     pub chain_state_hash: Hash,
+    /// Hash of the ancestor at [`Self::compute_skip_height`]. It is zero if that ancestor precedes
+    /// the parent of the first block of version 3, and absent before version 3.
+    pub skip_hash: Hash,
+}
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.epoch, self.height, self.parent_hash).serialize(writer)?;
+        (self.timestamp_ms, self.proposer, self.body_hash).serialize(writer)?;
+        (self.shards_root, self.chain_state_hash).serialize(writer)?;
+        self.version.write_field(ProtocolVersion::V3, &self.skip_hash, writer)
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let version: ProtocolVersion = read_value(reader)?;
+        Ok(Self {
+            version,
+            epoch: read_value(reader)?,
+            height: read_value(reader)?,
+            parent_hash: read_value(reader)?,
+            timestamp_ms: read_value(reader)?,
+            proposer: read_value(reader)?,
+            body_hash: read_value(reader)?,
+            shards_root: read_value(reader)?,
+            chain_state_hash: read_value(reader)?,
+            skip_hash: version.read_field(ProtocolVersion::V3, reader)?,
+        })
+    }
 }
 
 impl BlockHeader {
+    /// Returns `height` minus the last term of its greedy decomposition into terms `2^k - 1`. With
+    /// these skew-binary links and the parent links, any ancestor is at most `3 log2(height)` away.
+    pub fn compute_skip_height(height: Height) -> Height {
+        let mut remainder = height.0;
+        loop {
+            let term = (1 << remainder.saturating_add(1).ilog2()) - 1;
+            if term == remainder {
+                return height.saturating_sub(term);
+            }
+            remainder -= term;
+        }
+    }
+
     /// Returns the block hash.
     pub fn compute_hash(&self) -> Hash {
         let domain = match self.version {

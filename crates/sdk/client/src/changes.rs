@@ -6,8 +6,10 @@ use basalt_api::{
 use basalt_types::{AggregateSignature, Change};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
-use crate::epochs::CONFIRMATION_COUNT;
 use crate::{Client, ClientError, NodeClient, NodeError};
+
+/// Number of nodes that receive a change.
+const SUBMISSION_COUNT: usize = 3;
 
 impl Client {
     /// Returns the validators and the pending change. It has no proof: this is one node's answer.
@@ -40,7 +42,7 @@ impl Client {
             }
         };
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-        let answers = self.pool.call_several(CONFIRMATION_COUNT, options, request).await?;
+        let answers = self.pool.call_several(SUBMISSION_COUNT, options, request).await?;
         let get_rank = |answer: &Result<ChangeResponse, _>| {
             answer.as_ref().map(|response| response.state).map_err(drop)
         };

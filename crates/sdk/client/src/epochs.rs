@@ -1,23 +1,24 @@
 //! Following the validator sets, and refusing what retired keys have signed.
 //!
 //! The keys of a past epoch may have leaked, and can then sign any height. Signatures cannot reveal
-//! that, so the client asks several nodes, of which one honest node suffices: for later epochs before
-//! it verifies anything, and for the block of a header that too little current stake has signed.
+//! that the epoch has ended, so the client asks several nodes for later epochs before it verifies
+//! anything. One honest answer suffices. A header of an ended epoch then needs hash links from a
+//! later one, for which no node is trusted.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use basalt_api::{EpochQuery, ErrorCode, ProofError, limits::MAX_LISTED_EPOCHS};
-use basalt_types::{CertificateError, ChainSpec, EpochProof, Hash, Height};
+use basalt_api::{EpochQuery, ErrorCode, ProofError, ProofVerifier, limits::MAX_LISTED_EPOCHS};
+use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Hash, Height};
+use futures::TryFutureExt;
 use reqwest::StatusCode;
 
 use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::node_pool::MAX_COMPARED_NODES;
 use crate::{Client, ClientError, NodeClient, NodeError};
 
-/// Number of nodes that are asked for later epochs, or for the block of an ended epoch.
-pub(crate) const CONFIRMATION_COUNT: usize = 3;
 /// Time for which the latest known epoch is trusted without asking several nodes again.
-const TRUST_PERIOD: Duration = Duration::from_secs(3600);
+const TRUST_PERIOD: Duration = Duration::from_secs(60);
 
 /// Adds the epochs that nodes prove to a [`ChainSpec`], and detects two different histories.
 #[derive(Debug)]
@@ -66,6 +67,47 @@ impl EpochTracker {
         }
     }
 
+    /// Returns the header at `height` from `node` after [`ProofVerifier::verify_descendant`], or
+    /// `None` if it needs a link itself.
+    pub async fn fetch_descendant(
+        &self,
+        proofs: &ProofVerifier,
+        node: &NodeClient,
+        height: Height,
+    ) -> Result<Option<FinalizedHeader>, NodeError> {
+        let descendant = node.get_block(height).await?.to_finalized_header();
+        if descendant.header.height != height {
+            return Err(ProofError::Mismatch { field: "height" }.into());
+        }
+        if descendant.header.epoch > self.spec.get_latest_validators().epoch() {
+            self.fetch_epochs(node).await?;
+        }
+        match proofs.verify_descendant(&descendant) {
+            Err(ProofError::RetiredKeys { .. }) => Ok(None),
+            result => Ok(result.map(|()| Some(descendant))?),
+        }
+    }
+
+    /// Returns the hash of the final block at `height`, which it links in `proofs`: from the successor
+    /// if that suffices, and otherwise from the latest epoch. `fetch_descendant` must run
+    /// [`Self::fetch_descendant`] on some node.
+    pub async fn link_height<E, F: Future<Output = Result<(), E>>>(
+        &self,
+        proofs: &ProofVerifier,
+        height: Height,
+        mut fetch_descendant: impl FnMut(Height) -> F,
+    ) -> Result<Hash, E> {
+        let mut successor = Some(height.next());
+        loop {
+            let next_height = match proofs.find_link(height) {
+                Some((linked_height, hash)) if linked_height == height => return Ok(hash),
+                Some((linked_height, _)) => linked_height,
+                None => self.spec.get_latest_validators().first_height().max(height.next()),
+            };
+            fetch_descendant(successor.take().unwrap_or(next_height)).await?;
+        }
+    }
+
     fn add_epoch(&self, after: u32, proof: EpochProof) -> Result<(), NodeError> {
         if proof.last_header.header.epoch != after {
             let cause = format!("the proof does not continue epoch {after}");
@@ -80,11 +122,11 @@ impl EpochTracker {
 }
 
 impl Client {
-    /// Asks up to three nodes for later epochs, and returns the latest epoch of [`Self::spec`].
+    /// Asks up to 12 nodes for later epochs, and returns the latest epoch of [`Self::spec`].
     pub async fn update_epochs(&self) -> Result<u32, ClientError> {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         let request = |node| async move { self.epochs.fetch_epochs(&node).await };
-        self.pool.poll_nodes(CONFIRMATION_COUNT, options, request).await?;
+        self.pool.poll_nodes(MAX_COMPARED_NODES, options, request).await?;
         self.epochs.check_conflict().map_err(|error| ClientError::Unavailable {
             api_url: "several nodes".to_owned(),
             last_error: error.into(),
@@ -98,7 +140,7 @@ impl Client {
     }
 
     /// Returns the result of `verify`, which checks a response of `node`, after fetching the epochs
-    /// and the confirmations that it requires.
+    /// and the descendants that it requires.
     pub(crate) async fn verify_response<T>(
         &self,
         node: &NodeClient,
@@ -114,8 +156,12 @@ impl Client {
                         return Err(NodeError::from_invalid_response(error));
                     }
                 }
-                Err(ProofError::RetiredKeys { height, hash }) => {
-                    self.confirm_header(height, hash).await?;
+                Err(error @ ProofError::RetiredKeys { height }) => {
+                    let proofs = &self.verifier.proofs;
+                    let fetch = |height| self.fetch_descendant(proofs, height).map_ok(drop);
+                    let link = self.epochs.link_height(proofs, height, fetch);
+                    link.await
+                        .map_err(|cause| NodeError::InvalidResponse(format!("{error}: {cause}")))?;
                 }
                 result => return Ok(result?),
             }
@@ -135,24 +181,14 @@ impl Client {
         Ok(())
     }
 
-    /// Trusts the header with `hash` if two nodes have it, or the only node, and none has another.
-    async fn confirm_header(&self, height: Height, hash: Hash) -> Result<(), NodeError> {
-        let request = |node| async move {
-            let finalized = NodeClient::get_block(&node, height).await?;
-            let header = &finalized.block.header;
-            self.spec.verify_commit(header, &finalized.commit).map_err(ProofError::from)?;
-            if header.height != height {
-                return Err(ProofError::Mismatch { field: "height" }.into());
-            }
-            Ok(header.compute_hash())
-        };
+    pub(crate) async fn fetch_descendant(
+        &self,
+        proofs: &ProofVerifier,
+        height: Height,
+    ) -> Result<Option<FinalizedHeader>, ClientError> {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-        let hashes =
-            self.pool.poll_nodes(CONFIRMATION_COUNT, options, request).await.unwrap_or_default();
-        if hashes.len() < self.pool.count_nodes().min(2) || hashes.iter().any(|&one| one != hash) {
-            return Err(ProofError::RetiredKeys { height, hash }.into());
-        }
-        self.verifier.proofs.trust_header(hash);
-        Ok(())
+        let request =
+            |node| async move { self.epochs.fetch_descendant(proofs, &node, height).await };
+        Ok(self.pool.poll_nodes(1, options, request).await?.remove(0))
     }
 }

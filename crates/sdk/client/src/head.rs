@@ -21,7 +21,7 @@ use crate::{
 /// Number of nodes whose verified heads are compared, so that one of them may be stale.
 const HEAD_CONFIRMATION_COUNT: usize = 2;
 /// Server-side wait for a height, in block intervals.
-const HEAD_WAIT_BLOCKS: u32 = 3;
+pub(crate) const HEAD_WAIT_BLOCKS: u32 = 3;
 /// Maximum duration of a read barrier on a healthy network, in block intervals.
 const BARRIER_BLOCKS: u32 = 2;
 

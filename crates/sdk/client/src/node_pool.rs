@@ -111,7 +111,8 @@ impl NodePool {
     }
 
     /// Returns the successes of `request` on `response_count` different nodes. It returns fewer,
-    /// but at least one, if all other nodes fail or exceed the hedge delay.
+    /// but at least one, if all other nodes fail or exceed the hedge delay. It ignores no more slow
+    /// nodes than have answered, so that one fast node cannot outrun all the others.
     pub async fn call_several<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         response_count: usize,
@@ -152,10 +153,6 @@ impl NodePool {
         let failures = Mutex::new(self.failures.lock().clone());
         let pool = Self { nodes: self.nodes.clone(), failures };
         pool.call_several(response_count, options, |node| request(node.clone())).await
-    }
-
-    pub(crate) fn count_nodes(&self) -> usize {
-        self.nodes.len()
     }
 
     /// Returns a pool for each known replica of `shard`, or for each node if none is known.
@@ -239,7 +236,7 @@ impl<'a, T> Call<'a, T> {
                 biased;
                 Some(completion) = requests.next() => completion,
                 () = sleep_until(wake_time) => {
-                    if indexes.len() == 0 && !self.responses.is_empty() {
+                    if indexes.len() == 0 && self.responses.len() >= requests.len() {
                         break;
                     }
                     if !is_due {

@@ -6,11 +6,15 @@ use basalt_api::{
     Encoded, ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
 };
 use basalt_types::{
-    ChainSpec, EpochError, EpochProof, Operation, PaymentId, Transaction, TransactionId,
+    ChainSpec, EpochError, EpochProof, FinalizedHeader, Operation, PaymentId, Transaction,
+    TransactionId,
 };
+use futures::TryFutureExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::Attempt;
+use crate::{Attempt, Client, ClientError, head::HEAD_WAIT_BLOCKS};
 
 /// The verified status and terms of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -62,7 +66,7 @@ pub enum ReceiptError {
     Unproved(ProofError),
     #[error("the receipt has an invalid epoch proof: {0}")]
     Epoch(#[from] EpochError),
-    #[error("{0}; look up the transaction on the network")]
+    #[error("{0}; export the receipt again from the network")]
     RetiredKeys(ProofError),
     #[error("the receipt has no proof; save a response to a request with proof=true")]
     MissingProof,
@@ -77,29 +81,56 @@ pub struct SavedReceipt {
     /// The proofs that lead from the genesis to the validators of the response's blocks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub epoch_proofs: Vec<Encoded<EpochProof>>,
+    /// Later headers that link to the response's blocks, which need them once their epoch has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub descendants: Vec<Encoded<FinalizedHeader>>,
 }
 
-impl SavedReceipt {
-    /// Adds the epoch proofs that `response` requires from `spec`, which has verified it.
-    pub fn new(spec: &ChainSpec, response: TransactionResponse) -> Self {
-        let proof = response.proof.iter();
-        let chunks = proof.flat_map(|proof| proof.credit.iter().chain([&proof.debit]));
-        let epoch = chunks.map(|chunk| chunk.shard.header.0.epoch).max().unwrap_or(0);
-        let proofs = spec.list_epoch_proofs(0, epoch as usize);
-        Self { response, epoch_proofs: proofs.into_iter().map(Encoded).collect() }
+impl Client {
+    /// Adds the epoch proofs and the descendants to a response of [`Self::get_transaction`]. It waits
+    /// for the block after the credit, and omits that descendant if the chain is halted.
+    pub async fn export_receipt(
+        &self,
+        response: TransactionResponse,
+    ) -> Result<SavedReceipt, ClientError> {
+        let (proofs, descendants) = (ProofVerifier::new(self.spec.clone()), Mutex::new(Vec::new()));
+        let fetch_descendant = async |height| {
+            let descendant = self.fetch_descendant(&proofs, height).await?;
+            descendants.lock().extend(descendant.map(Encoded));
+            Ok::<_, ClientError>(())
+        };
+        let chunks = response.proof.iter().flat_map(|one| one.credit.iter().chain([&one.debit]));
+        let headers = Vec::from_iter(chunks.map(|chunk| chunk.shard.header.0.clone()));
+        for header in &headers {
+            let link = self.epochs.link_height(&proofs, header.height, &fetch_descendant);
+            if header.epoch < self.spec.get_latest_validators().epoch() {
+                link.await?;
+            } else {
+                let link = self.wait_for_height(header.height.next()).and_then(|_| link);
+                // The commit suffices until the epoch ends.
+                let _ = timeout(self.get_block_interval() * HEAD_WAIT_BLOCKS, link).await;
+            }
+        }
+        let descendants = descendants.into_inner();
+        let headers = headers.iter().chain(descendants.iter().map(|one| &one.0.header));
+        let epoch = headers.map(|header| header.epoch).max().unwrap_or(0);
+        let epoch_proofs = self.spec.list_epoch_proofs(0, epoch as usize).into_iter().map(Encoded);
+        Ok(SavedReceipt { response, epoch_proofs: epoch_proofs.collect(), descendants })
     }
 }
 
 /// Verifies a saved receipt without a network, and returns its proved terms and outcome. `text` is
 /// the JSON of a [`SavedReceipt`]. Only the epochs that `spec` knows protect against retired keys.
 pub fn verify_receipt(spec: Arc<ChainSpec>, text: &str) -> Result<Receipt, ReceiptError> {
-    let SavedReceipt { response: saved, epoch_proofs } =
+    let SavedReceipt { response: saved, epoch_proofs, descendants } =
         serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
     let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
     // A receipt must not teach the caller's verifier an epoch.
     let spec = spec.clone_through_epoch(u32::MAX);
     epoch_proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof.0).map(drop))?;
-    let result = ProofVerifier::new(spec.into()).verify_transaction(&saved.id, &saved);
+    let proofs = ProofVerifier::new(spec.into());
+    let result = (descendants.iter().try_for_each(|one| proofs.verify_descendant(&one.0)))
+        .and_then(|()| proofs.verify_transaction(&saved.id, &saved));
     result.map_err(|error| match error {
         ProofError::RetiredKeys { .. } => ReceiptError::RetiredKeys(error),
         _ => ReceiptError::Unproved(error),

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow};
 use basalt_api::{
     PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
 };
-use basalt_client::{SavedReceipt, verify_receipt};
+use basalt_client::verify_receipt;
 use basalt_files::{WithPath, read_spec, write_json};
 use clap::{Args, Subcommand};
 
@@ -50,9 +50,9 @@ pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<
     let (spec, path) = match arguments.command {
         ReceiptCommand::Save { id, output, network } => {
             let wallet = Wallet::open(&network)?;
-            let saved = SavedReceipt::new(wallet.spec(), fetch_receipt(&wallet, id).await?);
+            let saved = wallet.client.export_receipt(fetch_receipt(&wallet, id).await?).await?;
             write_json(&output, &saved)?;
-            // The client has compared the blocks of ended epochs between nodes.
+            // A receipt must be valid for a verifier that has only the genesis.
             (wallet.spec().clone_without_epochs(), output)
         }
         ReceiptCommand::Verify { file, genesis: Some(genesis), .. } => (read_spec(&genesis)?, file),

@@ -10,7 +10,7 @@ use basalt_runtime::{
     verify_snapshot_part,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{Chunk, ChunkPointer, Height, ShardId, ShardSummary};
+use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Height, ShardId, ShardSummary};
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -151,6 +151,15 @@ async fn download_chunks(
     Ok(pointer)
 }
 
+/// Returns the block at `height` for a caller that does not link it to a later one itself.
+pub(crate) async fn download_final_block(
+    pool: &Arc<NodePool>,
+    height: Height,
+) -> Result<FinalizedBlock> {
+    let finalized = Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?;
+    pool.verify_final_header(&finalized.block.header).await.map(|()| finalized)
+}
+
 async fn download_checkpoint(pool: &Arc<NodePool>, height: Height) -> Result<ChainHead> {
     let finalized = &Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?;
     let request = |node: NodeClient| async move {
@@ -172,7 +181,8 @@ pub(crate) async fn download_head(pool: &Arc<NodePool>, height: Height) -> Resul
             break;
         }
     }
-    Source::Network(pool.clone()).advance_head(head, height).await
+    let head = Source::Network(pool.clone()).advance_head(head, height).await?;
+    pool.verify_final_head(&head).await.map(|()| head)
 }
 
 /// Returns the chain at `height`, with the batches in flight between `shards`.
@@ -192,7 +202,7 @@ pub(crate) async fn complete_base(
 ) -> Result<Base> {
     let finalized = match head.height() {
         Height(0) => None,
-        height => Some(Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?),
+        height => Some(download_final_block(pool, height).await?),
     };
     Ok(Base { in_flight: download_in_flight(pool, &head, shards).await?, head, finalized })
 }

@@ -52,6 +52,10 @@ pub enum AuditError {
     InvalidChunk { shard: ShardId, height: Height, error: Box<ExecutionError> },
     #[error("two blocks are finalized at height {height}: {first} and {second}")]
     Fork { height: Height, first: Hash, second: Hash },
+    #[error(
+        "retired keys have forged block {height}: a node served {hash}, expected {expected}; remove that node from the list"
+    )]
+    ForgedBlock { height: Height, hash: Hash, expected: Hash },
     #[error("block {height} applies {id:?}, which was never debited or is already applied")]
     UnknownBatch { height: Height, id: BatchId },
     #[error("block {height} applies {id:?} with contents that differ from the debits")]

@@ -8,7 +8,7 @@ use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{Height, ShardId, ShardSummary};
+use basalt_types::{Height, ProtocolVersion, ShardId, ShardSummary};
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -174,8 +174,12 @@ impl Exporter {
             };
             record.write(&self.writer.store)?;
             self.head = record.head;
-            if self.head.height().count_blocks_since(self.manifest.last_height)
-                >= COMMIT_INTERVAL_BLOCKS
+            // After a change, linking a block without skip links may take one request per height.
+            let is_cheap_to_link = self.head.rules().version >= ProtocolVersion::V3
+                || self.head.spec().get_latest_validators().epoch() == 0;
+            if is_cheap_to_link
+                && self.head.height().count_blocks_since(self.manifest.last_height)
+                    >= COMMIT_INTERVAL_BLOCKS
             {
                 self.commit_manifest().await?;
             }
@@ -186,6 +190,7 @@ impl Exporter {
     }
 
     async fn commit_manifest(&mut self) -> Result<()> {
+        self.writer.pool.verify_final_head(&self.head).await?;
         sync_history(&self.writer.store).await?;
         save_epochs(&self.directory.join(GENESIS_FILE_NAME), self.head.spec())?;
         self.manifest.last_height = self.head.height();

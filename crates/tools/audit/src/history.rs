@@ -50,13 +50,13 @@ impl HeightRecord {
     }
 }
 
-/// Puts `value` unless `log` has an intact record at `height`.
-pub(crate) fn put_missing<V: BorshSerialize + BorshDeserialize>(
+/// Puts `value` unless `log` has it at `height`. A failed run may have left a forged record there.
+pub(crate) fn put_missing<V: BorshSerialize + BorshDeserialize + PartialEq>(
     log: &RecordLog<Height, V>,
     height: Height,
     value: &V,
 ) -> Result<()> {
-    if log.get(&height)?.is_none() {
+    if log.get(&height)?.as_ref() != Some(value) {
         log.put(height, value)?;
     }
     Ok(())

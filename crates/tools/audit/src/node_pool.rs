@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basalt_api::{HeadQuery, HeadResponse};
+use basalt_api::{HeadQuery, HeadResponse, ProofVerifier};
+use basalt_chain::ChainHead;
 use basalt_client::{
     CallOptions, Endpoint, EpochTracker, NodeClient, NodeError, build_http_client,
 };
 use basalt_files::NetworkNode;
-use basalt_types::{BlockHeader, ChainSpec, Height, ShardId};
+use basalt_types::{BlockHeader, ChainSpec, Hash, Height, ShardId};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -54,6 +55,7 @@ pub(crate) async fn update_shard_lists(nodes: &mut [NetworkNode]) -> Result<()> 
 pub struct NodePool {
     pub(crate) spec: Arc<ChainSpec>,
     epochs: EpochTracker,
+    proofs: ProofVerifier,
     nodes: basalt_client::NodePool,
     chain_permits: Semaphore,
     shard_permits: Vec<Semaphore>,
@@ -81,8 +83,16 @@ impl NodePool {
         let shard_permits =
             spec.iter_shards().map(|_| Semaphore::new(max_shard_requests)).collect();
         let chain_permits = Semaphore::new(MAX_ROUTE_REQUESTS);
-        let epochs = EpochTracker::new(spec.clone());
-        Ok(Arc::new(Self { spec, epochs, nodes, chain_permits, shard_permits, retry_timeout }))
+        let (epochs, proofs) = (EpochTracker::new(spec.clone()), ProofVerifier::new(spec.clone()));
+        Ok(Arc::new(Self {
+            spec,
+            epochs,
+            proofs,
+            nodes,
+            chain_permits,
+            shard_permits,
+            retry_timeout,
+        }))
     }
 
     /// Returns the node that the next request for `shard` goes to.
@@ -149,7 +159,37 @@ impl NodePool {
         self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
         // Retired keys can sign a greater height, but no header of a later epoch.
         let head = headers.into_iter().max_by_key(|header| (header.epoch, header.height));
-        Ok(head.expect("at least one node has responded"))
+        let head = head.expect("at least one node has responded");
+        self.verify_final_header(&head).await.map(|()| head)
+    }
+
+    /// Checks that the block with `hash`, whose commit of `epoch` is verified, is final even if that
+    /// epoch has ended. Its ancestors then are too.
+    async fn verify_finality(&self, epoch: u32, height: Height, hash: Hash) -> Result<()> {
+        if height == Height(0) || epoch == self.spec.get_latest_validators().epoch() {
+            return Ok(());
+        }
+        let fetch_descendant = |height| {
+            self.fetch_record(Record::Block(height), move |node| async move {
+                self.epochs.fetch_descendant(&self.proofs, &node, height).await.map(drop)
+            })
+        };
+        match self.epochs.link_height(&self.proofs, height, fetch_descendant).await? {
+            expected if expected == hash => Ok(()),
+            expected => Err(AuditError::ForgedBlock { height, hash, expected }),
+        }
+    }
+
+    /// Runs [`Self::verify_finality`] on `header`.
+    pub(crate) async fn verify_final_header(&self, header: &BlockHeader) -> Result<()> {
+        self.verify_finality(header.epoch, header.height, header.compute_hash()).await
+    }
+
+    /// Runs [`Self::verify_finality`] on the block of `head`.
+    pub(crate) async fn verify_final_head(&self, head: &ChainHead) -> Result<()> {
+        let (height, next) = (head.height(), head.validators());
+        let epoch = next.epoch() - u32::from(next.first_height() > height);
+        self.verify_finality(epoch, height, head.hash()).await
     }
 
     /// Returns the verified head of `node`, after comparing its epochs with the known ones.

@@ -7,6 +7,7 @@ use basalt_files::{read_genesis, write_json};
 use basalt_types::Height;
 use futures::{TryStreamExt, future::ready};
 
+use crate::download::download_final_block;
 use crate::download::download_head;
 use crate::export::BaseWriter;
 use crate::history::{Source, get_shard_store, sync_history};
@@ -112,7 +113,8 @@ impl BackupRepairer {
             gaps.into_iter().flat_map(|gap| gap.start().0..=gap.end().0).rev().map(Height)
         };
         for height in iter_heights(self.writer.store.blocks().list_gaps(heights.clone())) {
-            self.writer.store.blocks().put(height, &source.fetch_block(spec, height).await?)?;
+            let finalized = download_final_block(&self.writer.pool, height).await?;
+            self.writer.store.blocks().put(height, &finalized)?;
         }
         for shard in manifest.shards {
             let (store, heights) = (self.writer.store.clone(), heights.clone());

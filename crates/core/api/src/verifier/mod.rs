@@ -1,26 +1,22 @@
 //! Verification of responses from the genesis and the known epochs.
 
+mod finality;
 mod payments;
 
-use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use basalt_trie::compute_root;
 use basalt_types::{
-    AccountId, BlockHeader, CertificateError, ChainSpec, ChunkHeader, Commit, Hash, Height,
-    Outcome, ShardId, ShardSummary, Transaction, TransactionId, ValidatorSet,
+    AccountId, CertificateError, ChainSpec, ChunkHeader, Hash, Height, Outcome, ShardId,
+    ShardSummary, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 
+use self::finality::VerifiedHeaders;
 use crate::{
     AccountResponse, ChunkProof, HeadResponse, OperationJson, Problem, ShardProof,
     TransactionResponse, TransactionStatus,
 };
-
-/// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
-const MAX_CACHED_HEADERS: usize = 1024;
-/// Number of hashes from [`ProofVerifier::trust_header`] at which a verifier forgets them.
-const MAX_TRUSTED_HEADERS: usize = 65_536;
 
 /// A response that its proof does not support.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,11 +26,11 @@ pub enum ProofError {
     Missing,
     #[error("the commit does not finalize the header: {0}")]
     Commit(#[from] CertificateError),
-    /// The header may be authentic. See [`ProofVerifier::trust_header`].
+    /// The header may be authentic. See [`ProofVerifier::verify_descendant`].
     #[error(
-        "the signers of block {height} hold at most a third of the current stake, so retired keys could have forged it"
+        "no block of current validators links to block {height}, so retired keys could have forged it"
     )]
-    RetiredKeys { height: Height, hash: Hash },
+    RetiredKeys { height: Height },
     #[error("the Merkle path does not yield {root_name}")]
     Path { root_name: &'static str },
     #[error("{field} differs from the proved value")]
@@ -74,61 +70,13 @@ fn check_path(
 #[derive(Debug)]
 pub struct ProofVerifier {
     spec: Arc<ChainSpec>,
-    /// Verifying a commit takes about a millisecond, and many responses share one header.
-    /// An entry ends with the epoch that was the latest one, because a later one can invalidate it.
-    verified_headers: Mutex<BTreeSet<(Height, Hash, u32)>>,
-    trusted_headers: Mutex<HashSet<Hash>>,
+    headers: Mutex<VerifiedHeaders>,
 }
 
 impl ProofVerifier {
     /// Creates a verifier that trusts only `spec`.
     pub fn new(spec: Arc<ChainSpec>) -> Self {
-        Self { spec, verified_headers: Mutex::default(), trusted_headers: Mutex::default() }
-    }
-
-    /// Records that the header with `hash` is authentic, although retired keys have signed it.
-    pub fn trust_header(&self, hash: Hash) {
-        let mut trusted_headers = self.trusted_headers.lock();
-        if trusted_headers.len() >= MAX_TRUSTED_HEADERS {
-            trusted_headers.clear();
-        }
-        trusted_headers.insert(hash);
-    }
-
-    /// Returns whether the keys that signed `commit` at `height` hold over a third of the stake of
-    /// `latest`, and so include an honest one.
-    fn has_current_signers(&self, height: Height, commit: &Commit, latest: &ValidatorSet) -> bool {
-        let signers = self.spec.get_validator_set(height);
-        let members = signers.members().iter().zip(latest.members()).enumerate();
-        let current_signers = members.filter(|(index, (signer, current))| {
-            commit.precommits.signers.contains(*index)
-                && signer.consensus_key == current.consensus_key
-        });
-        current_signers.map(|(_, (_, current))| current.stake).sum::<u64>()
-            > latest.total_stake() / 3
-    }
-
-    /// Checks that `header` is finalized.
-    pub fn verify_header(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
-        let (height, hash) = (header.height, header.compute_hash());
-        let latest = self.spec.get_latest_validators();
-        let cache_key = (height, hash, latest.epoch());
-        if self.verified_headers.lock().contains(&cache_key) {
-            return Ok(());
-        }
-        self.spec.verify_commit(header, commit)?;
-        if header.epoch < latest.epoch()
-            && !self.has_current_signers(height, commit, &latest)
-            && !self.trusted_headers.lock().contains(&hash)
-        {
-            return Err(ProofError::RetiredKeys { height, hash });
-        }
-        let mut verified_headers = self.verified_headers.lock();
-        if verified_headers.len() >= MAX_CACHED_HEADERS {
-            verified_headers.pop_first();
-        }
-        verified_headers.insert(cache_key);
-        Ok(())
+        Self { spec, headers: Mutex::default() }
     }
 
     /// Checks that `response` describes a finalized block. It need not be the latest one.

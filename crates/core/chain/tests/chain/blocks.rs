@@ -95,14 +95,43 @@ fn rejects_a_forged_reveal_whose_error_a_chunk_signature_cancels() {
 }
 
 #[test]
+fn links_each_block_to_its_skip_ancestor() {
+    let mut chain = TestChain::new(build_genesis(4, 4));
+    let mut hashes = vec![chain.head.hash()];
+    for _ in 0..70 {
+        let proposer = chain.head.duties().get_base_proposer();
+        let header = chain.append_block(proposer, BlockBody::default()).header;
+        let skip_height = BlockHeader::compute_skip_height(header.height);
+        assert_eq!(header.skip_hash, hashes[skip_height.0 as usize], "height={}", header.height);
+        hashes.push(header.compute_hash());
+    }
+}
+
+#[test]
+fn reaches_any_ancestor_in_logarithmically_many_links() {
+    for first_height in [1 << 30, (1 << 30) - 2, 987_654_321] {
+        for target in (1..first_height).step_by(999_983) {
+            let (mut height, mut link_count) = (first_height, 0);
+            while height > target {
+                let Height(skip_height) = BlockHeader::compute_skip_height(Height(height));
+                height = if skip_height >= target { skip_height } else { height - 1 };
+                link_count += 1;
+            }
+            assert!(link_count <= 90, "{link_count} links from {first_height} to {target}");
+        }
+    }
+}
+
+#[test]
 fn rejects_each_wrong_commitment() {
     let (chain, block) = build_chain_and_block();
-    for field in ["parent_hash", "body_hash", "shards_root", "chain_state_hash"] {
+    for field in ["parent_hash", "body_hash", "shards_root", "chain_state_hash", "skip_hash"] {
         let (mut altered, actual) = (block.clone(), Hash([7; 32]));
         let hash = match field {
             "parent_hash" => &mut altered.header.parent_hash,
             "body_hash" => &mut altered.header.body_hash,
             "shards_root" => &mut altered.header.shards_root,
+            "skip_hash" => &mut altered.header.skip_hash,
             _ => &mut altered.header.chain_state_hash,
         };
         let expected = std::mem::replace(hash, actual);

@@ -162,6 +162,8 @@ fn describe_block(
     chunks: Vec<IncludedChunkJson>,
 ) -> BlockResponse {
     BlockResponse {
+        header: Encoded(block.header.clone()),
+        commit: Encoded(commit.clone()),
         height: block.header.height,
         epoch: block.header.epoch,
         hash: block.header.compute_hash(),

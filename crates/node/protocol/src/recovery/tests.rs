@@ -165,6 +165,7 @@ impl Fixture {
             body_hash: hash,
             shards_root: hash,
             chain_state_hash: hash,
+            skip_hash: hash,
         };
         self.sign_commit(header, signer_count)
     }

@@ -4,13 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_api::testing::{derive_later_keys, sign_commit};
 use basalt_api::{Encoded, ProofVerifier, TransactionState, limits};
-use basalt_client::{Client, ClientOptions, ReceiptError, SavedReceipt, verify_receipt};
+use basalt_client::{Client, ClientOptions, SavedReceipt, verify_receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
 use basalt_types::*;
 use serde_json::{Value, json};
 
 use crate::mock_chain::MockChain;
-use crate::mock_node::{Behavior::Honest, MockNetwork, RECIPIENT, SENDER, create_sender};
+use crate::mock_node::{
+    Behavior::{Honest, ListsEpochsSlowly},
+    MockNetwork, RECIPIENT, SENDER, create_sender,
+};
 
 /// Finalizes a block that ends an epoch, and the first block of the next one.
 fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
@@ -18,12 +21,9 @@ fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
     let spec = chain.ledger.spec().clone();
     let epoch = spec.get_latest_validators().epoch() + 1;
     let (change, state_hash) = (Change { epoch, expiry_height: Height(900), edits }, Hash([7; 32]));
-    let finalized = &mut chain.heights.last_mut().unwrap().block;
-    let header = &mut Arc::make_mut(&mut finalized.block).header;
-    header.chain_state_hash = EpochProof::compute_commitment(&state_hash, &change);
-    chain.ledger.context.parent_hash = header.compute_hash();
-    finalized.commit = sign_commit(&spec, header, chain.signer_count);
-    let last_header = finalized.to_finalized_header();
+    let commitment = EpochProof::compute_commitment(&state_hash, &change);
+    chain.edit_latest_header(|header| header.chain_state_hash = commitment);
+    let last_header = chain.heights.last().unwrap().block.to_finalized_header();
     spec.add_epoch(EpochProof { last_header, state_hash, change }).unwrap();
     chain.finalize_blocks(1);
 }
@@ -38,7 +38,7 @@ fn move_validator() -> Vec<Edit> {
 }
 
 fn execute_transfer(chain: &mut MockChain, amount: u64) -> TransactionId {
-    let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, amount, 0);
+    let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, amount, chain.height().0);
     chain.mempool.push(transfer.clone());
     chain.finalize_blocks(2);
     transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id())
@@ -96,17 +96,43 @@ async fn refuses_later_heights_that_retired_keys_sign() {
     assert!(error.contains("its height 8 belongs to epoch 1"), "{error}");
 }
 
+/// The lying nodes serve a block that every validator has signed, as if honest ones had precommitted
+/// it in a round that failed. With one retired key that is their last block; with all, it is not.
 #[tokio::test]
-async fn accepts_an_old_block_of_retired_keys_only_if_nodes_agree() {
-    let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
-    let id = execute_transfer(&mut honest.chain.lock(), 7);
-    let forged_id = execute_transfer(&mut forged.chain.lock(), 500);
-    start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+async fn refuses_a_block_of_an_ended_epoch_that_the_later_chain_lacks() {
+    for (retired_ids, forged_count) in [(&[0][..], 0), (&[0, 1, 2, 3], 3)] {
+        let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+        let id = execute_transfer(&mut honest.chain.lock(), 7);
+        honest.chain.lock().finalize_blocks(40);
+        start_epoch(&mut honest.chain.lock(), rotate_keys(retired_ids));
+        let forged_id = {
+            let mut chain = forged.chain.lock();
+            let transfer = chain.ledger.sign_transfer(SENDER, AccountId(6), 500, 0);
+            chain.mempool.push(transfer.clone());
+            chain.finalize_blocks(1 + forged_count);
+            chain.signer_count = retired_ids.len();
+            transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id())
+        };
+        let client = create_client(copy_spec(&honest, 0), &[&forged, &forged, &honest]).await;
+        assert_eq!(client.get_transaction(forged_id).await.unwrap().proof, None);
+        let state = client.get_transaction(id).await.unwrap().status.state;
+        assert_eq!(state, TransactionState::Credited);
+        // With the proof of the later epoch, the client needs no honest node to refuse it.
+        let client = create_client(copy_spec(&honest, 1), &[&forged, &forged]).await;
+        let error = client.get_block(Height(2)).await.unwrap_err().to_string();
+        assert!(error.contains("retired keys could have forged it"), "{error}");
+    }
+}
 
-    let client = create_client(copy_spec(&honest, 0), &[&honest, &honest]).await;
-    assert_eq!(client.get_transaction(id).await.unwrap().status.state, TransactionState::Credited);
-    let client = create_client(copy_spec(&honest, 0), &[&forged, &forged, &honest]).await;
-    assert_eq!(client.get_transaction(forged_id).await.unwrap().proof, None);
+#[tokio::test]
+async fn hears_slow_nodes_that_outnumber_the_fast_one() {
+    let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+    start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+    let mut api_urls = forged.start_nodes(&[Honest]).await;
+    api_urls.extend(honest.start_nodes(&[ListsEpochsSlowly; 2]).await);
+    let (spec, api_urls) = (copy_spec(&honest, 0).into(), api_urls.iter().map(String::as_str));
+    let client = Client::new(spec, api_urls, ClientOptions::default()).unwrap();
+    assert_eq!(client.update_epochs().await.unwrap(), 1);
 }
 
 #[tokio::test]
@@ -127,10 +153,15 @@ async fn stops_at_two_histories_unless_it_trusts_one() {
     }
 }
 
-/// Returns a chain with every kind of edit in two changes, and a receipt from each epoch.
-fn build_changed_chain() -> (MockChain, [SavedReceipt; 3]) {
-    let mut chain = MockChain::new();
-    let (joiner, stake) = (ValidatorId(4), chain.ledger.spec().genesis().validators[0].stake);
+/// Returns a chain with every kind of edit in two changes, and a receipt that was exported in each
+/// epoch. The last receipt is the first one again, exported at the end.
+#[tokio::main(flavor = "current_thread")]
+async fn build_changed_chain() -> (MockChain, Vec<SavedReceipt>) {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    let export_receipt =
+        async |id| client.export_receipt(client.get_transaction(id).await.unwrap()).await.unwrap();
+    let (joiner, stake) = (ValidatorId(4), client.spec().genesis().validators[0].stake);
     let add_joiner = Edit::AddValidator { keys: derive_later_keys(joiner), region: "new".into() };
     let replacement = vec![
         Edit::ActivateVersion { version: 4, is_forced: true },
@@ -142,15 +173,14 @@ fn build_changed_chain() -> (MockChain, [SavedReceipt; 3]) {
         [replacement, move_validator(), rotate_keys(&[3])].concat(),
     ]
     .into_iter();
-    let receipts = [0, 1, 2].map(|nonce| {
-        let transfer = chain.ledger.sign_transfer(SENDER, RECIPIENT, 7, nonce);
-        chain.mempool.push(transfer.clone());
-        chain.finalize_blocks(2);
-        let id = transfer.signed.transaction.compute_id(chain.ledger.spec().chain_id());
-        let receipt = SavedReceipt::new(chain.ledger.spec(), chain.get_transaction(id));
-        changes.next().into_iter().for_each(|edits| start_epoch(&mut chain, edits));
-        receipt
-    });
+    let mut receipts = Vec::new();
+    for amount in [7, 8, 9] {
+        let id = execute_transfer(&mut network.chain.lock(), amount);
+        receipts.push(export_receipt(id).await);
+        changes.next().into_iter().for_each(|edits| start_epoch(&mut network.chain.lock(), edits));
+    }
+    receipts.push(export_receipt(receipts[0].response.id).await);
+    let chain = network.chain.lock().clone();
     (chain, receipts)
 }
 
@@ -166,13 +196,26 @@ fn list_header_cases(chain: &MockChain) -> Vec<(FinalizedHeader, Option<&'static
     };
     vec![
         (latest.clone(), None),
-        // Signers 0 and 2 of epoch 1 still have their keys, but only signer 2 of epoch 0 does.
-        (get_header(5), None),
+        // Half of the latest stake has signed this header of epoch 1, which is no proof of finality.
+        (get_header(6), Some("retired keys could have forged it")),
         (get_header(1), Some("retired keys could have forged it")),
         (sign_with_epoch(0, 0), Some("belongs to epoch 2")),
         (sign_with_epoch(1, 2), Some("removed")),
         (sign_with_epoch(2, 3), Some("the header has epoch 3, above")),
     ]
+}
+
+/// Returns receipts for a verifier that knows every epoch, each with a part of its error.
+fn list_receipt_cases(receipts: &[SavedReceipt]) -> Vec<(SavedReceipt, Option<&'static str>)> {
+    let retired = Some("retired keys could have forged it");
+    // Signers 0 and 2 of epoch 1 still have their keys, but only signer 2 of epoch 0 does.
+    let mut cases = Vec::from_iter(receipts.iter().cloned().zip([retired, None, None, None]));
+    cases.push((SavedReceipt { descendants: Vec::new(), ..receipts[1].clone() }, retired));
+    let mut forged = MockChain::new();
+    let id = execute_transfer(&mut forged, 500);
+    let response = forged.get_transaction(id);
+    cases.push((SavedReceipt { response, ..receipts[3].clone() }, Some("block hash differs")));
+    cases
 }
 
 pub fn build_epoch_vectors() -> Value {
@@ -185,11 +228,18 @@ pub fn build_epoch_vectors() -> Value {
     let list_proofs = |chain: &MockChain| {
         Vec::from_iter(chain.ledger.spec().list_epoch_proofs(0, 2).into_iter().map(Encoded))
     };
+    let receipt_cases = list_receipt_cases(&receipts).into_iter();
+    let receipt_cases =
+        receipt_cases.map(|(receipt, error)| json!({"receipt": receipt, "error": error}));
+    let blocks = chain.heights.iter().map(|at| at.block.to_finalized_header());
+    let blocks =
+        blocks.map(|one| json!({"header": Encoded(one.header), "commit": Encoded(one.commit)}));
     json!({
         "proofs": list_proofs(&chain),
         "head": chain.get_head(),
         "headers": Vec::from_iter(cases),
-        "receipts": receipts,
+        "blocks": Vec::from_iter(blocks),
+        "receipts": Vec::from_iter(receipt_cases),
         "fork": {"proofs": list_proofs(&fork), "head": fork.get_head()},
     })
 }
@@ -199,23 +249,27 @@ fn verifies_each_header_by_its_epoch() {
     let (chain, _) = build_changed_chain();
     let verifier = ProofVerifier::new(chain.ledger.spec().clone());
     for (FinalizedHeader { header, commit }, expected) in list_header_cases(&chain) {
-        let error = verifier.verify_header(&header, &commit).err().map(|error| error.to_string());
-        assert_eq!(error.is_some(), expected.is_some(), "{error:?}");
-        assert!(error.clone().unwrap_or_default().contains(expected.unwrap_or("")), "{error:?}");
+        assert_error(verifier.verify_header(&header, &commit), expected);
     }
 }
 
 #[test]
-fn verifies_a_receipt_by_its_own_proofs_unless_its_signers_have_retired() {
+fn verifies_a_receipt_of_an_ended_epoch_by_its_descendants() {
     let (chain, receipts) = build_changed_chain();
     let genesis_spec = Arc::new(chain.ledger.spec().clone_without_epochs());
-    for (epoch, receipt) in receipts.iter().enumerate() {
+    for receipt in &receipts {
         let text = serde_json::to_string(receipt).unwrap();
-        assert_eq!(receipt.epoch_proofs.len(), epoch);
         assert_eq!(verify_receipt(genesis_spec.clone(), &text).unwrap().id, receipt.response.id);
-        let result = verify_receipt(chain.ledger.spec().clone(), &text);
-        assert_eq!(matches!(result, Err(ReceiptError::RetiredKeys(_))), epoch == 0, "{result:?}");
-        assert_eq!(result.is_ok(), epoch > 0);
     }
     assert_eq!(genesis_spec.get_latest_validators().epoch(), 0);
+    for (receipt, expected) in list_receipt_cases(&receipts) {
+        let text = serde_json::to_string(&receipt).unwrap();
+        assert_error(verify_receipt(chain.ledger.spec().clone(), &text), expected);
+    }
+}
+
+fn assert_error<T>(result: Result<T, impl ToString>, expected: Option<&str>) {
+    let error = result.err().map(|error| error.to_string());
+    assert_eq!(error.is_some(), expected.is_some(), "{error:?}");
+    assert!(error.clone().unwrap_or_default().contains(expected.unwrap_or("")), "{error:?}");
 }

@@ -4,7 +4,8 @@ use basalt_api::{
     AbsenceProof, AccountProof, AccountResponse, ChunkProof, Encoded, ErrorCode, HeadResponse,
     OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey, PaymentStatus, PaymentStatusResponse,
     PaymentsProof, ShardProof, TransactionProof, TransactionResponse, TransactionState,
-    TransactionStatus, testing::finalize_chunks,
+    TransactionStatus,
+    testing::{finalize_chunks, sign_commit},
 };
 use basalt_runtime::{
     BuiltChunk, VerifiedTransaction, build_shards_trie,
@@ -119,7 +120,22 @@ impl MockChain {
         let earlier_chunks = self.heights.last().into_iter().flat_map(|at| at.chunks.clone());
         let latest = earlier_chunks.chain(chunks).map(|chunk| (chunk.header.shard, chunk));
         let chunks = BTreeMap::from_iter(latest).into_values().collect();
+        let skip_height = BlockHeader::compute_skip_height(block.block.header.height);
+        let skip_hash = match skip_height.0 as usize {
+            0 => *self.ledger.spec().chain_id(),
+            height => self.heights[height - 1].block.block.header.compute_hash(),
+        };
         self.heights.push(FinalizedHeight { block, chunks });
+        self.edit_latest_header(|header| header.skip_hash = skip_hash);
+    }
+
+    /// Applies `edit` to the latest header, and signs it again.
+    pub fn edit_latest_header(&mut self, edit: impl FnOnce(&mut BlockHeader)) {
+        let finalized = &mut self.heights.last_mut().unwrap().block;
+        let header = &mut Arc::make_mut(&mut finalized.block).header;
+        edit(header);
+        self.ledger.context.parent_hash = header.compute_hash();
+        finalized.commit = sign_commit(self.ledger.spec(), header, self.signer_count);
     }
 
     pub fn add_transaction(&mut self, signed: SignedTransaction) -> Result<(), ErrorCode> {

@@ -70,6 +70,8 @@ pub enum Behavior {
     Drops,
     /// Retains no block below height 20.
     Pruned,
+    /// Lists its epochs after twice the hedge delay.
+    ListsEpochsSlowly,
     /// Does not retain the block at this height.
     LacksBlock(usize),
 }
@@ -183,9 +185,12 @@ impl IntoResponse for MockError {
 }
 
 async fn list_epochs(
-    State((network, _)): Node,
+    State((network, behavior)): Node,
     Query(query): Query<EpochQuery>,
 ) -> Json<EpochListResponse> {
+    if behavior == Behavior::ListsEpochsSlowly {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
     let spec = network.chain.lock().ledger.spec().clone();
     let proofs = spec.list_epoch_proofs(query.after, limits::MAX_LISTED_EPOCHS);
     Json(EpochListResponse { epochs: proofs.into_iter().map(Into::into).collect() })
@@ -240,7 +245,8 @@ async fn get_block(State((network, behavior)): Node, Path(height): Path<usize>) 
     if (behavior == Behavior::Pruned && height < 20) || behavior == Behavior::LacksBlock(height) {
         return Err(MockError(ErrorCode::NotRetained));
     }
-    Ok(encode(&network.chain.lock().heights[height - 1].block))
+    let chain = network.chain.lock();
+    Ok(encode(&chain.heights.get(height - 1).ok_or(MockError(ErrorCode::NotRetained))?.block))
 }
 
 async fn get_chunk(

@@ -4,6 +4,7 @@ mod audit;
 mod backup;
 mod divided_batches;
 mod fixture;
+mod retired_keys;
 mod support;
 mod trial_balance;
 mod wiped_replicas;

@@ -134,6 +134,7 @@ fn build_block(height: Height) -> FinalizedBlock {
         body_hash: build_zero_value(),
         shards_root: build_zero_value(),
         chain_state_hash: build_zero_value(),
+        skip_hash: build_zero_value(),
     };
     // A version-1 chunk header starts with its height, and 0 would introduce a version number.
     let mut chunk_bytes = std::io::Read::chain(&[1][..], std::io::repeat(0));

@@ -1,0 +1,95 @@
+//! Which headers are final, if the keys that have left the validator set may have leaked.
+//!
+//! A commit proves finality only in the latest known epoch. In an ended one, leaked keys can complete
+//! the commit of a block that honest validators precommitted but never finalized. Such a header needs
+//! a hash link from a *descendant*, which is either linked itself or signed by over a third of the
+//! latest stake. One of those signers is honest, and precommits only a block whose ancestors are final.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basalt_types::{BlockHeader, Commit, FinalizedHeader, Hash, Height, ValidatorSet};
+
+use super::{ProofError, ProofVerifier, check_field};
+
+/// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
+const MAX_CACHED_HEADERS: usize = 1024;
+/// Number of linked hashes at which a verifier forgets them.
+const MAX_LINKED_HASHES: usize = 65_536;
+
+/// Each key starts with the epoch that was the latest one, because a later one invalidates it.
+#[derive(Debug, Default)]
+pub(super) struct VerifiedHeaders {
+    /// Verifying a commit takes about a millisecond, and many responses share one header.
+    final_headers: BTreeSet<(u32, Height, Hash)>,
+    /// The ancestors that verified descendants name.
+    linked_hashes: BTreeMap<(u32, Height), Hash>,
+}
+
+impl ProofVerifier {
+    /// Checks that `header` is finalized.
+    pub fn verify_header(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
+        let latest_epoch = self.spec.get_latest_validators().epoch();
+        let cache_key = (latest_epoch, header.height, header.compute_hash());
+        if self.headers.lock().final_headers.contains(&cache_key) {
+            return Ok(());
+        }
+        self.spec.verify_commit(header, commit)?;
+        if header.epoch < latest_epoch {
+            self.check_link(latest_epoch, header)?;
+        }
+        let final_headers = &mut self.headers.lock().final_headers;
+        if final_headers.len() >= MAX_CACHED_HEADERS {
+            final_headers.pop_first();
+        }
+        final_headers.insert(cache_key);
+        Ok(())
+    }
+
+    /// Checks that the ancestors of `descendant` are final, and links the two that it names.
+    pub fn verify_descendant(&self, descendant: &FinalizedHeader) -> Result<(), ProofError> {
+        let FinalizedHeader { header, commit } = descendant;
+        let (height, latest) = (header.height, self.spec.get_latest_validators());
+        self.spec.verify_commit(header, commit)?;
+        if !self.has_current_signers(height, commit, &latest) {
+            self.check_link(latest.epoch(), header)?;
+        }
+        let linked_hashes = &mut self.headers.lock().linked_hashes;
+        if linked_hashes.len() >= MAX_LINKED_HASHES {
+            linked_hashes.clear();
+        }
+        linked_hashes.insert((latest.epoch(), height.saturating_sub(1)), header.parent_hash);
+        if header.skip_hash != Hash::default() {
+            let skip_height = BlockHeader::compute_skip_height(height);
+            linked_hashes.insert((latest.epoch(), skip_height), header.skip_hash);
+        }
+        Ok(())
+    }
+
+    /// Returns the lowest linked height from `min_height` on, with the hash of its block.
+    pub fn find_link(&self, min_height: Height) -> Option<(Height, Hash)> {
+        let epoch = self.spec.get_latest_validators().epoch();
+        let range = (epoch, min_height)..=(epoch, Height(u64::MAX));
+        let headers = self.headers.lock();
+        headers.linked_hashes.range(range).next().map(|(&(_, height), &hash)| (height, hash))
+    }
+
+    fn check_link(&self, latest_epoch: u32, header: &BlockHeader) -> Result<(), ProofError> {
+        let height = header.height;
+        let linked_hash = self.headers.lock().linked_hashes.get(&(latest_epoch, height)).copied();
+        let linked_hash = linked_hash.ok_or(ProofError::RetiredKeys { height })?;
+        check_field("block hash", header.compute_hash() == linked_hash)
+    }
+
+    /// Returns whether the keys that signed `commit` at `height` hold over a third of the stake of
+    /// `latest`, and so include an honest one.
+    fn has_current_signers(&self, height: Height, commit: &Commit, latest: &ValidatorSet) -> bool {
+        let signers = self.spec.get_validator_set(height);
+        let members = signers.members().iter().zip(latest.members()).enumerate();
+        let current_signers = members.filter(|(index, (signer, current))| {
+            commit.precommits.signers.contains(*index)
+                && signer.consensus_key == current.consensus_key
+        });
+        current_signers.map(|(_, (_, current))| current.stake).sum::<u64>()
+            > latest.total_stake() / 3
+    }
+}
