@@ -20,7 +20,7 @@ pub(crate) struct Offer {
     claim: AggregateClaim,
 }
 
-/// Holds the newest certified chunk of each shard.
+/// Holds the certified chunk of each shard that has the highest [`rank_chunk`].
 #[derive(Default)]
 pub(crate) struct Assembler {
     received: BTreeSet<(ShardId, Height, ValidatorId)>,
@@ -44,7 +44,7 @@ impl Assembler {
         let (shard, height) = (chunk.header.shard, chunk.header.height);
         if self.is_closed
             || !is_expected_sender(&context.chain, acknowledgements, from, &chunk)
-            || self.is_superseded(&chunk)
+            || self.is_superseded(&context.chain, &chunk)
             || !self.received.insert((shard, height, from))
         {
             return;
@@ -57,17 +57,19 @@ impl Assembler {
         }
     }
 
-    fn is_superseded(&self, chunk: &IncludedChunk) -> bool {
+    fn is_superseded(&self, chain: &HeightContext, chunk: &IncludedChunk) -> bool {
         self.verified
             .get(&chunk.header.shard)
-            .is_some_and(|known| known.header.height >= chunk.header.height)
+            .is_some_and(|known| rank_chunk(chain, known) >= rank_chunk(chain, chunk))
     }
 
-    /// Returns whether every shard has a chunk for which the block need not wait any longer. It waits
-    /// for the successor of one that is two blocks late, whose certificate may have been withheld.
+    /// Returns whether every shard has a chunk that no other includable one could supersede.
     pub fn is_complete(&self, chain: &HeightContext) -> bool {
+        let parent_height = chain.head.height();
         self.verified.len() == usize::from(chain.spec.shard_count())
-            && self.verified.values().all(|chunk| chunk.header.height >= chain.head.height())
+            && self.verified.iter().all(|(&shard, chunk)| {
+                chunk.header.height == parent_height || !chain.is_includable(shard, parent_height)
+            })
     }
 
     pub fn is_verifying(&self) -> bool {
@@ -112,14 +114,22 @@ impl Assembler {
             if invalid_indexes.contains(&index) {
                 self.covered.remove(&(chunk.header.shard, chunk.header.height));
                 context.ban_peer(aggregator, "invalid chunk certificate");
-            } else if !self.is_superseded(&chunk) {
+            } else if !self.is_superseded(&context.chain, &chunk) {
                 self.verified.insert(chunk.header.shard, chunk);
             }
         }
         let mut unverified = std::mem::take(&mut self.unverified);
-        unverified.retain(|offer| !self.is_superseded(&offer.chunk));
+        unverified.retain(|offer| !self.is_superseded(&context.chain, &offer.chunk));
         self.unverified = unverified;
     }
+}
+
+/// Orders the chunks of one shard, so that a faulty producer discards as little work as possible.
+///
+/// One of the parent's height comes first, because the next producer could otherwise replace it with an
+/// empty one. One that is two blocks late comes last, because its certificate may have been withheld.
+fn rank_chunk(chain: &HeightContext, chunk: &IncludedChunk) -> (bool, Height) {
+    (chunk.header.height == chain.head.height(), chunk.header.height)
 }
 
 /// Returns whether `from` may offer `chunk`: as an aggregator, as the backup of a producer that has

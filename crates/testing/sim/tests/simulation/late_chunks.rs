@@ -1,7 +1,8 @@
 //! Late inclusion, committees that grow, and backup producers.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use basalt_chain::Duties;
 use basalt_protocol::{HeightMessage, Message};
@@ -59,6 +60,29 @@ fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
         Some(SECOND * 7 / 10 * manifest.is_some_and(|manifest| manifest.height == height).into())
     }));
     assert_eq!(list_execution_offsets(&mut simulation, height)?, [None, Some(0), Some(2), Some(3)]);
+    Ok(())
+}
+
+/// The next producer ignores the late chunk's progress, and has its own chunk certified first.
+#[test]
+fn next_producer_cannot_replace_a_late_chunk() -> TestResult {
+    let mut simulation = start_simulation(Scenario {
+        region_count: 1,
+        ..Scenario::new(get_seed(), 16, SHARD_COUNT)
+    })?;
+    finalize_blocks(&mut simulation, 5)?;
+    let height = get_unbuilt_height(&simulation);
+    let has_competitor = Rc::new(Cell::new(false));
+    let shared_flag = has_competitor.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        if matches!(message, Message::AtHeight(_, HeightMessage::ChunkProgress { .. })) {
+            return None;
+        }
+        shared_flag.update(|flag| flag || find_endorsed(message) == Some((height.next(), SHARD)));
+        Some(SECOND * 14 / 10 * (find_endorsed(message) == Some((height, SHARD))).into())
+    }));
+    assert_eq!(list_execution_offsets(&mut simulation, height)?, [None, Some(0), Some(2), Some(3)]);
+    assert!(has_competitor.get());
     Ok(())
 }
 
