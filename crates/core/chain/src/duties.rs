@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use basalt_types::{
-    Bitmap, Hash, Height, Placement, ProtocolRules, Round, Seed, ShardId, ValidatorId, ValidatorSet,
+    Bitmap, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round, Seed, ShardId,
+    ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -114,6 +115,18 @@ impl Duties {
     /// The rules of this height's chunks and committees.
     pub fn rules(&self) -> ProtocolRules {
         self.rules
+    }
+
+    /// Returns the version of a new block at this height. It is never above what the genesis or a
+    /// change has activated, whatever else this release implements.
+    pub fn get_block_version(&self) -> ProtocolVersion {
+        let activated = ProtocolVersion::try_from(self.validators().config().min_version).ok();
+        self.rules.version.max(activated.unwrap_or(ProtocolVersion::FIRST_ROLLING))
+    }
+
+    /// Returns whether a new block at this height switches the version, and so has no chunks.
+    pub fn is_switch_height(&self) -> bool {
+        self.get_block_version() > self.rules.version
     }
 
     /// The validators of this height.

@@ -23,7 +23,7 @@ pub enum ProtocolVersion {
     V1 = 1,
     /// Decoded and validated, but never produced.
     V2 = 2,
-    /// The version of new blocks.
+    /// The version with epochs.
     V3 = 3,
 }
 
@@ -33,8 +33,11 @@ pub enum ProtocolVersion {
 pub struct UnsupportedVersion(pub u16);
 
 impl ProtocolVersion {
-    /// The version of every block and genesis that this release creates.
+    /// The highest version that this release implements, and that of a new genesis.
     pub const LATEST: Self = Self::V3;
+    /// A chain below this version switches to it as soon as its validators run this release. Every
+    /// later version waits for a change that activates it, so its release is installed node by node.
+    pub const FIRST_ROLLING: Self = Self::V3;
 
     /// Writes a `field` that exists from version `since` on, in a value of this version.
     pub fn write_field<T: BorshSerialize>(
@@ -104,13 +107,6 @@ impl BorshDeserialize for ProtocolVersion {
 pub struct ProtocolRules {
     /// Selects the validity rules and formats.
     pub version: ProtocolVersion,
-}
-
-impl ProtocolRules {
-    /// Returns whether this release builds chunks under these rules.
-    pub fn is_latest(self) -> bool {
-        self.version == ProtocolVersion::LATEST
-    }
 }
 
 /// The versions that a chain can activate, in ascending order.

@@ -50,7 +50,9 @@ impl ChunkPipeline {
             witnesses: WitnessValidator::default(),
         };
         let head = &context.chain.head;
-        if let Some(own_id) = context.chain.validator_id().filter(|_| head.rules().is_latest()) {
+        if let Some(own_id) =
+            context.chain.validator_id().filter(|_| !head.duties().is_switch_height())
+        {
             for shard in context.chain.spec.iter_shards() {
                 let producer = head.duties().get_chunk_producer(shard);
                 if producer == own_id {

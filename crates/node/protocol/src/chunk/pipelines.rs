@@ -104,7 +104,7 @@ impl ChunkPipelines {
         for (&shard, source) in sources.iter_mut() {
             let duties = current.height.duties();
             if duties.find_backup_producer(shard) == context.chain.validator_id()
-                && duties.rules().is_latest()
+                && !duties.is_switch_height()
                 && !current.producers.contains_key(&shard)
                 && poll_takeover(context, duties.get_chunk_producer(shard))
             {

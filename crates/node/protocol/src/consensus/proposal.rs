@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    Block, BlockBody, IncludedChunk, ProtocolVersion, Signature, SigningPayload, ValidatorId,
-    VoteCertificate, VoteKind,
+    Block, BlockBody, IncludedChunk, Signature, SigningPayload, ValidatorId, VoteCertificate,
+    VoteKind,
 };
 
 use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
@@ -105,7 +105,7 @@ impl Consensus {
                 })
             }
             None => {
-                header.version == ProtocolVersion::LATEST
+                header.version == context.chain.head.duties().get_block_version()
                     && header.proposer == self.round_state.proposer
                     && header.timestamp_ms <= context.compute_max_timestamp_ms()
             }
@@ -285,17 +285,17 @@ fn build_block(
     slices: &Slices,
 ) -> Block {
     let identity = context.chain.identity();
-    // The block that switches the protocol version has no chunks.
-    let is_latest = context.chain.head.rules().is_latest();
+    let duties = context.chain.head.duties();
     let mut body = BlockBody {
-        chunks: if is_latest { assembler.list_chunks() } else { Vec::new() },
+        version: duties.get_block_version(),
+        chunks: if duties.is_switch_height() { Vec::new() } else { assembler.list_chunks() },
         acknowledgements: acknowledgements.get_latest(),
         readiness: acknowledgements.list_readiness(),
         slice_certificates: slices.list_certificates(&context.chain),
         change: context.find_includable_change().map(|signed| Box::new((**signed).clone())),
         ..BlockBody::default()
     };
-    if context.chain.head.duties().get_base_proposer() == identity.id {
+    if duties.get_base_proposer() == identity.id {
         let share =
             identity.sign_payload(SigningPayload::SeedReveal { height: context.chain.height() });
         body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);

@@ -120,7 +120,9 @@ impl Scope {
             let grants =
                 grants.map(|source| chain.head.ledger().get_grants(spec, source)[0].into());
             key.push(grants.collect());
-            key.push(Vec::from_iter(chain.head.rules().is_latest().then_some(delay_blocks)));
+            key.push(Vec::from_iter(
+                (!chain.head.duties().is_switch_height()).then_some(delay_blocks),
+            ));
             if self.has_deadlines {
                 key.push(vec![chain.head.height().0, chain.shards.context.parent_timestamp_ms]);
             }
@@ -199,7 +201,7 @@ impl Model for Scope {
         let mut steps = Vec::from_iter(
             transitions.take(1 + usize::from(self.has_deadlines)).map(build_empty_step),
         );
-        if !tip.head.rules().is_latest() {
+        if tip.head.duties().is_switch_height() {
             actions.push(build_empty_step(Transition::Switch));
         }
         for shard in tip.head.spec().iter_shards() {

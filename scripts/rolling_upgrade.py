@@ -1,0 +1,201 @@
+#!/usr/bin/env python3
+"""Upgrade a local network under load, one validator at a time, and activate the new version.
+
+The new build is a copy of this source that also has protocol version 4 and the next wire version.
+Version 4 hashes its headers in another domain, so this build cannot follow it. One validator stays
+on this build until after the activation, and must halt. The script fails unless every transfer is
+credited and the history check and the audit pass.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[1]
+NEXT_VERSION = 4
+TIMEOUT_SECONDS = 120
+# Each entry has a file under crates/, a pattern with exactly one match, and its replacement.
+SUCCESSOR_EDITS = [
+    ("core/types/src/rules.rs", r"V3 = 3,", r"\g<0> /** The successor. */ V4 = 4,"),
+    ("core/types/src/rules.rs", r"(LATEST: Self = Self::)V3", r"\1V4"),
+    ("core/types/src/rules.rs", r"3 => Ok\(Self::V3\),", r"\g<0> 4 => Ok(Self::V4),"),
+    ("core/types/src/rules.rs", r"; 2\]( = \[.*V3)\];", r"; 3]\1, ProtocolVersion::V4];"),
+    (
+        "core/types/src/block.rs",
+        r"ProtocolVersion::V3 => HashDomain::BlockHeaderV3,",
+        r"\g<0> ProtocolVersion::V4 => HashDomain::BlockHeaderV2,",
+    ),
+    ("node/network/src/tls.rs", r"(WIRE_VERSIONS: .* = \d+\.\.=\d+);", r"\1 + 1;"),
+]
+
+
+def build_binary(source: Path, name: str, output_path: Path) -> Path:
+    environment = {"CARGO_TARGET_DIR": str(ROOT / "target"), **os.environ}
+    command = ["cargo", "build", "--quiet", "--locked", "--workspace", "--bin", name]
+    subprocess.run(command, cwd=source, env=environment, check=True)
+    return Path(shutil.copy(Path(environment["CARGO_TARGET_DIR"], "debug", name), output_path))
+
+
+def create_successor_source(source: Path) -> Path:
+    for name in ("crates", "docs", "fuzz"):
+        shutil.copytree(ROOT / name, source / name)
+    for name in ("Cargo.toml", "Cargo.lock"):
+        shutil.copy(ROOT / name, source)
+    for name, pattern, replacement in SUCCESSOR_EDITS:
+        path = source / "crates" / name
+        text, match_count = re.subn(pattern, replacement, path.read_text())
+        if match_count != 1:
+            raise SystemExit(f"{name} has {match_count} matches of {pattern}, expected 1")
+        path.write_text(text)
+    return source
+
+
+def fetch_body(url: str, media_type: str = "*/*") -> bytes:
+    """Return the body at `url`, which is empty after an error."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    request = urllib.request.Request(url, headers={"Accept": media_type})
+    with suppress(OSError), opener.open(request, timeout=5) as reply:
+        return bytes(reply.read())
+    return b""
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"timed out before {description}")
+        time.sleep(0.1)
+
+
+def run_command(*arguments: object) -> None:
+    subprocess.run([*map(str, arguments)], check=True)
+
+
+def start_process(stack: ExitStack, log_path: Path, *arguments: object) -> subprocess.Popen[bytes]:
+    with log_path.open("ab") as log:
+        process = subprocess.Popen([*map(str, arguments)], stdout=log, stderr=log)
+    stack.enter_context(process)
+    stack.callback(process.terminate)
+    return process
+
+
+def upgrade_node(stack: ExitStack, node: dict[str, Any], binary: Path) -> None:
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until("the node's exit", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
+    start_process(stack, Path(node["home"], "node.log"), binary, "node", "--home", node["home"])
+    wait_until(f"{node['home']} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
+
+
+def check_blocks(api_url: str) -> None:
+    """Check that the version rises exactly at the epoch, and print the intervals of the blocks."""
+    head_height = json.loads(fetch_body(f"{api_url}/v1/head"))["height"]
+    first_height = json.loads(fetch_body(f"{api_url}/v1/epochs"))["epochs"][0]["first_height"]
+    heights = range(2, head_height + 1)
+    blocks = [json.loads(fetch_body(f"{api_url}/v1/blocks/{height}")) for height in heights]
+    versions = [
+        fetch_body(f"{api_url}/v1/blocks/{height}", "application/octet-stream")[0]
+        for height in (first_height - 1, first_height)
+    ]
+    if versions != [NEXT_VERSION - 1, NEXT_VERSION]:
+        raise SystemExit(f"the blocks before and at height {first_height} have versions {versions}")
+    gaps_ms = [after["timestamp_ms"] - before["timestamp_ms"] for before, after in pairwise(blocks)]
+    print(
+        f"{len(blocks)} blocks, version {NEXT_VERSION} from height {first_height}, mean interval "
+        f"{sum(gaps_ms) / len(gaps_ms):.0f} ms, longest {max(gaps_ms)} ms, "
+        f"{sum(block['round'] > 0 for block in blocks)} in a later round"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--dir", type=Path, required=True, help="a new directory for all files")
+    parser.add_argument("--base-port", default=0, help="first port of the network")
+    parser.add_argument("--rate", default=500, help="transfers per second")
+    parser.add_argument("--seconds", default=150, help="duration of the load")
+    options = parser.parse_args()
+    directory = options.dir.resolve()
+    directory.mkdir()
+    new = build_binary(create_successor_source(directory / "source"), "basalt", directory / "new")
+    old = build_binary(ROOT, "basalt", directory / "old")
+    checker = build_binary(ROOT, "basalt-check", directory)
+    network_path, change, history = (
+        directory / name for name in ("net/network.json", "change.json", "history.jsonl")
+    )
+    network = f"--network={network_path}"
+    with ExitStack() as stack:
+        localnet = [old, "localnet", "--dir", network_path.parent, "--base-port", options.base_port]
+        start_process(stack, directory / "localnet.log", *localnet)
+        wait_until("the network runs", network_path.exists)
+        nodes = sorted(
+            json.loads(network_path.read_bytes())["nodes"], key=lambda node: node["stake"]
+        )
+        outdated, *others = nodes
+        load_arguments = [
+            "--rate",
+            options.rate,
+            "--seconds",
+            options.seconds,
+            "--history",
+            history,
+        ]
+        report_path = directory / "report.json"
+        load = start_process(
+            stack,
+            directory / "load.log",
+            new,
+            "load",
+            network,
+            *load_arguments,
+            "--report",
+            report_path,
+        )
+        for node in others:
+            upgrade_node(stack, node, new)
+        run_command(
+            new,
+            "change",
+            "propose",
+            network,
+            "--output",
+            change,
+            "--activate-version",
+            NEXT_VERSION,
+        )
+        run_command(new, "change", "approve", change, "--home", *(node["home"] for node in others))
+        run_command(new, "change", "submit", change, network)
+        halt_pattern = rb'basalt_halted\{cause="outdated_release"\} 1'
+        wait_until(
+            "the old build halts",
+            lambda: re.search(halt_pattern, fetch_body(f"{outdated['api_url']}/metrics")),
+        )
+        upgrade_node(stack, outdated, new)
+        if load.poll() is not None:
+            raise SystemExit("the load ended before the upgrade; raise --seconds")
+        load.wait()
+        report = json.loads(report_path.read_bytes())
+        print(
+            {
+                name: report[name]
+                for name in ("scheduled", "credited", "credit_ms", "chunk_inclusion_rate")
+            }
+        )
+        if load.returncode or report["credited"] != report["scheduled"]:
+            raise SystemExit(f"the load has failed; see {directory / 'load.log'}")
+        check_blocks(outdated["api_url"])
+        run_command(checker, network, "--history", history, "--complete-for", "0/1")
+        run_command(new, "audit", network)
+
+
+if __name__ == "__main__":
+    main()
