@@ -22,9 +22,13 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+Node = dict[str, Any]
+
 ROOT = Path(__file__).resolve().parents[1]
 NEXT_VERSION = 4
 TIMEOUT_SECONDS = 120
+NETWORK = "--network net/network.json"
+HALT_METRIC = b'basalt_halted{cause="outdated_release"} 1'
 # Each entry has a file under crates/, a pattern with exactly one match, and its replacement.
 SUCCESSOR_EDITS = [
     ("core/types/src/rules.rs", r"V3 = 3,", r"\g<0> /** The successor. */ V4 = 4,"),
@@ -40,11 +44,11 @@ SUCCESSOR_EDITS = [
 ]
 
 
-def build_binary(source: Path, name: str, output_path: Path) -> Path:
+def build_binary(source: Path, name: str, output_name: str) -> None:
     environment = {"CARGO_TARGET_DIR": str(ROOT / "target"), **os.environ}
     command = ["cargo", "build", "--quiet", "--locked", "--workspace", "--bin", name]
     subprocess.run(command, cwd=source, env=environment, check=True)
-    return Path(shutil.copy(Path(environment["CARGO_TARGET_DIR"], "debug", name), output_path))
+    shutil.copy(source / environment["CARGO_TARGET_DIR"] / "debug" / name, output_name)
 
 
 def create_successor_source(source: Path) -> Path:
@@ -78,23 +82,53 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def run_command(*arguments: object) -> None:
-    subprocess.run([*map(str, arguments)], check=True)
+def run_command(command: str) -> None:
+    subprocess.run(command.split(), check=True)
 
 
-def start_process(stack: ExitStack, log_path: Path, *arguments: object) -> subprocess.Popen[bytes]:
-    with log_path.open("ab") as log:
-        process = subprocess.Popen([*map(str, arguments)], stdout=log, stderr=log)
+def start_process(stack: ExitStack, log_path: str, command: str) -> subprocess.Popen[bytes]:
+    with Path(log_path).open("ab") as log:
+        process = subprocess.Popen(command.split(), stdout=log, stderr=log)
     stack.enter_context(process)
     stack.callback(process.terminate)
     return process
 
 
-def upgrade_node(stack: ExitStack, node: dict[str, Any], binary: Path) -> None:
+def get_home(node: Node) -> str:
+    return f"net/nodes/{Path(node['home']).name}"
+
+
+def has_all_data(node: Node) -> bool:
+    status = json.loads(fetch_body(f"{node['api_url']}/v1/status") or b"{}")
+    return bool(status.get("is_ready")) and not any(kind["missing"] for kind in status["history"])
+
+
+def restart_node(stack: ExitStack, node: Node, binary: str, erases_data: bool = False) -> None:
+    home = get_home(node)
     os.kill(node["pid"], signal.SIGTERM)
-    wait_until("the node's exit", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
-    start_process(stack, Path(node["home"], "node.log"), binary, "node", "--home", node["home"])
-    wait_until(f"{node['home']} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
+    wait_until(f"the exit of {home}", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
+    if erases_data:
+        shutil.rmtree(f"{home}/data")
+    node["pid"] = start_process(stack, f"{home}/node.log", f"./{binary} node --home {home}").pid
+    wait_until(f"{home} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
+    if erases_data:
+        wait_until(f"{home} has its history", lambda: has_all_data(node))
+
+
+def upgrade_network(stack: ExitStack, nodes: list[Node]) -> None:
+    """Each build also syncs an empty disk from peers that all run the other one."""
+    outdated, first, *others = sorted(nodes, key=lambda node: node["stake"])
+    restart_node(stack, first, "new", erases_data=True)
+    for node in others:
+        restart_node(stack, node, "new")
+    restart_node(stack, outdated, "old", erases_data=True)
+    run_command(f"./new change propose {NETWORK} --output v.json --activate-version {NEXT_VERSION}")
+    run_command(f"./new change approve v.json --home {' '.join(map(get_home, [first, *others]))}")
+    run_command(f"./new change submit v.json {NETWORK}")
+    metrics_url = f"{outdated['api_url']}/metrics"
+    wait_until("the old build halts", lambda: HALT_METRIC in fetch_body(metrics_url))
+    restart_node(stack, outdated, "new")
+    restart_node(stack, first, "new", erases_data=True)
 
 
 def check_blocks(api_url: str) -> None:
@@ -122,79 +156,32 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a new directory for all files")
     parser.add_argument("--base-port", default=0, help="first port of the network")
     parser.add_argument("--rate", default=500, help="transfers per second")
-    parser.add_argument("--seconds", default=150, help="duration of the load")
+    parser.add_argument("--seconds", default=240, help="duration of the load")
     options = parser.parse_args()
     directory = options.dir.resolve()
     directory.mkdir()
-    new = build_binary(create_successor_source(directory / "source"), "basalt", directory / "new")
-    old = build_binary(ROOT, "basalt", directory / "old")
-    checker = build_binary(ROOT, "basalt-check", directory)
-    network_path, change, history = (
-        directory / name for name in ("net/network.json", "change.json", "history.jsonl")
-    )
-    network = f"--network={network_path}"
+    os.chdir(directory)
+    build_binary(create_successor_source(directory / "source"), "basalt", "new")
+    build_binary(ROOT, "basalt", "old")
+    build_binary(ROOT, "basalt-check", "basalt-check")
     with ExitStack() as stack:
-        localnet = [old, "localnet", "--dir", network_path.parent, "--base-port", options.base_port]
-        start_process(stack, directory / "localnet.log", *localnet)
-        wait_until("the network runs", network_path.exists)
-        nodes = sorted(
-            json.loads(network_path.read_bytes())["nodes"], key=lambda node: node["stake"]
-        )
-        outdated, *others = nodes
-        load_arguments = [
-            "--rate",
-            options.rate,
-            "--seconds",
-            options.seconds,
-            "--history",
-            history,
-        ]
-        report_path = directory / "report.json"
-        load = start_process(
-            stack,
-            directory / "load.log",
-            new,
-            "load",
-            network,
-            *load_arguments,
-            "--report",
-            report_path,
-        )
-        for node in others:
-            upgrade_node(stack, node, new)
-        run_command(
-            new,
-            "change",
-            "propose",
-            network,
-            "--output",
-            change,
-            "--activate-version",
-            NEXT_VERSION,
-        )
-        run_command(new, "change", "approve", change, "--home", *(node["home"] for node in others))
-        run_command(new, "change", "submit", change, network)
-        halt_pattern = rb'basalt_halted\{cause="outdated_release"\} 1'
-        wait_until(
-            "the old build halts",
-            lambda: re.search(halt_pattern, fetch_body(f"{outdated['api_url']}/metrics")),
-        )
-        upgrade_node(stack, outdated, new)
+        localnet = f"./old localnet --dir net --base-port {options.base_port}"
+        start_process(stack, "localnet.log", localnet)
+        wait_until("the network runs", Path("net/network.json").exists)
+        nodes = json.loads(Path("net/network.json").read_bytes())["nodes"]
+        arguments = f"--rate {options.rate} --seconds {options.seconds} --history history.jsonl"
+        load = start_process(stack, "load.log", f"./new load {NETWORK} {arguments} --report r.json")
+        upgrade_network(stack, nodes)
         if load.poll() is not None:
             raise SystemExit("the load ended before the upgrade; raise --seconds")
         load.wait()
-        report = json.loads(report_path.read_bytes())
-        print(
-            {
-                name: report[name]
-                for name in ("scheduled", "credited", "credit_ms", "chunk_inclusion_rate")
-            }
-        )
+        report = json.loads(Path("r.json").read_bytes())
+        print({name: report[name] for name in ("credited", "credit_ms", "chunk_inclusion_rate")})
         if load.returncode or report["credited"] != report["scheduled"]:
             raise SystemExit(f"the load has failed; see {directory / 'load.log'}")
-        check_blocks(outdated["api_url"])
-        run_command(checker, network, "--history", history, "--complete-for", "0/1")
-        run_command(new, "audit", network)
+        check_blocks(nodes[0]["api_url"])
+        run_command(f"./basalt-check {NETWORK} --history history.jsonl --complete-for 0/1")
+        run_command(f"./new audit {NETWORK}")
 
 
 if __name__ == "__main__":

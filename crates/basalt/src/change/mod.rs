@@ -142,6 +142,7 @@ async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
         let (code, supply) = (&currency.code, format_amount(currency.supply, currency));
         print_line!("Currency {code}: supply {supply}, treasury {}", currency.treasury);
     }
+    submit::print_snapshot_renewal(client.spec(), &listing);
     if let Some(pending) = listing.pending_change {
         print_line!("Pending: {}", submit::describe_schedule(pending.first_height));
         print_change(&pending.change);

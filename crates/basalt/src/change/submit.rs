@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use basalt_api::{ChangeResponse, ChangeState, Problem};
+use basalt_api::{ChangeResponse, ChangeState, Problem, ValidatorListResponse};
 use basalt_client::{Client, ClientError};
 use basalt_types::{AggregateSignature, ChainSpec, Change, Height};
 use clap::Args;
@@ -32,6 +32,17 @@ pub fn describe_schedule(first_height: Option<Height>) -> String {
     first_height.map_or("waiting for the seed reveals of a third of stake".to_owned(), |height| {
         format!("the epoch starts at height {height}")
     })
+}
+
+/// Prints how long the shards need for the snapshots that permit the next large step.
+pub fn print_snapshot_renewal(spec: &ChainSpec, listing: &ValidatorListResponse) {
+    let Some(height) = listing.snapshot_renewal_height else { return };
+    let block_count = height.count_blocks_since(listing.height);
+    let wait_ms = block_count.saturating_mul(spec.parameters().block_interval_ms.into());
+    print_line!(
+        "Shards renew their snapshots until about height {height}, in {} min. Until then, at most 10% of stake may leave, earlier steps included",
+        wait_ms.div_ceil(60_000)
+    );
 }
 
 fn merge_files(paths: &[PathBuf], spec: &ChainSpec) -> Result<ChangeFile> {
@@ -118,6 +129,10 @@ pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
         }
     };
     session.save_epochs();
+    // The change has succeeded whether or not a node answers.
+    if let Ok(listing) = session.client.list_validators().await {
+        print_snapshot_renewal(spec, &listing);
+    }
     print_line!("Epoch {epoch} is active since height {first_height}");
     Ok(())
 }

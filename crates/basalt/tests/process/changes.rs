@@ -39,9 +39,10 @@ async fn collects_approvals_in_copies_and_keeps_backups_and_receipts_verifiable(
     workspace.assert_failure(&submit("edited.json"), "0 validators with stake");
     workspace.assert_failure(&submit("a.json other.json"), "has another change");
     let output = workspace.run_command(&submit("a.json b.json"));
+    assert!(output.contains("until about height"), "{output}");
     let last_line = output.lines().last().unwrap();
     assert!(last_line.starts_with("Epoch 1 is active"), "{output}");
-    assert_eq!(workspace.run_command(&submit("a.json")).trim(), last_line);
+    assert_eq!(workspace.run_command(&submit("a.json")).lines().last(), Some(last_line));
     workspace.assert_failure(&submit("other.json"), "another change has started epoch 1");
     assert!(workspace.run_command(&format!("change status {NETWORK}")).contains("online  north"));
 
@@ -109,13 +110,16 @@ async fn adds_a_currency_that_every_tool_then_handles() {
     };
     assert_output(&format!("balance 7 {NETWORK}"), "1000.000 GBP");
     run_from_genesis(&transfer(7, 2, "400.5"));
-    run_from_genesis(&transfer(2, 7, "0.25"));
+    let receipt: Value = run_from_genesis(&(transfer(2, 7, "0.25") + " --json")).parse().unwrap();
     workspace.assert_failure(&transfer(7, 2, "599.751"), "InsufficientFunds");
     assert_output(&format!("balance 7 {NETWORK}"), "599.750 GBP");
     assert_output(&format!("balance 2 {NETWORK}"), "400.250 GBP");
     for expected in ["MXN, 1000.000 GBP", "599.500", "MXN, 599.750 GBP"] {
         assert_output(&format!("statement 7 {NETWORK}"), expected);
     }
+    let id = receipt["id"].as_str().unwrap();
+    assert_output(&format!("receipt save {id} --output receipt.json {NETWORK}"), "0.250 GBP");
+    assert_output("receipt verify receipt.json --genesis net/genesis.json", "0.250 GBP");
     assert_output(&format!("audit {NETWORK}"), "GBP");
     let export = format!("trial-balance {NETWORK} --output balances.csv");
     assert_output(&export, "GBP 1000.000 in balances + 0.000 in flight = supply 1000.000");

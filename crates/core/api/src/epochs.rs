@@ -89,6 +89,10 @@ pub struct ValidatorListResponse {
     pub validators: Vec<ValidatorJson>,
     /// At most one change is pending.
     pub pending_change: Option<PendingChangeJson>,
+    /// Estimate of the height by which every shard has a certified snapshot of this epoch, for which
+    /// a further removal of stake may have to wait. Null once they have.
+    #[schema(value_type = Option<u64>)]
+    pub snapshot_renewal_height: Option<Height>,
 }
 
 /// The currencies of the genesis and of all changes.

@@ -32,6 +32,11 @@ const MIN_SLICE_PARTS: u32 = 16;
 const STAGGER_BLOCKS: u64 = 4;
 const MAX_STAGGERED_SHARDS: u64 = 64;
 
+/// Returns the number of blocks within which every shard starts its first cycle of an epoch.
+fn get_stagger_period(shard_count: usize) -> u64 {
+    STAGGER_BLOCKS * MAX_STAGGERED_SHARDS.min(shard_count as u64)
+}
+
 /// One attempt to certify a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotCycle {
@@ -121,7 +126,7 @@ impl ShardCycles {
                 get_age(certified) >= certified.get_interval_blocks()
             }
             (None, _) => {
-                let period = STAGGER_BLOCKS * MAX_STAGGERED_SHARDS.min(shard_count as u64);
+                let period = get_stagger_period(shard_count);
                 height.0 % period == (1 + STAGGER_BLOCKS * u64::from(shard.0)) % period
             }
         }
@@ -158,6 +163,30 @@ impl SnapshotCycles {
                     >= certified.get_interval_blocks() + running.get_timeout_blocks()
             },
         )
+    }
+
+    /// Returns the height by which every shard of `ledger` is expected to have a certified snapshot
+    /// of the epoch that starts at `epoch_start`, or `None` if each has one.
+    pub fn estimate_renewal_height(
+        &self,
+        ledger: &LedgerState,
+        epoch_start: Height,
+    ) -> Option<Height> {
+        let estimate_height = |(shard, summary): (ShardId, &ShardSummary)| {
+            if self.find_certified(shard).is_some_and(|cycle| cycle.start_height >= epoch_start) {
+                return None;
+            }
+            let latest_start = ledger.height().saturating_add(get_stagger_period(self.0.len()));
+            let (start_height, summary) = (self.find_running(shard))
+                .map_or((latest_start, summary), |cycle| (cycle.start_height, &cycle.summary));
+            let download_blocks = BLOCKS_PER_PART * u64::from(count_snapshot_parts(summary));
+            Some(
+                start_height
+                    .saturating_add(SNAPSHOT_WRITE_BLOCKS + download_blocks + CERTIFICATION_BLOCKS),
+            )
+        };
+        let heights = (0..).map(ShardId).zip(ledger.shards()).filter_map(estimate_height);
+        heights.max().map(|height| height.max(ledger.height().next()))
     }
 
     /// Returns the cycle of `slice` if the next block may certify that slice.

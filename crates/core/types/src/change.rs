@@ -152,9 +152,9 @@ pub enum ChangeError {
     #[error("shard {shard} would keep no replica that acknowledges blocks")]
     LastReplica { shard: ShardId },
     #[error(
-        "{retired_stake} of total_stake {total_stake} would have left since the certified snapshot of shard {shard}, above the limit of 10%; wait for its next snapshot"
+        "{retired_stake} of total_stake {total_stake} would have left since the certified snapshot of shard {shard}, above the limit of 10%; wait about {block_count} blocks for new snapshots"
     )]
-    UncoveredSnapshot { shard: ShardId, retired_stake: u64, total_stake: u64 },
+    UncoveredSnapshot { shard: ShardId, retired_stake: u64, total_stake: u64, block_count: u64 },
     #[error("version {version} must exceed the chain's version {current}")]
     Version { version: u16, current: u16 },
     #[error(

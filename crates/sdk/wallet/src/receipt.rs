@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow};
 use basalt_api::{
     PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
 };
-use basalt_client::verify_receipt;
+use basalt_client::{SavedReceipt, verify_receipt};
 use basalt_files::{WithPath, read_spec, write_json};
 use clap::{Args, Subcommand};
 
@@ -61,6 +61,10 @@ pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<
     let (spec, text) = (Arc::new(spec), fs::read_to_string(&path).with_path(&path)?);
     let receipt =
         verify_receipt(spec.clone(), &text).with_context(|| path.display().to_string())?;
+    // The verified epochs of the receipt may add its currency.
+    for proof in serde_json::from_str::<SavedReceipt>(&text)?.epoch_proofs {
+        spec.add_epoch(proof.0)?;
+    }
     let description =
         describe_transaction(&spec, receipt.id, &receipt.status, Some(&receipt.operation));
     let mut text = format!("{description}\nTransaction {}", receipt.id);

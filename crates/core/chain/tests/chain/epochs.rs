@@ -330,7 +330,11 @@ fn further_removal_waits_for_a_snapshot_of_the_remaining_validators() {
     network.append_blocks(24);
     network.activate_change(vec![remove_validator(0)]);
     let result = network.validate_edits(vec![remove_validator(1)]);
-    assert!(matches!(result, Err(ChangeError::UncoveredSnapshot { .. })), "{result:?}");
+    let Err(ChangeError::UncoveredSnapshot { block_count, .. }) = result else {
+        panic!("{result:?}")
+    };
+    // Each cycle starts within 16 blocks, and has 2 + 4 + 6 for its single part.
+    assert_eq!(block_count, 28);
     network.append_blocks(24);
     assert_eq!(network.validate_edits(vec![remove_validator(1)]), Ok(()));
 }

@@ -48,6 +48,17 @@ fn drop_snapshot_parts() -> Option<Interceptor> {
     })
 }
 
+fn drop_shard_history() -> Option<Interceptor> {
+    build_filter(|_, _, message| {
+        let is_history = matches!(message, Message::History { shard: Some(_), .. });
+        (!is_history).then_some(Duration::ZERO)
+    })
+}
+
+fn has_first_chunk(simulation: &Simulation, node: PeerId) -> bool {
+    simulation.copy_store(node).get_shard(SHARD).unwrap().chunks().contains(&Height(2))
+}
+
 fn wait_for_learner(simulation: &mut Simulation) -> Result<PeerId, Violation> {
     let find_learner =
         |state: &Simulation| state.head().placement().get_learners(SHARD).first().copied();
@@ -170,6 +181,26 @@ fn learner_that_cannot_sync_keeps_its_other_shard_and_confirms_nothing() -> Test
 }
 
 #[test]
+fn departure_waits_while_the_remaining_replicas_are_killed_during_the_move() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let (leaving, killed) = (replicas[0], replicas[1..3].to_vec());
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [leaving], 60 * SECOND);
+    wait_for_learner(&mut simulation)?;
+    stop_nodes(&mut simulation, &killed);
+    // The killed replicas are not overdue yet, so the shard seems to have enough of them.
+    finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS - 2)?;
+    let during_move = list_replicas(&simulation, SHARD);
+    assert!(during_move.len() == 5 && during_move.starts_with(&replicas), "{during_move:?}");
+    simulation.run_until(60 * SECOND, |state| !list_replicas(state, SHARD).contains(&leaving))?;
+    let mut running = list_replicas(&simulation, SHARD);
+    running.retain(|node| !killed.contains(node));
+    assert!(running.len() >= 3, "{running:?}");
+    wait_for_departure(&mut simulation, &killed, 60)?;
+    simulation.run_until_recovered()
+}
+
+#[test]
 fn former_replica_supplies_history_that_all_replicas_lack() -> TestResult {
     let mut scenario = build_scenario();
     scenario.config.retention_blocks = Some(1000);
@@ -179,17 +210,11 @@ fn former_replica_supplies_history_that_all_replicas_lack() -> TestResult {
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [former], 32 * SECOND);
     wait_for_departure(&mut simulation, &[former], 30)?;
     // Each replica in turn loses its disk, and gets back the state but no history.
-    simulation.set_interceptor(build_filter(|_, _, message| {
-        let is_history = matches!(message, Message::History { shard: Some(_), .. });
-        (!is_history).then_some(Duration::ZERO)
-    }));
+    simulation.set_interceptor(drop_shard_history());
     for node in list_replicas(&simulation, SHARD) {
         simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
         simulation.run_for(10 * SECOND)?;
     }
-    let has_first_chunk = |simulation: &Simulation, node| {
-        simulation.copy_store(node).get_shard(SHARD).unwrap().chunks().contains(&Height(2))
-    };
     let replicas = list_replicas(&simulation, SHARD);
     assert!(!replicas.iter().any(|&node| has_first_chunk(&simulation, node)));
     simulation.set_interceptor(None);
