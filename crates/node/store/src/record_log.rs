@@ -282,6 +282,16 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().segments.iter_runs(range).flat_map(|run| run.iter_keys()).collect()
     }
 
+    /// Iterates over the keys in `range` in ascending order, without holding a lock.
+    pub fn iter_keys(&self, range: RangeInclusive<K>) -> impl Iterator<Item = K> {
+        let (first, last) = range.into_inner();
+        let find_key = move |start| {
+            let segments = &self.index.read().segments;
+            segments.iter_runs((start, Bound::Included(last))).next().map(|run| run.first)
+        };
+        std::iter::successors(find_key(Bound::Included(first)), move |&key| find_key(Bound::Excluded(key)))
+    }
+
     /// Iterates over the keys in `range` in descending order, without holding a lock.
     pub fn iter_keys_descending(&self, range: RangeInclusive<K>) -> impl Iterator<Item = K> {
         let find_lower_key = |key: &K| self.index.read().segments.find_lower_key(*key);

@@ -9,7 +9,7 @@ use basalt_types::{ChainSpec, Chunk, Height, TransactionId};
 use borsh::BorshDeserialize;
 
 use super::record::{Record, TransactionRecord};
-use super::segment::OpenSegment;
+use super::segment::{OpenSegment, build_segment_path};
 use super::table::{CHECKSUM_BYTES, append_page};
 use super::{Lookup, ShardIndex, compute_transaction_hashes};
 
@@ -24,7 +24,8 @@ pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk], directory: &Path) -
         let transaction_hashes = compute_transaction_hashes(chunk, spec.chain_id());
         segment.append_chunk(chunk, &transaction_hashes, spec.shard_count());
     }
-    let file = fs::read(segment.write_file(directory).unwrap().unwrap().path).unwrap();
+    segment.write_file(directory).unwrap();
+    let file = fs::read(build_segment_path(directory, Height(1))).unwrap();
     let record_count: usize = chunks.iter().map(|chunk| chunk.body.transactions.len()).sum();
     let (header, tables) = file.split_at(count_encoded_bytes(&segment.header) + CHECKSUM_BYTES);
     let (transactions, activity) =
@@ -47,14 +48,15 @@ pub fn check_index_file(
         append_page(&mut file, &page);
     }
     file.extend_from_slice(input);
-    fs::write(directory.join(format!("{:020}.index", 1)), file).unwrap();
+    fs::write(build_segment_path(directory, Height(1)), file).unwrap();
 
     let last_height = store.chunks().get_last_key().unwrap();
     let index =
         ShardIndex::open(spec.clone(), store.shard(), directory.into(), last_height).unwrap();
     let lookups = index.find_transactions(ids, last_height);
     for id in ids {
-        index.find_activity(id.from.get_leaf_index(spec.shard_count()), Height(1)..=last_height);
+        let leaf_index = id.from.get_leaf_index(spec.shard_count());
+        index.visit_activity(leaf_index, Height(1)..=last_height, |_| true);
     }
     let is_complete =
         (0..MAX_SYNCHRONIZE_CALLS).any(|_| !index.synchronize(store.chunks()).unwrap());

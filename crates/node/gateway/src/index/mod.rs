@@ -12,11 +12,12 @@ mod indexer;
 mod payments;
 mod record;
 mod segment;
+mod spans;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, fs, io, ops::RangeInclusive, path::PathBuf, sync::Arc};
+use std::{fs, io, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use basalt_store::RecordLog;
 use basalt_types::{ChainSpec, Chunk, Hash, Height, ShardId, TransactionId};
@@ -26,10 +27,13 @@ use tokio::sync::watch;
 pub(crate) use indexer::Indexer;
 use payments::PaymentKey;
 pub(crate) use record::{Activity, Execution};
-use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment};
+use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment, build_segment_path, list_segment_files};
+use spans::{ReadError, Span, SpanList};
 
 /// Age in blocks at which a sealed segment's transaction table leaves memory.
 const CACHED_BLOCK_COUNT: u64 = 128;
+/// Opening, and each later step, reads the headers of at most this many segments.
+const LOADED_SEGMENTS_PER_STEP: usize = 512;
 
 /// The index's knowledge of a transaction through some height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,27 +45,17 @@ pub(crate) enum Lookup {
 }
 
 struct Segments {
-    /// By last height. The ranges are disjoint and below that of `open`.
-    sealed: BTreeMap<Height, Arc<SealedSegment>>,
+    /// Their heights are below those of `open`.
+    sealed: SpanList,
+    /// The first heights of the files that are not in `sealed` yet, in ascending order.
+    unloaded: Vec<Height>,
     open: OpenSegment,
 }
 
-impl Segments {
-    fn list_sealed(&self, heights: &RangeInclusive<Height>) -> Vec<Arc<SealedSegment>> {
-        let segments = self.sealed.range(heights.start()..).map(|(_, segment)| segment);
-        segments.take_while(|segment| segment.header.overlaps(heights)).cloned().collect()
-    }
-}
-
 /// Returns the maximal contiguous ranges of `sealed` followed by `open_heights`, in ascending order.
-fn merge_ranges<'a>(
-    sealed: impl IntoIterator<Item = &'a Arc<SealedSegment>>,
-    open_heights: RangeInclusive<Height>,
-) -> Vec<RangeInclusive<Height>> {
+fn merge_ranges(sealed: &[Span], open_heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
     let mut ranges: Vec<RangeInclusive<Height>> = Vec::new();
-    for range in
-        sealed.into_iter().map(|segment| segment.header.get_heights()).chain([open_heights])
-    {
+    for range in sealed.iter().map(|span| span.heights.clone()).chain([open_heights]) {
         match ranges.last_mut() {
             Some(last) if last.end().next() == *range.start() => {
                 *last = *last.start()..=*range.end()
@@ -93,34 +87,50 @@ pub(crate) struct ShardIndex {
 }
 
 impl ShardIndex {
-    /// Reads the segment headers in `directory`. Appending continues after `last_stored_height`.
+    /// Reads the newest segment headers in `directory`, and leaves the others to
+    /// [`Self::synchronize`]. Appending continues after `last_stored_height`.
     pub fn open(
         spec: Arc<ChainSpec>,
         shard: ShardId,
         directory: PathBuf,
         last_stored_height: Height,
     ) -> io::Result<Self> {
-        fs::create_dir_all(&directory)?;
-        let mut sealed = BTreeMap::new();
-        for entry in fs::read_dir(&directory)? {
-            let path = entry?.path();
-            if path.extension().is_none_or(|extension| extension != "index") {
-                continue;
-            }
-            match SealedSegment::open(path.clone(), spec.chain_id()) {
-                Ok(segment) => {
-                    drop(sealed.insert(*segment.header.get_heights().end(), Arc::new(segment)))
-                }
-                Err(error) => {
-                    tracing::warn!(?path, %error, "deleting an unreadable index segment");
-                    fs::remove_file(path)?;
-                }
-            }
+        let unloaded = list_segment_files(&directory, &(Height(0)..=Height(u64::MAX)))?;
+        let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
+        let segments = RwLock::new(Segments { sealed: SpanList::default(), unloaded, open });
+        let last_height = watch::Sender::new(last_stored_height);
+        let mut index = Self { shard, spec, directory, segments, last_height };
+        while index.segments.get_mut().sealed.as_slice().is_empty() && index.load_segments() {}
+        let segments = index.segments.get_mut();
+        if let Some(span) = segments.sealed.as_slice().last()
+            && *span.heights.end() > last_stored_height
+        {
+            segments.open = OpenSegment::new(*index.spec.chain_id(), *span.heights.end());
+            index.last_height.send_replace(*span.heights.end());
         }
-        let last_height = sealed.keys().copied().fold(last_stored_height, Height::max);
-        let segments =
-            RwLock::new(Segments { sealed, open: OpenSegment::new(*spec.chain_id(), last_height) });
-        Ok(Self { shard, spec, directory, segments, last_height: watch::Sender::new(last_height) })
+        Ok(index)
+    }
+
+    /// Lists the newest of the unloaded files, and deletes those that are unreadable or redundant.
+    /// Returns whether there were any.
+    fn load_segments(&self) -> bool {
+        for step in 0..LOADED_SEGMENTS_PER_STEP {
+            let mut segments = self.segments.write();
+            let Some(first_height) = segments.unloaded.pop() else { return step > 0 };
+            if segments.unloaded.is_empty() {
+                segments.unloaded.shrink_to_fit();
+            }
+            drop(segments);
+            match SealedSegment::open(&self.directory, first_height, self.spec.chain_id()) {
+                Ok(segment) if self.segments.write().sealed.insert(Span::new(&segment)) => continue,
+                Ok(_) => {}
+                Err(error) => {
+                    tracing::warn!(directory = ?self.directory, %first_height, %error, "deleting an unreadable index segment")
+                }
+            }
+            self.remove_file(first_height);
+        }
+        true
     }
 
     /// Indexes a newly finalized chunk. Only one thread may call this.
@@ -147,8 +157,9 @@ impl ShardIndex {
             None
         });
         segments.with_upgraded(|segments| {
-            let last_height = *segments.open.header.get_heights().end();
-            segments.sealed.extend(sealed.map(|segment| (last_height, Arc::new(segment))));
+            if let Some(segment) = sealed {
+                segments.sealed.insert(Span::new_cached(segment));
+            }
             segments.open = OpenSegment::new(*self.spec.chain_id(), previous_height);
         });
     }
@@ -166,7 +177,7 @@ impl ShardIndex {
     /// is empty if that chunk has not been indexed since a restart.
     pub fn list_covered_ranges(&self) -> Vec<RangeInclusive<Height>> {
         let segments = self.segments.read();
-        merge_ranges(segments.sealed.values(), segments.open.header.get_heights())
+        merge_ranges(segments.sealed.as_slice(), segments.open.header.get_heights())
     }
 
     /// Returns the last of [`Self::list_covered_ranges`].
@@ -190,18 +201,27 @@ impl ShardIndex {
         let segments = self.segments.read();
         let mut executions: Vec<_> =
             ids.iter().map(|id| segments.open.find_transaction(id)).collect();
-        let mut sealed = segments.list_sealed(&(first_height..=last_height));
+        let mut sealed = segments.sealed.find_overlapping(&(first_height..=last_height)).to_vec();
         let open_heights = segments.open.header.get_heights();
         drop(segments);
 
         // Newest first, because most requests are for recent transactions.
         for index in (0..sealed.len()).rev() {
-            let segment = &sealed[index];
-            let searches = ids.iter().zip(&mut executions);
-            let searches = searches
-                .filter(|(id, slot)| slot.is_none() && segment.header.overlaps(&get_window(id)));
-            if let Err(error) = segment.find_transactions(searches) {
-                self.handle_read_error(&sealed.remove(index), &error);
+            let is_searched = |id, slot: &Option<_>, heights: &RangeInclusive<Height>| {
+                let window = get_window(id);
+                slot.is_none() && heights.start() <= window.end() && window.start() <= heights.end()
+            };
+            let span = &sealed[index];
+            if !ids.iter().zip(&executions).any(|(id, slot)| is_searched(id, slot, &span.heights)) {
+                continue;
+            }
+            let is_read = self.visit_segments(span, |segment| {
+                let (searches, heights) = (ids.iter().zip(&mut executions), segment.header.get_heights());
+                segment.find_transactions(searches.filter(|(id, slot)| is_searched(id, slot, &heights)))?;
+                Ok(*heights.end() < last_height)
+            });
+            if !is_read {
+                sealed.remove(index);
             }
         }
         let ranges = merge_ranges(&sealed, open_heights);
@@ -227,18 +247,16 @@ impl ShardIndex {
         let segments = self.segments.read();
         let mut positions: Vec<_> =
             keys.iter().map(|&key| segments.open.find_payment(key)).collect();
-        let sealed = segments.list_sealed(&(Height(1)..=chunk_height));
-        drop(segments);
         // Sorted ids are in the order of their creation times.
         let missing = keys.iter().zip(&positions).filter(|(_, position)| position.is_none());
         let mut payment_ids: Vec<_> = missing.map(|(&(_, payment_id), _)| payment_id).collect();
         payment_ids.sort_unstable();
-        for segment in sealed {
-            if segment.payments.is_some_and(|summary| summary.may_contain_any(&payment_ids))
-                && let Err(error) = segment.find_payments(keys, &mut positions)
-            {
-                self.handle_read_error(&segment, &error);
-            }
+        let spans = segments.sealed.find_overlapping(&(Height(1)..=chunk_height)).iter();
+        let spans = spans.filter(|span| span.creation_times.is_some_and(|times| times.may_contain_any(&payment_ids)));
+        let spans: Vec<_> = spans.cloned().collect();
+        drop(segments);
+        for span in spans {
+            self.visit_segments(&span, |segment| segment.find_payments(keys, &mut positions).map(|()| true));
         }
         positions
             .into_iter()
@@ -246,47 +264,61 @@ impl ShardIndex {
             .collect()
     }
 
-    /// Returns the activity of the account at `leaf_index` in ascending order of height, or `None`
-    /// unless the index covers all of `heights`. May read files.
-    pub fn find_activity(
+    /// Calls `visit` with the activity of the account at `leaf_index` in each of its chunks, in
+    /// ascending order, until it returns false. Returns false unless the index covers all of
+    /// `heights`. May read files.
+    pub fn visit_activity(
         &self,
         leaf_index: u64,
         heights: RangeInclusive<Height>,
-    ) -> Option<Vec<Activity>> {
+        mut visit: impl FnMut(&[Activity]) -> bool,
+    ) -> bool {
         let segments = self.segments.read();
-        let mut activity = segments.open.find_activity(leaf_index, &heights);
-        let sealed = segments.list_sealed(&heights);
+        let latest_activity = segments.open.find_activity(leaf_index, &heights);
+        let sealed = segments.sealed.find_overlapping(&heights).to_vec();
         let ranges = merge_ranges(&sealed, segments.open.header.get_heights());
         drop(segments);
         if !is_covered(&ranges, &heights) {
-            return None;
+            return false;
         }
-        for segment in sealed {
-            let result = segment.find_activity(leaf_index);
-            let records =
-                result.inspect_err(|error| self.handle_read_error(&segment, error)).ok()?;
-            activity.extend(records.into_iter().filter(|record| heights.contains(&record.height)));
-        }
-        activity.sort_unstable_by_key(|record| record.height);
-        Some(activity)
-    }
-
-    /// Deletes the segments whose chunks were pruned, and indexes one batch of stored chunks that
-    /// no segment covers, newest first. Returns whether it found any. Only one thread may call this.
-    pub fn synchronize(&self, chunks: &RecordLog<Height, Chunk>) -> io::Result<bool> {
-        let first_stored_height = chunks.get_first_key().unwrap_or_default();
-        let eviction_height = self.last_height.borrow().saturating_sub(CACHED_BLOCK_COUNT);
-        let sealed = self.segments.read().list_sealed(&(Height(0)..=Height(u64::MAX)));
-        for segment in sealed {
-            let last_height = *segment.header.get_heights().end();
-            if last_height < first_stored_height {
-                self.remove_segment(&segment);
-            } else if last_height < eviction_height {
-                segment.evict_cache();
+        let mut visit_chunks = |mut activity: Vec<Activity>| {
+            activity.retain(|record| heights.contains(&record.height));
+            activity.sort_unstable_by_key(|record| record.height);
+            activity.chunk_by(|left, right| left.height == right.height).all(&mut visit)
+        };
+        for span in sealed {
+            let mut continues = true;
+            let is_read = self.visit_segments(&span, |segment| {
+                if segment.header.overlaps(&heights) {
+                    continues = visit_chunks(segment.find_activity(leaf_index)?);
+                }
+                Ok(continues)
+            });
+            if !is_read || !continues {
+                return is_read;
             }
         }
+        visit_chunks(latest_activity);
+        true
+    }
 
-        let ranges = self.list_covered_ranges();
+    /// Deletes the segments whose chunks were pruned. Then loads one batch of files, or indexes one
+    /// batch of stored chunks that no segment covers, newest first. Returns whether it found any.
+    /// Only one thread may call this.
+    pub fn synchronize(&self, chunks: &RecordLog<Height, Chunk>) -> io::Result<bool> {
+        let eviction_height = self.last_height.borrow().saturating_sub(CACHED_BLOCK_COUNT);
+        // The tables are freed after the lock is released.
+        let _evicted = self.segments.write().sealed.evict_below(eviction_height);
+        self.prune_segments(chunks.get_first_key().unwrap_or_default())?;
+
+        let segments = self.segments.read();
+        let ranges = merge_ranges(segments.sealed.as_slice(), segments.open.header.get_heights());
+        // Read under the same lock, because an unloaded file looks like a gap.
+        let has_unloaded_files = !segments.unloaded.is_empty();
+        drop(segments);
+        if has_unloaded_files {
+            return Ok(self.load_segments());
+        }
         for (index, range) in ranges.iter().enumerate().rev() {
             let gap_start = ranges[..index].last().map_or(Height(0), |lower| lower.end().next());
             let heights = chunks.iter_keys_descending(gap_start..=range.start().saturating_sub(1));
@@ -308,10 +340,7 @@ impl ShardIndex {
         let chain_id = *self.spec.chain_id();
         let seal_segment = |open: &OpenSegment| -> io::Result<()> {
             if let Some(segment) = open.write_file(&self.directory)? {
-                self.segments
-                    .write()
-                    .sealed
-                    .insert(*open.header.get_heights().end(), Arc::new(segment));
+                self.segments.write().sealed.insert(Span::new(&segment));
             }
             Ok(())
         };
@@ -331,24 +360,45 @@ impl ShardIndex {
         seal_segment(&open)
     }
 
-    fn handle_read_error(&self, segment: &Arc<SealedSegment>, error: &io::Error) {
+    /// Deletes the spans that end below `first_stored_height`.
+    fn prune_segments(&self, first_stored_height: Height) -> io::Result<()> {
+        let Some(last_height) = self.segments.write().sealed.remove_below(first_stored_height) else {
+            return Ok(());
+        };
+        for first_height in list_segment_files(&self.directory, &(Height(0)..=last_height))? {
+            self.remove_file(first_height);
+        }
+        Ok(())
+    }
+
+    /// See [`Span::visit_segments`]. Returns false if a segment cannot be read.
+    fn visit_segments(&self, span: &Span, visit: impl FnMut(&SealedSegment) -> io::Result<bool>) -> bool {
+        let result = span.visit_segments(&self.directory, self.spec.chain_id(), visit);
+        result.map_err(|error| self.handle_read_error(error)).is_ok()
+    }
+
+    /// Deletes a damaged segment. [`Self::synchronize`] loads the rest of its span again, and
+    /// rebuilds it.
+    fn handle_read_error(&self, ReadError { first_height, cause }: ReadError) {
         use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-        tracing::warn!(path = ?segment.path, %error, "cannot read an index segment");
+        tracing::warn!(directory = ?self.directory, %first_height, %cause, "cannot read an index segment");
         // Other errors, such as a lack of file descriptors, do not imply damage.
-        if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) {
-            self.remove_segment(segment);
+        if !matches!(cause.kind(), InvalidData | NotFound | UnexpectedEof) {
+            return;
+        }
+        // The lock is held during the deletion, because a rebuilt segment reuses the path.
+        let mut segments = self.segments.write();
+        if let Some(heights) = segments.sealed.remove_containing(first_height) {
+            self.remove_file(first_height);
+            segments.unloaded.extend(list_segment_files(&self.directory, &heights).unwrap_or_default());
+            segments.unloaded.sort_unstable();
         }
     }
 
-    fn remove_segment(&self, segment: &Arc<SealedSegment>) {
-        let last_height = *segment.header.get_heights().end();
-        // The lock is held during the deletion, because a rebuilt segment reuses the path.
-        let mut segments = self.segments.write();
-        if segments.sealed.get(&last_height).is_some_and(|current| Arc::ptr_eq(current, segment)) {
-            segments.sealed.remove(&last_height);
-            if let Err(error) = fs::remove_file(&segment.path) {
-                tracing::warn!(path = ?segment.path, %error, "cannot delete an index segment");
-            }
+    fn remove_file(&self, first_height: Height) {
+        let path = build_segment_path(&self.directory, first_height);
+        if let Err(error) = fs::remove_file(&path) && error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(?path, %error, "cannot delete an index segment");
         }
     }
 }

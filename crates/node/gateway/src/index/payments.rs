@@ -13,26 +13,38 @@ const SUMMARY_BYTES: usize = 20;
 /// A sender and its payment id.
 pub(super) type PaymentKey = (AccountId, PaymentId);
 
-/// A payment id implies no height, so its creation time selects the segments to search.
+/// The range of the creation times of some payment ids. An id implies no height, so its creation
+/// time selects the segments to search.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct CreationTimes {
+    min_ms: u64,
+    max_ms: u64,
+}
+
+impl CreationTimes {
+    pub fn merge(self, other: Self) -> Self {
+        Self { min_ms: self.min_ms.min(other.min_ms), max_ms: self.max_ms.max(other.max_ms) }
+    }
+
+    pub fn may_contain(self, payment_id: PaymentId) -> bool {
+        (self.min_ms..=self.max_ms).contains(&payment_id.get_created_ms())
+    }
+
+    pub fn may_contain_any(self, sorted_ids: &[PaymentId]) -> bool {
+        let index = sorted_ids.partition_point(|id| id.get_created_ms() < self.min_ms);
+        sorted_ids.get(index).is_some_and(|&id| self.may_contain(id))
+    }
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct PaymentSummary {
-    min_created_ms: u64,
-    max_created_ms: u64,
+    pub creation_times: CreationTimes,
     payment_count: u32,
 }
 
 impl PaymentSummary {
     pub fn read(file: &File, offset: usize) -> io::Result<Self> {
         Self::try_from_slice(&read_page(file, offset, SUMMARY_BYTES)?)
-    }
-
-    pub fn may_contain(self, payment_id: PaymentId) -> bool {
-        (self.min_created_ms..=self.max_created_ms).contains(&payment_id.get_created_ms())
-    }
-
-    pub fn may_contain_any(self, sorted_ids: &[PaymentId]) -> bool {
-        let index = sorted_ids.partition_point(|id| id.get_created_ms() < self.min_created_ms);
-        sorted_ids.get(index).is_some_and(|&id| self.may_contain(id))
     }
 
     /// Returns the table that follows this summary, which is at `offset`.
@@ -57,13 +69,9 @@ impl OpenPayments {
                 compute_payment_fingerprint(fingerprint_key, signed.transaction.from, payment_id);
             self.positions.insert(fingerprint, (height_offset, index));
             let created_ms = payment_id.get_created_ms();
+            let times = CreationTimes { min_ms: created_ms, max_ms: created_ms };
             self.summary = Some(PaymentSummary {
-                min_created_ms: self
-                    .summary
-                    .map_or(created_ms, |old| old.min_created_ms.min(created_ms)),
-                max_created_ms: self
-                    .summary
-                    .map_or(created_ms, |old| old.max_created_ms.max(created_ms)),
+                creation_times: self.summary.map_or(times, |old| old.creation_times.merge(times)),
                 payment_count: self.positions.len() as u32,
             });
         }

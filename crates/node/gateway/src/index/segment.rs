@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{Chunk, Hash, Height, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
 
 use super::payments::{OpenPayments, PaymentKey, PaymentSummary};
 use super::record::{
@@ -29,6 +28,28 @@ const HEADER_BYTES: usize = 84;
 const MAX_TRANSACTION_RECORDS: u32 = 100_000;
 const MAX_ACTIVITY_RECORDS: u32 = 250_000;
 pub(super) const MAX_SEGMENT_CHUNKS: usize = 256;
+
+const EXTENSION: &str = ".index";
+
+pub(super) fn build_segment_path(directory: &Path, first_height: Height) -> PathBuf {
+    directory.join(format!("{:020}{EXTENSION}", first_height.0))
+}
+
+/// Returns the first heights of the segment files that start in `heights`, in ascending order.
+pub(super) fn list_segment_files(
+    directory: &Path,
+    heights: &RangeInclusive<Height>,
+) -> io::Result<Vec<Height>> {
+    fs::create_dir_all(directory)?;
+    let mut first_heights = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok());
+        first_heights.extend(number.map(Height).filter(|height| heights.contains(height)));
+    }
+    first_heights.sort_unstable();
+    Ok(first_heights)
+}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct SegmentHeader {
@@ -178,30 +199,26 @@ impl OpenSegment {
         append_table(&mut file_bytes, &transactions);
         append_table(&mut file_bytes, &activity);
         self.payments.append_to_file(&mut file_bytes);
-        let path = directory.join(format!("{:020}.index", self.header.first_height));
+        let path = build_segment_path(directory, Height(header.first_height));
         fs::create_dir_all(directory)?;
         fs::write(&path, file_bytes)?;
-        Ok(Some(SealedSegment {
-            header,
-            payments,
-            path,
-            cached_transactions: RwLock::new(Some(transactions)),
-        }))
+        let file = File::open(path)?;
+        Ok(Some(SealedSegment { header, payments, file, cached_transactions: Some(transactions) }))
     }
 }
 
-/// An immutable segment in a file.
+/// An immutable segment in an open file.
 pub(super) struct SealedSegment {
     pub header: SegmentHeader,
-    pub path: PathBuf,
     pub payments: Option<PaymentSummary>,
-    /// A copy of the transaction table, kept while status requests for it are frequent.
-    cached_transactions: RwLock<Option<Vec<TransactionRecord>>>,
+    file: File,
+    /// A copy of the transaction table, in a segment that was just written.
+    cached_transactions: Option<Vec<TransactionRecord>>,
 }
 
 impl SealedSegment {
-    pub fn open(path: PathBuf, chain_id: &Hash) -> io::Result<Self> {
-        let file = File::open(&path)?;
+    pub fn open(directory: &Path, first_height: Height, chain_id: &Hash) -> io::Result<Self> {
+        let file = File::open(build_segment_path(directory, first_height))?;
         let header = SegmentHeader::try_from_slice(&read_page(&file, 0, HEADER_BYTES)?)?;
         if ![FORMAT_VERSION, PAYMENTS_FORMAT_VERSION].contains(&header.format_version)
             || header.chain_id != *chain_id
@@ -211,21 +228,17 @@ impl SealedSegment {
                 "unexpected format_version {format_version} or chain_id {chain_id}"
             )));
         }
-        if header.get_heights().is_empty() {
-            let SegmentHeader { first_height, last_height, .. } = header;
+        let heights = header.get_heights();
+        if heights.is_empty() || *heights.start() != first_height {
             return Err(build_invalid_data(format!(
-                "first_height {first_height} exceeds last_height {last_height}"
+                "heights {heights:?} are empty or do not start at {first_height}"
             )));
         }
         let read_summary =
             || PaymentSummary::read(&file, header.get_activity_table().get_end_offset());
         let payments =
             (header.format_version == PAYMENTS_FORMAT_VERSION).then(read_summary).transpose()?;
-        Ok(Self { header, path, payments, cached_transactions: RwLock::new(None) })
-    }
-
-    pub fn evict_cache(&self) {
-        *self.cached_transactions.write() = None;
+        Ok(Self { header, payments, file, cached_transactions: None })
     }
 
     /// Searches for each id and stores the executions that it finds in the paired slot.
@@ -233,23 +246,18 @@ impl SealedSegment {
         &self,
         searches: impl Iterator<Item = (&'a TransactionId, &'a mut Option<PackedExecution>)>,
     ) -> io::Result<()> {
-        let cached_transactions = self.cached_transactions.read();
-        let (mut open_file, mut table) = (None, self.header.get_transaction_table());
+        let mut table = self.header.get_transaction_table();
         for (id, slot) in
             searches.filter(|(id, _)| id.expiry_height.0 <= self.header.max_expiry_height)
         {
             let fingerprint = compute_fingerprint(&self.header.fingerprint_key, id);
-            let record = if let Some(records) = &*cached_transactions {
+            let record = if let Some(records) = &self.cached_transactions {
                 records
                     .binary_search_by_key(&fingerprint, Record::key)
                     .ok()
                     .map(|index| records[index])
             } else {
-                let file = match &open_file {
-                    Some(file) => file,
-                    None => open_file.insert(File::open(&self.path)?),
-                };
-                table.find_records(file, fingerprint)?.pop()
+                table.find_records(&self.file, fingerprint)?.pop()
             };
             *slot = record.map(|(_, execution)| execution);
         }
@@ -258,7 +266,7 @@ impl SealedSegment {
 
     pub fn find_activity(&self, leaf_index: u64) -> io::Result<Vec<Activity>> {
         let mut table = self.header.get_activity_table();
-        let records = table.find_records(&File::open(&self.path)?, leaf_index)?;
+        let records = table.find_records(&self.file, leaf_index)?;
         Ok(records.iter().map(|record| record.unpack(Height(self.header.first_height))).collect())
     }
 
@@ -269,13 +277,12 @@ impl SealedSegment {
         positions: &mut [Option<(Height, u32)>],
     ) -> io::Result<()> {
         let Some(summary) = self.payments else { return Ok(()) };
-        let file = File::open(&self.path)?;
         let mut table = summary.get_table(self.header.get_activity_table().get_end_offset());
         for (&(from, payment_id), slot) in keys.iter().zip(positions) {
-            if slot.is_none() && summary.may_contain(payment_id) {
+            if slot.is_none() && summary.creation_times.may_contain(payment_id) {
                 let fingerprint =
                     compute_payment_fingerprint(&self.header.fingerprint_key, from, payment_id);
-                let record = table.find_records(&file, fingerprint)?.pop();
+                let record = table.find_records(&self.file, fingerprint)?.pop();
                 *slot = record.map(|(_, position)| self.header.unpack_position(position));
             }
         }

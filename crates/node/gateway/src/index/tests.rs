@@ -86,6 +86,15 @@ impl Fixture {
     }
 }
 
+fn list_activity(index: &ShardIndex, leaf_index: u64, heights: RangeInclusive<Height>) -> Option<Vec<Activity>> {
+    let mut activity = Vec::new();
+    let is_complete = index.visit_activity(leaf_index, heights, |records| {
+        activity.extend_from_slice(records);
+        true
+    });
+    is_complete.then_some(activity)
+}
+
 #[test]
 fn reports_absence_only_for_a_fully_covered_window() {
     let fixture = Fixture::new();
@@ -95,7 +104,7 @@ fn reports_absence_only_for_a_fully_covered_window() {
         .map(|expiry| TransactionId { expiry_height: Height(expiry), ..fixture.ids[0] });
     let expected = [Lookup::Absent, Lookup::Unknown, Lookup::Unknown, Lookup::Absent];
     assert_eq!(index.find_transactions(&ids, LAST_HEIGHT), expected);
-    assert_eq!(index.find_activity(1, Height(299)..=Height(301)), None);
+    assert_eq!(list_activity(&index, 1, Height(299)..=Height(301)), None);
     fixture.assert_rebuilds(&index);
     assert_eq!(index.find_transactions(&ids, LAST_HEIGHT), [Lookup::Absent; 4]);
 }
@@ -130,8 +139,8 @@ fn rebuilds_only_the_open_segment_after_a_restart() {
         currency: CurrencyId(0),
         change: -(height as i64),
     });
-    assert_eq!(index.find_activity(1, Height(2)..=Height(599)), Some(expected.collect()));
-    assert_eq!(index.find_activity(2, Height(1)..=LAST_HEIGHT), Some(Vec::new()));
+    assert_eq!(list_activity(&index, 1, Height(2)..=Height(599)), Some(expected.collect()));
+    assert_eq!(list_activity(&index, 2, Height(1)..=LAST_HEIGHT), Some(Vec::new()));
 }
 
 #[test]
@@ -153,6 +162,49 @@ fn rebuilds_a_damaged_segment_without_reporting_absence() {
         assert!(fixture.list_unknown_heights(&index).contains(&256));
         fixture.assert_rebuilds(&index);
     }
+}
+
+#[test]
+fn merges_spans_of_a_long_history_and_repairs_them() {
+    let fixture = Fixture::new();
+    let build_key = |height: u64| (AccountId(2), PaymentId::new(1000 * height, [7; 10]));
+    // One file per chunk is more than opening loads.
+    for height in (1..=LAST_HEIGHT.0).map(Height) {
+        let mut chunk = fixture.chunks().get(&height).unwrap().unwrap();
+        let hashes = compute_transaction_hashes(&chunk, fixture.spec.chain_id());
+        chunk.body.transactions[0].transaction.replay_key = build_key(height.0).1.into();
+        let mut segment = OpenSegment::new(*fixture.spec.chain_id(), height.saturating_sub(1));
+        segment.append_chunk(&chunk, &hashes, fixture.spec.shard_count());
+        segment.write_file(fixture.directory.path()).unwrap();
+    }
+    let index = fixture.open_index(LAST_HEIGHT);
+    let unloaded_count = LAST_HEIGHT.0 - LOADED_SEGMENTS_PER_STEP as u64;
+    assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(1..=unloaded_count));
+    let assert_bounded_and_complete = || {
+        fixture.assert_rebuilds(&index);
+        let segments = index.segments.read();
+        assert_eq!(segments.sealed.as_slice().len(), spans::MAX_SPAN_COUNT);
+        assert_eq!(segments.unloaded.capacity(), 0);
+        assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 600);
+        drop(segments);
+        let activity = list_activity(&index, 1, Height(2)..=Height(599)).unwrap();
+        assert!(activity.iter().map(|record| record.change).eq((2..600).map(|amount| -amount)));
+    };
+    assert_bounded_and_complete();
+    for height in 1..=LAST_HEIGHT.0 {
+        let expected = [Some((Height(height), 0))];
+        assert_eq!(index.find_payments(&[build_key(height)], LAST_HEIGHT), expected);
+    }
+
+    fs::remove_file(build_segment_path(fixture.directory.path(), Height(300))).unwrap();
+    assert!(fixture.list_unknown_heights(&index).contains(&300));
+    assert_bounded_and_complete();
+
+    fixture.chunks().prune(|height| height.0 > 300).unwrap();
+    assert!(!index.synchronize(fixture.chunks()).unwrap());
+    let first_height = index.list_covered_ranges()[0].start().0;
+    assert!((150..=301).contains(&first_height), "first_height={first_height}");
+    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count() as u64, 601 - first_height);
 }
 
 #[test]

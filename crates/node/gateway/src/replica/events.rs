@@ -81,16 +81,22 @@ impl Replica {
     fn fill_event_page(&self, query: &EventsQuery, reply: &mut EventsReply) -> Result<(), Problem> {
         let first_height = get_resume_height(query.after);
         let mut last_height = query.chunk_height;
-        let mut heights = match query.account {
+        // One further height shows whether the page is the last.
+        let mut heights = Vec::new();
+        match query.account {
             Some(account) => {
                 let range = self.find_account_range(account, first_height, first_height)?;
                 last_height = last_height.min(*range.end());
-                let activity = self.find_activity(account, first_height..=last_height)?;
-                activity.iter().map(|record| record.height).collect()
+                self.visit_activity(account, first_height..=last_height, |records| {
+                    heights.push(records[0].height);
+                    heights.len() <= MAX_PAGE_CHUNKS
+                })?;
             }
-            None => self.get_store().chunks().list_keys(first_height..=last_height),
-        };
-        heights.dedup();
+            None => {
+                let stored = self.get_store().chunks().iter_keys(first_height..=last_height);
+                heights.extend(stored.take(MAX_PAGE_CHUNKS + 1));
+            }
+        }
         for (chunk_count, height) in heights.into_iter().enumerate() {
             if chunk_count == MAX_PAGE_CHUNKS {
                 return Ok(());
@@ -120,16 +126,17 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns the complete activity of `account` at `heights`. May read files.
-    pub(super) fn find_activity(
+    /// Calls `visit` with the activity of `account` in each of its chunks at `heights`, in ascending
+    /// order, until it returns false. May read files.
+    pub(super) fn visit_activity(
         &self,
         account: AccountId,
         heights: RangeInclusive<Height>,
-    ) -> Result<Vec<Activity>, Problem> {
-        let activity = self
-            .index
-            .find_activity(account.get_leaf_index(self.spec.shard_count()), heights.clone());
-        activity.ok_or_else(|| self.build_history_problem(*heights.start()))
+        visit: impl FnMut(&[Activity]) -> bool,
+    ) -> Result<(), Problem> {
+        let leaf_index = account.get_leaf_index(self.spec.shard_count());
+        let is_complete = self.index.visit_activity(leaf_index, heights.clone(), visit);
+        is_complete.then_some(()).ok_or_else(|| self.build_history_problem(*heights.start()))
     }
 
     /// Returns the chunk at `height`, with the credit details that the events of `filter` need.

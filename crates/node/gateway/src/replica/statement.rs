@@ -5,7 +5,7 @@
 //! replica whose history does not reach back to the page returns the balances at its lowest height,
 //! from which another replica continues.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::Balances;
@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::events::{MAX_PAGE_CHUNKS, get_resume_height};
 use super::{BULK_QUERY_TIMEOUT, ChunkEvent, Query, QueryKind, Replica};
-use crate::Gateway;
+use crate::{Gateway, index::Activity};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StatementQuery {
@@ -112,7 +112,7 @@ impl Replica {
         currency: CurrencyId,
         change: i64,
     ) -> Amount {
-        // Only a false anchor from a peer can wrap.
+        // A partial sum can wrap, and so can the result for a false anchor from a peer.
         let add_change = |balance: u64| Some(balance.wrapping_add_signed(change));
         balances.update_balance(&self.spec, account, currency, add_change).unwrap_or_default()
     }
@@ -145,15 +145,33 @@ impl Replica {
             return Ok(reply);
         }
         let start = *self.find_account_range(query.account, first_height, last_height)?.start();
-        let activity = self.find_activity(query.account, start..=last_height)?;
-        let mut opening_balances = Vec::new();
-        for records in activity.chunk_by(|left, right| left.height == right.height).rev() {
+        let revert_activity = |balances: &mut Balances, records: &[Activity]| {
             for record in records {
-                self.change_balance(&mut balances, query.account, record.currency, -record.change);
+                self.change_balance(balances, query.account, record.currency, -record.change);
             }
-            if query.is_after_cursor(query.get_end_cursor(records[0].height)) {
-                opening_balances.push((records[0].height, balances.clone()));
+        };
+        // The chunks of this page and one more, and the balances after the highest of them.
+        let (mut page_activity, mut page_balances) = (VecDeque::new(), balances.clone());
+        self.visit_activity(query.account, start..=last_height, |records| {
+            revert_activity(&mut balances, records);
+            let is_full = page_activity.len() > MAX_PAGE_CHUNKS;
+            let is_listed = query.is_after_cursor(query.get_end_cursor(records[0].height));
+            let is_above_page = match query.order {
+                StatementOrder::Ascending => is_full,
+                StatementOrder::Descending => !is_listed,
+            };
+            if is_above_page {
+                revert_activity(&mut page_balances, records);
+            } else if is_listed {
+                page_activity.drain(..usize::from(is_full));
+                page_activity.push_back(records.to_vec());
             }
+            true
+        })?;
+        let mut opening_balances = Vec::new();
+        for records in page_activity.iter().rev() {
+            revert_activity(&mut page_balances, records);
+            opening_balances.push((records[0].height, page_balances.clone()));
         }
         let has_no_entries = opening_balances.is_empty() && first_height < start;
         if has_no_entries || query.starts_below(start) {
