@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use basalt_config::{DEFAULT_API_PORT, ProcessLock};
-use basalt_files::{NetworkFile, WithPath, create_directory, read_json, remove_synced, write_json};
+use basalt_files::{NetworkFile, WithPath, create_directory, read_json, write_json};
 use basalt_genesis::TestNetwork;
 use clap::Args;
 use serde::{Deserialize, Serialize};
@@ -74,12 +74,9 @@ impl LocalnetArguments {
         let directory = std::path::absolute(&self.directory).with_path(&self.directory)?;
         create_directory(&directory)?;
         let _lock = ProcessLock::acquire(&directory.join("localnet.pid"))?;
-        // Scripts take the existence of this file as the signal that blocks finalize.
+        // A resuming network keeps its old file until blocks finalize, so readers always find one.
         let network_path = directory.join(NETWORK_FILE_NAME);
         let options_path = directory.join("localnet.json");
-        if options_path.exists() {
-            remove_synced(&network_path)?;
-        }
         let (mut network, _port_reservation) = self.write_homes(&directory, &options_path)?;
         run_until_signal(async move {
             for index in 0..network.nodes.len() {

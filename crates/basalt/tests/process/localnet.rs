@@ -30,9 +30,12 @@ async fn runs_demo_stops_its_nodes_and_resumes_with_saved_options() {
     localnet.terminate().await;
     assert!(pids.into_iter().all(|pid| test_kill_process(pid).is_err()));
 
+    let first_file = workspace.read_file("localnet/network.json");
     workspace.assert_failure("localnet --shards 3", "created with a different --shards");
+    assert_eq!(workspace.read_file("localnet/network.json"), first_file);
     let mut localnet = workspace.spawn_command("second", "localnet");
     localnet.wait_for_output("Finalizing blocks").await;
+    assert_ne!(workspace.read_file("localnet/network.json"), first_file);
     let ledger = Ledger::open(&network_path);
     assert_eq!(list_pids(&ledger).len(), 9);
     assert_eq!(ledger.get_balance_changes([0, 1, 2]).await, [-1250, 1250, 0]);
