@@ -18,6 +18,7 @@ mod record_file;
 mod record_log;
 mod run_map;
 mod segment;
+mod segment_groups;
 mod shard_store;
 mod snapshots;
 mod store;

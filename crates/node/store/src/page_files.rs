@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -22,6 +23,26 @@ const EXTENSION: &str = ".pages";
 
 /// The number of a page's file, and its position there.
 pub(crate) type PageLocation = (u32, Extent);
+
+/// File numbers, as runs. A snapshot refers to mostly consecutive files.
+#[derive(Default)]
+pub(crate) struct FileSet(Box<[RangeInclusive<u32>]>);
+
+impl FileSet {
+    pub fn new(numbers: BTreeSet<u32>) -> Self {
+        let numbers = Vec::from_iter(numbers);
+        let runs = numbers.chunk_by(|left, right| left + 1 == *right);
+        Self(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
+    }
+
+    pub fn remove_from(&self, numbers: &mut BTreeSet<u32>) {
+        self.0.iter().for_each(|run| numbers.extract_if(run.clone(), |_| true).for_each(drop));
+    }
+
+    fn iter_numbers(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().cloned().flatten()
+    }
+}
 
 struct PageFile {
     volume: Arc<Volume>,
@@ -64,24 +85,33 @@ impl StoredPage for FilePage {
 pub(crate) struct PageFiles {
     volume: Arc<Volume>,
     directory: String,
-    /// Never held during I/O.
+    /// The files that a state may use, and all files of a read-only store. Never held during I/O.
     files: Mutex<BTreeMap<u32, Arc<PageFile>>>,
+    /// Keeps a file from being discarded while it is being registered.
+    discard_lock: Mutex<()>,
     next_number: AtomicU32,
 }
 
 impl PageFiles {
     /// Registers the page files among `names`, the contents of `directory`.
     pub fn open(volume: &Arc<Volume>, directory: &str, names: &[String]) -> Result<Self> {
-        let (files, next_number) = Default::default();
-        let pages =
-            Self { volume: volume.clone(), directory: directory.into(), files, next_number };
+        let (files, discard_lock, next_number) = Default::default();
+        let pages = Self {
+            volume: volume.clone(),
+            directory: directory.into(),
+            files,
+            discard_lock,
+            next_number,
+        };
         // The number of a quarantined file is not used again.
         let names = names.iter().map(|name| name.trim_end_matches(QUARANTINE_EXTENSION));
         for number in names.filter_map(|name| name.strip_suffix(EXTENSION)?.parse::<u32>().ok()) {
             pages.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
-            let Some(file) = RecordFile::open(volume, &pages.build_path(number))? else { continue };
-            file.check_version(MAGIC)?;
-            pages.register_file(number, volume.is_read_only().then_some(file));
+            if !volume.is_read_only() {
+                pages.register_file(number, None);
+            } else if let Some(file) = RecordFile::open(volume, &pages.build_path(number))? {
+                pages.register_file(number, Some(file));
+            }
         }
         Ok(pages)
     }
@@ -92,10 +122,18 @@ impl PageFiles {
 
     fn register_file(&self, number: u32, pinned: Option<RecordFile>) -> Arc<PageFile> {
         let (volume, path) = (self.volume.clone(), self.build_path(number));
-        let file =
-            Arc::new(PageFile { volume, path, number, pinned, corrupt_offsets: Mutex::default() });
-        self.files.lock().insert(number, file.clone());
-        file
+        let file = PageFile { volume, path, number, pinned, corrupt_offsets: Mutex::default() };
+        self.files.lock().entry(number).or_insert_with(|| file.into()).clone()
+    }
+
+    /// Returns the file with `number`, unless it is missing.
+    fn load_file(&self, number: u32) -> Result<Option<Arc<PageFile>>> {
+        if let Some(file) = self.files.lock().get(&number) {
+            return Ok(Some(file.clone()));
+        }
+        let _guard = self.discard_lock.lock();
+        let exists = self.volume.open_file(&self.build_path(number))?.is_some();
+        Ok(exists.then(|| self.register_file(number, None)))
     }
 
     pub fn create_writer(&self) -> PageFileWriter<'_> {
@@ -115,9 +153,9 @@ impl PageFiles {
         descriptors: Vec<SubtreeDescriptor<PageLocation>>,
         checks_pages: bool,
     ) -> Result<Option<PaymentSet>> {
-        let (files, mut read_result) = (self.files.lock().clone(), Ok(()));
+        let mut read_result = Ok(());
         let set = PaymentSet::from_pages(summary, descriptors, |(number, extent)| {
-            let file = files.get(&number)?.clone();
+            let file = self.load_file(number).map_err(|error| read_result = Err(error)).ok()??;
             if checks_pages {
                 file.read_page(extent).map_err(|error| read_result = Err(error)).ok()??;
             }
@@ -126,17 +164,25 @@ impl PageFiles {
         read_result.map(|()| set)
     }
 
-    /// Discards the files that are not in `referenced` and that no state uses.
+    /// Of `released` and the registered files, discards those that no state uses and that
+    /// `remove_referenced` leaves. A referenced file that no state uses leaves memory.
     pub fn discard_unused_files(
         &self,
-        referenced: &BTreeSet<u32>,
+        released: &FileSet,
+        remove_referenced: impl FnOnce(&mut BTreeSet<u32>),
         discard_file: DiscardFile,
     ) -> Result<()> {
-        let is_unused = |number: &u32, file: &mut _| {
-            !referenced.contains(number) && Arc::strong_count(file) == 1
+        let _guard = self.discard_lock.lock();
+        let mut files = self.files.lock();
+        let is_unused = |_: &u32, file: &mut Arc<PageFile>| {
+            Arc::strong_count(file) == 1 && file.pinned.is_none()
         };
-        let unused = Vec::from_iter(self.files.lock().extract_if(.., is_unused));
-        unused.iter().try_for_each(|(_, file)| discard_file(&self.volume, &file.path))
+        let mut unused =
+            BTreeSet::from_iter(files.extract_if(.., is_unused).map(|(number, _)| number));
+        unused.extend(released.iter_numbers().filter(|number| !files.contains_key(number)));
+        drop(files);
+        remove_referenced(&mut unused);
+        unused.iter().try_for_each(|&number| discard_file(&self.volume, &self.build_path(number)))
     }
 }
 

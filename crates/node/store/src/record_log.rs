@@ -1,12 +1,12 @@
 //! A map from keys to values, stored as numbered append-only segment files.
 //!
-//! Memory holds only the segment of each run of consecutive keys. The position of a record in a
-//! sealed segment comes from that segment's index file.
+//! Memory holds only the [group](crate::segment_groups) of each run of consecutive keys. The position
+//! of a record in a sealed segment comes from that segment's index file.
 //!
 //! New and backfilled records go to separate segments. A backfill thus never delays a write of the
 //! current height, and no segment is kept long for a few keys that are newer than the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::{marker::PhantomData, num::NonZeroUsize, sync::Arc};
 
@@ -19,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::run_map::RunMap;
 use crate::segment::{LoadedSegment, SegmentFiles};
+use crate::segment_groups::SegmentGroups;
 use crate::volume::Volume;
 use crate::{LogKey, Result, StoreError};
 
@@ -53,14 +54,28 @@ pub struct RecordLog<K, V> {
 }
 
 struct Index<K> {
-    /// The segment of each key.
+    /// The active segment or the group of each key.
     segments: RunMap<K, u32>,
     /// The segment of each key whose record was found corrupt and has not been put again.
     corrupt_keys: BTreeMap<K, u32>,
     /// Sealed segments are opened for each read, so that a log holds at most two file descriptors.
-    sealed_segments: BTreeSet<u32>,
+    sealed_segments: SegmentGroups<K>,
     active_segments: BTreeMap<u32, (RecordFile, BTreeMap<K, Extent>)>,
     next_segment: u32,
+}
+
+impl<K: LogKey> Index<K> {
+    /// Lists the sealed `segment`, which `segments` already refers to.
+    fn add_sealed_segment(&mut self, segment: u32, keys: &[K]) {
+        self.sealed_segments.insert(segment, keys.iter().copied());
+        if let Some(merge) = self.sealed_segments.merge_excess() {
+            self.segments.replace_value(merge.keys, merge.higher, merge.lower);
+        }
+    }
+}
+
+fn list_record_keys<K: Copy>(records: &[(K, Extent)]) -> Vec<K> {
+    records.iter().map(|&(key, _)| key).collect()
 }
 
 struct Writer<K> {
@@ -83,7 +98,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             index: RwLock::new(Index {
                 segments: RunMap::new(),
                 corrupt_keys: BTreeMap::new(),
-                sealed_segments: BTreeSet::new(),
+                sealed_segments: SegmentGroups(BTreeMap::new()),
                 active_segments: BTreeMap::new(),
                 next_segment: 0,
             }),
@@ -106,28 +121,30 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.seal_segment(&mut writer)?;
         let Some(loaded) = self.files.load_segment(segment)? else { return Ok(()) };
         let mut index = self.index.write();
-        let records = match loaded {
+        match loaded {
             LoadedSegment::Sealed(records) => {
-                index.sealed_segments.insert(segment);
-                records
+                let keys = list_record_keys(&records);
+                index.segments.insert_keys(&keys, segment);
+                index.add_sealed_segment(segment, &keys);
             }
             LoadedSegment::Active(file) => {
+                index.segments.insert_keys(&list_record_keys(&file.records), segment);
                 let extents = file.records.iter().copied().collect();
                 index.active_segments.insert(segment, (file.reader.clone(), extents));
-                writer.active.insert((segment, file)).1.records.clone()
+                writer.active = Some((segment, file));
             }
-        };
-        records.into_iter().for_each(|(key, _)| index.segments.insert(key, segment));
+        }
         index.next_segment = segment + 1;
         Ok(())
     }
 
     fn seal_segment(&self, writer: &mut Writer<K>) -> Result<()> {
         let Some((segment, file)) = writer.active.take() else { return Ok(()) };
+        let keys = list_record_keys(&file.records);
         self.files.seal_segment(segment, file)?;
         let mut index = self.index.write();
         index.active_segments.remove(&segment);
-        index.sealed_segments.insert(segment);
+        index.add_sealed_segment(segment, &keys);
         Ok(())
     }
 
@@ -217,23 +234,54 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     }
 
     fn read_value(&self, key: K, segment: u32) -> Result<Option<Vec<u8>>> {
-        let active = (self.index.read().active_segments.get(&segment))
-            .map(|(file, extents)| (file.clone(), extents[&key]));
+        let index = self.index.read();
+        let active = index.active_segments.get(&segment);
+        let active = active.map(|(file, extents)| (file.clone(), extents[&key]));
+        let group = index.sealed_segments.find_segments(segment);
+        drop(index);
         if let Some((file, extent)) = active {
             return file.read_value(extent);
         }
-        let Some(file) = self.files.open_segment(segment)? else { return Ok(None) };
-        let mut extent =
-            self.cached_extents.lock().get(&segment).and_then(|extents| extents.get(&key).copied());
-        if extent.is_none() {
-            let extents = self.files.read_extents(segment, &file)?;
-            extent = extents.get(&key).copied();
-            self.cached_extents.lock().put(segment, extents);
-        }
-        extent.map_or(Ok(None), |extent| file.read_value(extent))
+        let Some(group) = group else { return Ok(None) };
+        let Some((segment, extent)) = self.find_extent(key, group)? else { return Ok(None) };
+        self.files.open_segment(segment)?.map_or(Ok(None), |file| file.read_value(extent))
     }
 
-    /// Returns false if `key` has left `segment` during the read, by a put or by pruning.
+    /// Searches the segments of one `group` for `key`.
+    fn find_extent(&self, key: K, group: RangeInclusive<u32>) -> Result<Option<(u32, Extent)>> {
+        let mut cache = self.cached_extents.lock();
+        let mut cached = cache.iter().filter(|(segment, _)| group.contains(segment));
+        if let Some((segment, extent)) =
+            cached.find_map(|(&segment, extents)| Some((segment, *extents.get(&key)?)))
+        {
+            cache.promote(&segment);
+            return Ok(Some((segment, extent)));
+        }
+        drop(cache);
+        let (mut low, mut high, mut result) = (*group.start(), *group.end() + 1, Ok(None));
+        while low < high {
+            // A segment that is missing, empty or unreadable must not hide the others.
+            let middle = low.midpoint(high);
+            let probe = (middle..high).find_map(|segment| {
+                let records =
+                    self.files.read_extents(segment).map_err(|error| result = Err(error)).ok()?;
+                Some((segment, records.first()?.0, records))
+            });
+            match probe {
+                Some((segment, _, records)) if records.iter().any(|&(other, _)| other == key) => {
+                    let extents = BTreeMap::from_iter(records);
+                    let extent = extents[&key];
+                    self.cached_extents.lock().put(segment, extents);
+                    return Ok(Some((segment, extent)));
+                }
+                Some((segment, sample_key, _)) if sample_key < key => low = segment + 1,
+                _ => high = middle,
+            }
+        }
+        result
+    }
+
+    /// Returns false if `key` has left `segment` during the read, by a put, a merge or pruning.
     fn unlist_corrupt_key(&self, key: K, segment: u32) -> bool {
         let mut index = self.index.write();
         let is_listed = index.segments.get(key) == Some(segment);
@@ -289,7 +337,9 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             let segments = &self.index.read().segments;
             segments.iter_runs((start, Bound::Included(last))).next().map(|run| run.first)
         };
-        std::iter::successors(find_key(Bound::Included(first)), move |&key| find_key(Bound::Excluded(key)))
+        std::iter::successors(find_key(Bound::Included(first)), move |&key| {
+            find_key(Bound::Excluded(key))
+        })
     }
 
     /// Iterates over the keys in `range` in descending order, without holding a lock.
@@ -317,8 +367,8 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().segments.get_last_key()
     }
 
-    /// Deletes every sealed segment without a key for which `is_needed` holds. Unneeded keys in
-    /// other segments stay readable. Puts and syncs do not wait for the deletions.
+    /// Deletes every group of segments without a key for which `is_needed` holds. Unneeded keys in
+    /// other groups stay readable. Puts and syncs do not wait for the deletions.
     pub fn prune(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
         let mut writer = self.backfill_writer.lock();
         // The last segment of a backfill never becomes full.
@@ -327,12 +377,12 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             self.seal_segment(&mut writer)?;
         }
         let index = self.index.read();
-        let mut obsolete = index.sealed_segments.clone();
+        let mut obsolete = index.sealed_segments.0.clone();
         let runs: Vec<_> = index.segments.iter_runs(..).collect();
         // `is_needed` runs without the index lock, so that it may read this log.
         drop((index, writer));
         for run in runs {
-            if obsolete.contains(&run.value) && run.iter_keys().any(|key| is_needed(&key)) {
+            if obsolete.contains_key(&run.value) && run.iter_keys().any(|key| is_needed(&key)) {
                 obsolete.remove(&run.value);
             }
         }
@@ -342,11 +392,21 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         // An obsolete segment may hold the only durable value of a key that was put again.
         self.sync()?;
         let mut index = self.index.write();
-        index.sealed_segments.retain(|segment| !obsolete.contains(segment));
-        index.segments.retain_values(|segment| !obsolete.contains(&segment));
+        // A group that a put has merged in the meantime waits for the next call.
+        obsolete.retain(|first, group| index.sealed_segments.0.get(first) == Some(group));
+        index.sealed_segments.0.retain(|first, _| !obsolete.contains_key(first));
+        index.segments.retain_values(|first| !obsolete.contains_key(&first));
         drop(index);
-        obsolete.into_iter().try_for_each(|segment| self.files.remove_segment(segment))?;
+        let mut segments =
+            obsolete.into_iter().flat_map(|(first, group)| first..=group.last_segment);
+        segments.try_for_each(|segment| self.files.remove_segment(segment))?;
         self.files.sync_directory()
+    }
+
+    /// Deletes every record.
+    pub fn clear(&self) -> Result<()> {
+        self.seal_segment(&mut self.writer.lock())?;
+        self.prune(|_| false)
     }
 
     /// Like [`Self::prune`], but first copies the needed records out of the segments that have few
@@ -354,7 +414,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     pub fn compact(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
         let index = self.index.read();
         let mut sparse: BTreeMap<u32, (usize, Vec<K>)> =
-            index.sealed_segments.iter().map(|&segment| (segment, Default::default())).collect();
+            index.sealed_segments.0.keys().map(|&segment| (segment, Default::default())).collect();
         let runs: Vec<_> = index.segments.iter_runs(..).collect();
         drop(index);
         for run in runs {

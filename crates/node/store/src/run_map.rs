@@ -108,6 +108,26 @@ impl<K: LogKey, V: Copy + Eq> RunMap<K, V> {
             .extend(lower.into_iter().chain(higher).map(|run| (run.last, (run.first, run.value))));
     }
 
+    /// Maps the keys in `range` that have `old_value`, none of whose runs may cross its ends, to
+    /// `new_value`.
+    pub fn replace_value(&mut self, range: RangeInclusive<K>, old_value: V, new_value: V) {
+        for run in Vec::from_iter(self.iter_runs(range).filter(|run| run.value == old_value)) {
+            self.0.remove(&run.last);
+            self.insert_run(Run { value: new_value, ..run });
+        }
+    }
+
+    /// Maps each of `keys` to `value`, and takes consecutive new keys in one step.
+    pub fn insert_keys(&mut self, keys: &[K], value: V) {
+        for keys in keys.chunk_by(|left, right| left.get_successor() == Some(*right)) {
+            let (first, last) = (keys[0], keys[keys.len() - 1]);
+            if self.iter_runs(first..=last).next().is_some() {
+                keys.iter().for_each(|&key| self.remove(key));
+            }
+            self.insert_run(Run { first, last, value });
+        }
+    }
+
     pub fn retain_values(&mut self, is_retained: impl Fn(V) -> bool) {
         self.0.retain(|_, (_, value)| is_retained(*value));
     }

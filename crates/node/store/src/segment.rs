@@ -3,7 +3,7 @@
 //! An index file is derived data: it is not synced, and a missing or corrupt one is rebuilt from its
 //! segment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use basalt_types::encoding::{decode, encode};
@@ -76,27 +76,26 @@ impl SegmentFiles {
     /// Reads the index file of `segment`, or else recovers the segment itself.
     pub fn load_segment<K: LogKey>(&self, segment: u32) -> Result<Option<LoadedSegment<K>>> {
         let Some(reader) = self.open_segment(segment)? else { return Ok(None) };
-        if let Some(mut records) = self.read_index_file(segment)? {
+        if let Some(records) = self.read_index_file(segment, &reader)? {
             reader.check_version(SEGMENT_MAGIC)?;
-            let size = reader.file.get_size()?;
-            records.retain(|(_, extent)| extent.get_end() <= size);
             return Ok(Some(LoadedSegment::Sealed(records)));
         }
         self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))?;
         Ok(Some(LoadedSegment::Active(RecordWriter::recover(reader, SEGMENT_MAGIC)?)))
     }
 
-    /// Returns the last extent of each key of the sealed `segment`, which is open as `file`.
-    pub fn read_extents<K: LogKey>(
-        &self,
-        segment: u32,
-        file: &RecordFile,
-    ) -> Result<BTreeMap<K, Extent>> {
-        let records = self.read_index_file(segment)?;
-        Ok(records.map_or_else(|| file.scan_keys(SEGMENT_MAGIC), Ok)?.into_iter().collect())
+    /// Returns the records of the sealed `segment`, oldest first, or none if it is missing.
+    pub fn read_extents<K: LogKey>(&self, segment: u32) -> Result<Vec<(K, Extent)>> {
+        let Some(file) = self.open_segment(segment)? else { return Ok(Vec::new()) };
+        self.read_index_file(segment, &file)?.map_or_else(|| file.scan_keys(SEGMENT_MAGIC), Ok)
     }
 
-    fn read_index_file<K: LogKey>(&self, segment: u32) -> Result<Option<Vec<(K, Extent)>>> {
+    /// Omits the records beyond the end of `reader`, the file of `segment`.
+    fn read_index_file<K: LogKey>(
+        &self,
+        segment: u32,
+        reader: &RecordFile,
+    ) -> Result<Option<Vec<(K, Extent)>>> {
         let path = self.build_path(segment, INDEX_EXTENSION);
         let Some(file) = self.volume.open_file(&path)? else { return Ok(None) };
         let bytes = file.read_contents()?;
@@ -105,7 +104,13 @@ impl SegmentFiles {
         }
         let payload =
             self.volume.get_checksummer(&path).strip_checksum(&bytes[FILE_HEADER_BYTES..]);
-        Ok(payload.and_then(|payload| decode(payload).ok()))
+        let mut records: Option<Vec<(K, Extent)>> =
+            payload.and_then(|payload| decode(payload).ok());
+        let size = reader.file.get_size()?;
+        records
+            .iter_mut()
+            .for_each(|records| records.retain(|(_, extent)| extent.get_end() <= size));
+        Ok(records)
     }
 
     /// Syncs `segment`, which is open as `file`, and writes its index file.

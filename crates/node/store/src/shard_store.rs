@@ -17,6 +17,9 @@ use crate::{RecordLog, Result, SnapshotStore, StoreError, subtract_ranges};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
 
+/// Roots are stored once in this many heights even if they are unchanged, which ends a search.
+const FULL_ROOTS_INTERVAL: u64 = 256;
+
 /// The data of one stored shard.
 pub struct ShardStore {
     shard: ShardId,
@@ -71,7 +74,8 @@ impl ShardStore {
         &self.credit_details
     }
 
-    /// Returns the result of [`ShardState::get_subtree_roots`] after each chunk that changed it.
+    /// Returns the result of [`ShardState::get_subtree_roots`] after each chunk. It is empty if it
+    /// is unchanged, so that the keys are consecutive.
     /// The log only speeds up reads at past heights, so it need not be complete or synced.
     pub fn subtree_roots(&self) -> &RecordLog<Height, Vec<Hash>> {
         &self.subtree_roots
@@ -81,10 +85,22 @@ impl ShardStore {
     pub fn put_subtree_roots(&self, chunk: &Chunk, state: &ShardState) -> Result<()> {
         let is_empty = chunk.body.incoming.is_empty() && chunk.body.transactions.is_empty();
         let roots = state.get_subtree_roots();
-        if roots.len() == 1 || (is_empty && self.subtree_roots.get_last_key().is_some()) {
+        if roots.len() == 1 {
             return Ok(());
         }
-        self.subtree_roots.put(chunk.header.height, &roots.to_vec())
+        let is_unchanged = is_empty
+            && self.subtree_roots.get_last_key().is_some_and(|last| {
+                last.0 / FULL_ROOTS_INTERVAL == chunk.header.height.0 / FULL_ROOTS_INTERVAL
+            });
+        self.subtree_roots
+            .put(chunk.header.height, &if is_unchanged { Vec::new() } else { roots.to_vec() })
+    }
+
+    /// Returns the latest stored roots at or below `height`. They may be outdated.
+    pub fn find_subtree_roots(&self, height: Height) -> Result<Option<Vec<Hash>>> {
+        let heights = self.subtree_roots.iter_keys_descending(Height(0)..=height);
+        let mut records = heights.filter_map(|height| self.subtree_roots.get(&height).transpose());
+        records.find(|record| !record.as_ref().is_ok_and(Vec::is_empty)).transpose()
     }
 
     /// Returns the shard's snapshots. The genesis state is the snapshot at height 0.

@@ -21,7 +21,7 @@ use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
 use crate::format::Magic;
-use crate::page_files::PageFiles;
+use crate::page_files::{FileSet, PageFiles};
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
@@ -132,7 +132,7 @@ pub struct SnapshotStore {
     directory: String,
     pages: PageFiles,
     /// The summary and the page files of each complete snapshot. Never held during I/O.
-    complete: RwLock<BTreeMap<Height, (ShardSummary, BTreeSet<u32>)>>,
+    complete: RwLock<BTreeMap<Height, (ShardSummary, FileSet)>>,
     /// The recently used complete snapshots. Never held during I/O.
     open: Mutex<LruCache<Height, Arc<OpenSnapshot>>>,
     download: Mutex<Option<PartialSnapshot>>,
@@ -156,7 +156,7 @@ impl SnapshotStore {
                     && let Some(page_files) = snapshot.read_value(snapshot.index.page_files)?
                 {
                     let summary = snapshot.index.summary;
-                    complete.insert(summary.last_chunk.height, (summary, page_files));
+                    complete.insert(summary.last_chunk.height, (summary, FileSet::new(page_files)));
                     open.put(summary.last_chunk.height, snapshot);
                 } else {
                     volume.report_corruption(&path, "the snapshot is quarantined");
@@ -178,14 +178,15 @@ impl SnapshotStore {
             download: Mutex::default(),
             write_lock: Mutex::default(),
         };
-        store.discard_unused_pages(discard_pages).map(|()| store)
+        store.discard_unused_pages(&FileSet::default(), discard_pages).map(|()| store)
     }
 
     /// The caller must exclude other changes to complete snapshots.
-    fn discard_unused_pages(&self, discard_file: DiscardFile) -> Result<()> {
-        let referenced =
-            self.complete.read().values().flat_map(|(_, files)| files).copied().collect();
-        self.pages.discard_unused_files(&referenced, discard_file)
+    fn discard_unused_pages(&self, released: &FileSet, discard_file: DiscardFile) -> Result<()> {
+        let remove_referenced = |unused: &mut _| {
+            self.complete.read().values().for_each(|(_, files)| files.remove_from(unused))
+        };
+        self.pages.discard_unused_files(released, remove_referenced, discard_file)
     }
 
     fn build_path(&self, height: Height, extension: &str) -> String {
@@ -207,8 +208,8 @@ impl SnapshotStore {
         let summary = index.summary;
         // A replaced file is closed after the lock is released, because that frees its blocks.
         let _replaced = self.open.lock().push(height, OpenSnapshot::new(reader, index));
-        self.complete.write().insert(height, (summary, page_files));
-        Ok(())
+        let replaced = self.complete.write().insert(height, (summary, FileSet::new(page_files)));
+        replaced.map_or(Ok(()), |(_, files)| self.discard_unused_pages(&files, Volume::remove_file))
     }
 
     /// Returns the summaries of all complete snapshots, in ascending order of height.
@@ -366,11 +367,11 @@ impl SnapshotStore {
 
     fn discard_snapshot(&self, height: Height, discard_file: DiscardFile) -> Result<()> {
         let _guard = self.write_lock.lock();
-        self.complete.write().remove(&height);
+        let released = self.complete.write().remove(&height).map(|(_, files)| files);
         let removed = self.open.lock().pop(&height);
         discard_file(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?;
         self.volume.sync_directory(&self.directory)?;
         drop(removed);
-        self.discard_unused_pages(discard_file)
+        self.discard_unused_pages(&released.unwrap_or_default(), discard_file)
     }
 }

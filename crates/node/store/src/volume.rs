@@ -1,6 +1,7 @@
 //! Access to the file system of one store: errors name the file, and a failed write poisons all
 //! later writes.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -15,6 +16,8 @@ use crate::{
 
 /// Marks a file that the store no longer reads, and that only an operator deletes.
 pub(crate) const QUARANTINE_EXTENSION: &str = ".corrupt";
+/// Number of files per directory and extension whose versions are checked before the first write.
+const MAX_CHECKED_FILES: usize = 16;
 /// Size of the buffer with which a file is rewritten.
 const REWRITE_BUFFER_BYTES: usize = 1 << 20;
 
@@ -105,11 +108,21 @@ impl Volume {
         }
     }
 
-    /// Refuses a newer format version in any file at or below `path`, of known or unknown type.
+    /// Refuses a newer format version in the files at or below `path`, of known or unknown type.
+    /// Of the numbered files it reads the last ones, which a newer release would have created.
     /// I/O errors are left to the code that needs the file.
     pub fn check_versions(&self, path: &str) -> Result<()> {
-        for name in self.file_system.list_directory(path).unwrap_or_default() {
-            let path = if path.is_empty() { name } else { format!("{path}/{name}") };
+        let names = self.file_system.list_directory(path).unwrap_or_default();
+        let mut file_counts = BTreeMap::<&str, usize>::new();
+        for name in names.iter().rev() {
+            if let Some((_, extension)) = name.rsplit_once('.') {
+                let file_count = file_counts.entry(extension).or_default();
+                *file_count += 1;
+                if *file_count > MAX_CHECKED_FILES {
+                    continue;
+                }
+            }
+            let path = if path.is_empty() { name.clone() } else { format!("{path}/{name}") };
             let mut header = [0; FILE_HEADER_BYTES];
             let file = self.file_system.open_file(&path);
             if file.and_then(|file| file.read_bytes(0, &mut header)).is_ok() {

@@ -27,7 +27,9 @@ use tokio::sync::watch;
 pub(crate) use indexer::Indexer;
 use payments::PaymentKey;
 pub(crate) use record::{Activity, Execution};
-use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment, build_segment_path, list_segment_files};
+use segment::{
+    MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment, build_segment_path, list_segment_files,
+};
 use spans::{ReadError, Span, SpanList};
 
 /// Age in blocks at which a sealed segment's transaction table leaves memory.
@@ -53,7 +55,10 @@ struct Segments {
 }
 
 /// Returns the maximal contiguous ranges of `sealed` followed by `open_heights`, in ascending order.
-fn merge_ranges(sealed: &[Span], open_heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
+fn merge_ranges(
+    sealed: &[Span],
+    open_heights: RangeInclusive<Height>,
+) -> Vec<RangeInclusive<Height>> {
     let mut ranges: Vec<RangeInclusive<Height>> = Vec::new();
     for range in sealed.iter().map(|span| span.heights.clone()).chain([open_heights]) {
         match ranges.last_mut() {
@@ -207,7 +212,9 @@ impl ShardIndex {
 
         // Newest first, because most requests are for recent transactions.
         for index in (0..sealed.len()).rev() {
-            let is_searched = |id, slot: &Option<_>, heights: &RangeInclusive<Height>| {
+            let is_searched = |id: &TransactionId,
+                               slot: &Option<_>,
+                               heights: &RangeInclusive<Height>| {
                 let window = get_window(id);
                 slot.is_none() && heights.start() <= window.end() && window.start() <= heights.end()
             };
@@ -216,8 +223,11 @@ impl ShardIndex {
                 continue;
             }
             let is_read = self.visit_segments(span, |segment| {
-                let (searches, heights) = (ids.iter().zip(&mut executions), segment.header.get_heights());
-                segment.find_transactions(searches.filter(|(id, slot)| is_searched(id, slot, &heights)))?;
+                let (searches, heights) =
+                    (ids.iter().zip(&mut executions), segment.header.get_heights());
+                segment.find_transactions(
+                    searches.filter(|(id, slot)| is_searched(id, slot, &heights)),
+                )?;
                 Ok(*heights.end() < last_height)
             });
             if !is_read {
@@ -252,11 +262,15 @@ impl ShardIndex {
         let mut payment_ids: Vec<_> = missing.map(|(&(_, payment_id), _)| payment_id).collect();
         payment_ids.sort_unstable();
         let spans = segments.sealed.find_overlapping(&(Height(1)..=chunk_height)).iter();
-        let spans = spans.filter(|span| span.creation_times.is_some_and(|times| times.may_contain_any(&payment_ids)));
+        let spans = spans.filter(|span| {
+            span.creation_times.is_some_and(|times| times.may_contain_any(&payment_ids))
+        });
         let spans: Vec<_> = spans.cloned().collect();
         drop(segments);
         for span in spans {
-            self.visit_segments(&span, |segment| segment.find_payments(keys, &mut positions).map(|()| true));
+            self.visit_segments(&span, |segment| {
+                segment.find_payments(keys, &mut positions).map(|()| true)
+            });
         }
         positions
             .into_iter()
@@ -309,7 +323,7 @@ impl ShardIndex {
         let eviction_height = self.last_height.borrow().saturating_sub(CACHED_BLOCK_COUNT);
         // The tables are freed after the lock is released.
         let _evicted = self.segments.write().sealed.evict_below(eviction_height);
-        self.prune_segments(chunks.get_first_key().unwrap_or_default())?;
+        self.prune_segments(chunks.get_first_key().unwrap_or(Height(u64::MAX)))?;
 
         let segments = self.segments.read();
         let ranges = merge_ranges(segments.sealed.as_slice(), segments.open.header.get_heights());
@@ -362,7 +376,8 @@ impl ShardIndex {
 
     /// Deletes the spans that end below `first_stored_height`.
     fn prune_segments(&self, first_stored_height: Height) -> io::Result<()> {
-        let Some(last_height) = self.segments.write().sealed.remove_below(first_stored_height) else {
+        let Some(last_height) = self.segments.write().sealed.remove_below(first_stored_height)
+        else {
             return Ok(());
         };
         for first_height in list_segment_files(&self.directory, &(Height(0)..=last_height))? {
@@ -372,7 +387,11 @@ impl ShardIndex {
     }
 
     /// See [`Span::visit_segments`]. Returns false if a segment cannot be read.
-    fn visit_segments(&self, span: &Span, visit: impl FnMut(&SealedSegment) -> io::Result<bool>) -> bool {
+    fn visit_segments(
+        &self,
+        span: &Span,
+        visit: impl FnMut(&SealedSegment) -> io::Result<bool>,
+    ) -> bool {
         let result = span.visit_segments(&self.directory, self.spec.chain_id(), visit);
         result.map_err(|error| self.handle_read_error(error)).is_ok()
     }
@@ -390,14 +409,18 @@ impl ShardIndex {
         let mut segments = self.segments.write();
         if let Some(heights) = segments.sealed.remove_containing(first_height) {
             self.remove_file(first_height);
-            segments.unloaded.extend(list_segment_files(&self.directory, &heights).unwrap_or_default());
+            segments
+                .unloaded
+                .extend(list_segment_files(&self.directory, &heights).unwrap_or_default());
             segments.unloaded.sort_unstable();
         }
     }
 
     fn remove_file(&self, first_height: Height) {
         let path = build_segment_path(&self.directory, first_height);
-        if let Err(error) = fs::remove_file(&path) && error.kind() != io::ErrorKind::NotFound {
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
             tracing::warn!(?path, %error, "cannot delete an index segment");
         }
     }

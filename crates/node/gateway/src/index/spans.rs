@@ -117,8 +117,11 @@ impl SpanList {
         let lower = &mut self.0[index];
         lower.heights = *lower.heights.start()..=*higher.heights.end();
         lower.segment_count += higher.segment_count;
-        lower.creation_times =
-            lower.creation_times.into_iter().chain(higher.creation_times).reduce(CreationTimes::merge);
+        lower.creation_times = lower
+            .creation_times
+            .into_iter()
+            .chain(higher.creation_times)
+            .reduce(CreationTimes::merge);
         Some(())
     }
 

@@ -86,7 +86,11 @@ impl Fixture {
     }
 }
 
-fn list_activity(index: &ShardIndex, leaf_index: u64, heights: RangeInclusive<Height>) -> Option<Vec<Activity>> {
+fn list_activity(
+    index: &ShardIndex,
+    leaf_index: u64,
+    heights: RangeInclusive<Height>,
+) -> Option<Vec<Activity>> {
     let mut activity = Vec::new();
     let is_complete = index.visit_activity(leaf_index, heights, |records| {
         activity.extend_from_slice(records);
@@ -215,6 +219,11 @@ fn deletes_segments_whose_chunks_were_pruned() {
     assert!(!index.synchronize(fixture.chunks()).unwrap());
     assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
     assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(1..=256));
+
+    fixture.chunks().clear().unwrap();
+    assert_eq!(fixture.chunks().get_last_key(), None);
+    assert!(!index.synchronize(fixture.chunks()).unwrap());
+    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 0);
 }
 
 #[test]

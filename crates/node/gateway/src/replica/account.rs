@@ -186,13 +186,12 @@ impl PastStateCache {
         replica: &Replica,
         query: &AccountQuery,
     ) -> Result<Option<Vec<Hash>>, StoreError> {
-        let (log, pointer) = (replica.get_store().subtree_roots(), query.summary.last_chunk);
+        let pointer = query.summary.last_chunk;
         if let Some((_, subtree)) =
             self.subtrees.lock().iter().find(|(_, subtree)| subtree.replay.last_chunk() == pointer)
         {
             return Ok(Some(subtree.roots.clone()));
         }
-        let (height, _) = log.find_adjacent_keys(&pointer.height.next());
-        height.map_or(Ok(None), |height| log.get(&height))
+        replica.get_store().find_subtree_roots(pointer.height)
     }
 }

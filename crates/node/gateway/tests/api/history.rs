@@ -5,7 +5,7 @@ use basalt_api::{
     ErrorCode, EventKind, HeightEvent, LedgerEvent, Problem, StatementEntry, StatementResponse,
     routes,
 };
-use basalt_runtime::testing::TestConfig;
+use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
 
 use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
@@ -145,6 +145,25 @@ async fn lists_each_debit_and_credit_with_its_resulting_balance() {
             statement.entries[1..]
         );
     }
+}
+
+#[tokio::test]
+async fn pages_through_more_chunks_than_one_page_reads() {
+    let mut cluster = start_gateways();
+    for amount in 1..=300 {
+        let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(3), amount, amount);
+        cluster.finalize_block(&[transfer], &[]);
+    }
+    let balances = (1..=300).map(|amount| OPENING_BALANCE.0 - amount * (amount + 1) / 2);
+    let mut expected = Vec::from_iter(balances.map(Amount));
+    for query in ["order=ascending&limit=1000", "order=descending&limit=1000"] {
+        let entries = list_entries(&cluster, OBSERVER, query).await;
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.balance)), expected, "{query}");
+        expected.reverse();
+    }
+    let query = format!("from_height=1&account={ACCOUNT}");
+    let events = read_events(request_events(&cluster, OBSERVER, &query), 301).await.unwrap();
+    assert_eq!(events.len(), 300);
 }
 
 #[tokio::test]

@@ -1,7 +1,5 @@
 //! Look-ups of payment ids that the current payment set has pruned.
 
-use std::sync::Arc;
-
 use basalt_api::TransactionState::{Credited, Expired, Pending, Unknown};
 use basalt_api::{
     ErrorCode, PaymentKey, PaymentResponse, PaymentStatusRequest, PaymentStatusResponse, Problem,
@@ -10,7 +8,8 @@ use basalt_api::{
 use basalt_types::{Height, PaymentId, ShardId};
 
 use crate::payments::{
-    create_key, finalize_until_pruned, get_proved_state, sign_payment, start_gateways,
+    create_key, finalize_until_pruned, flip_reply_bit, get_proved_state, sign_payment,
+    start_gateways,
 };
 use crate::retention::prune_replicas;
 use crate::{Cluster, OBSERVER, get_error_code, send_request};
@@ -124,13 +123,7 @@ async fn an_earlier_set_proves_neither_pending_nor_expiry_within_the_window() {
     }
 
     for index in 0..40 {
-        let flip_bit = Arc::new(move |mut reply: Vec<u8>| {
-            let byte_count = reply.len();
-            reply[2 + index % (byte_count - 2)] ^= 1;
-            Some(reply)
-        });
-        cluster.network.lock().reply_faults =
-            [0, 2, 4].map(|node| (node, flip_bit.clone() as _)).into();
+        flip_reply_bit(&cluster, index);
         let state = get_state(&cluster, OBSERVER, key).await;
         assert!(matches!(state, Ok(Credited) | Err(_)), "index={index} state={state:?}");
     }

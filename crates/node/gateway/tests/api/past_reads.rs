@@ -2,7 +2,7 @@
 
 use basalt_api::{AccountResponse, routes};
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
-use basalt_types::{AccountId, Operation, ShardId};
+use basalt_types::{AccountId, Height, Operation, ShardId};
 
 use crate::Cluster;
 
@@ -30,7 +30,11 @@ async fn past_proofs_equal_those_of_the_full_state_with_and_without_stored_roots
         states.push(cluster.ledger.states[0].clone());
     }
     shard_store.snapshots().write(&states[8].freeze()).unwrap();
-    assert_eq!(shard_store.subtree_roots().list_keys(..).len(), 10);
+    let roots_log = shard_store.subtree_roots();
+    assert_eq!(roots_log.list_gaps(Height(1)..=Height(12)), []);
+    assert_eq!(roots_log.get(&Height(6)).unwrap(), Some(Vec::new()));
+    let expected_roots = states[6].get_subtree_roots().to_vec();
+    assert_eq!(shard_store.find_subtree_roots(Height(6)).unwrap(), Some(expected_roots));
     assert_eq!(states[2].get_subtree_roots().len(), 3);
 
     for has_roots in [true, false] {

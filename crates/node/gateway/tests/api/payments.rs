@@ -231,20 +231,25 @@ async fn assert_pending_at_height_1(mut cluster: Cluster, replica_height: Height
     assert!(verifier.verify_payment(create_key(2, 0), &response).is_err());
 }
 
+/// Makes every replica of shard 0 flip one bit of its replies, in the byte that `index` selects.
+pub fn flip_reply_bit(cluster: &Cluster, index: usize) {
+    let flip_bit = Arc::new(move |mut reply: Vec<u8>| {
+        let byte_count = reply.len();
+        // The height of the state is in byte 1, and a higher one only causes a wait.
+        reply[2 + index % (byte_count - 2)] ^= 1;
+        Some(reply)
+    });
+    cluster.network.lock().reply_faults =
+        [0, 2, 4].map(|node| (node, flip_bit.clone() as _)).into();
+}
+
 #[tokio::test]
 async fn no_coalition_makes_a_used_id_look_unused() {
     let mut cluster = start_gateways();
     cluster.finalize_block(&[sign_payment(&cluster, create_key(2, 0), 50)], &[]);
     cluster.finalize_blocks(WINDOW_BLOCKS + 2);
     for index in 0..300 {
-        let flip_bit = Arc::new(move |mut reply: Vec<u8>| {
-            let byte_count = reply.len();
-            // The height of the state is in byte 1, and a higher one only causes a wait.
-            reply[2 + index % (byte_count - 2)] ^= 1;
-            Some(reply)
-        });
-        cluster.network.lock().reply_faults =
-            [0, 2, 4].map(|node| (node, flip_bit.clone() as _)).into();
+        flip_reply_bit(&cluster, index);
         match get_proved_state(&cluster, OBSERVER, create_key(2, 0)).await {
             Ok(state) => assert_eq!(state, Credited, "index={index}"),
             Err(problem) => assert!(problem.retryable, "index={index} problem={problem}"),

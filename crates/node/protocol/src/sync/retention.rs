@@ -140,8 +140,9 @@ fn prune_snapshots(
     // State at `retention_start` is rebuilt from the last snapshot at or below it.
     let base_index = kept.partition_point(|&height| height <= retention_start).saturating_sub(1);
     let kept = &kept[base_index.min(sparse_count)..];
-    for &height in
-        heights.iter().filter(|&&height| !kept.contains(&height) && Some(height) != cycle_height)
+    for &height in heights
+        .iter()
+        .filter(|&&height| kept.binary_search(&height).is_err() && Some(height) != cycle_height)
     {
         stored.snapshots().remove(height)?;
     }

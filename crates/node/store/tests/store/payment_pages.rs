@@ -83,6 +83,20 @@ fn writes_a_record_once_and_deletes_its_file_after_pruning() {
 }
 
 #[test]
+fn reopens_and_deletes_files_that_have_left_memory() {
+    let (mut payer, file_system) = (Payer::new(), MemoryFileSystem::new());
+    get_snapshots(&open_store(&file_system)).write(&payer.pay_ids(0..10).freeze()).unwrap();
+    // The state of the payer keeps the first store locked.
+    let file_system = file_system.deep_copy();
+    let store = open_store(&file_system);
+    assert_eq!(payer.count_records(&payer.load_state(&store).unwrap()), Ok(10));
+    get_snapshots(&store).remove(Height(1)).unwrap();
+    assert_eq!(list_page_file_sizes(&file_system).len(), 1);
+    get_snapshots(&store).remove(Height(17)).unwrap();
+    assert_eq!(list_page_file_sizes(&file_system), [0; 0]);
+}
+
+#[test]
 fn keeps_the_pages_of_a_state_whose_snapshot_is_deleted() {
     let (mut payer, store) = (Payer::new(), open_store(&MemoryFileSystem::new()));
     let state = payer.pay_ids(0..10);
