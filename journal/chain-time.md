@@ -34,8 +34,33 @@ The last needs no new protocol version, because the upper bound was always a pre
   and blocks took 2 s without end (random simulation 1018). After 16 blocks without the step it now tries only at every 32nd height.
 - The monotonic clock is `CLOCK_BOOTTIME`, so that a suspended machine does not see a step.
 
+## Restarts, second attempt
+
+The notes above describe the first version, in which a new process believed any clock after 15 s. Clocks that stayed wrong for longer
+still moved the chain time without bound, and every restart after a halt of a minute took 23 s instead of 7.
+
+**No rule can separate the two cases.** Take one network that loses power for three weeks, and one that loses it for a second and boots with
+clocks three weeks ahead. Every disk, wall clock, monotonic clock and message is the same, so the validators act alike. Either both step or neither does.
+
+**A step cannot be made recoverable.** It proves ids unused for good, and workers then pay under their successors, up to the new chain time.
+If the time could return, an earlier successor would open again, and another worker would pay under it too. Waiting, in contrast,
+harms nothing. So both networks must wait, for input from outside: a corrected clock or an operator.
+
+| Option | Result |
+|---|---|
+| A longer hold | Only moves the limit, and slows every restart |
+| Store the monotonic clock with the boot id | Measures a restart of the process, but not a power loss, which is when clocks go wrong. Not built |
+| Trust the kernel's flag for a synchronized clock | A wrong time server sets it too |
+| Every operator confirms every step | Needs two-thirds of the operators after any halt |
+| **Claims of a third of stake** | Chosen. A running validator claims what it has measured, and a new one 30 minutes more than its head or its operator's confirmation |
+
+A third of stake includes an honest validator, so everybody can follow it. A halt of weeks therefore resumes by itself if a third of stake kept running, and
+otherwise after a third of the operators confirm. Nobody proposes a step that the others refuse, so the start hold, its
+timeout and the counter of refused steps are deleted. In the simulator, five blocks with the true time are final 9.7 s after the
+restart that ends a halt of 30 minutes or a confirmed one of three weeks.
+
 ## What remains
 
-Validators with over two-thirds of stake that start with wrong clocks, and keep them for 15 s or meet a faulty proposer, still move
-the chain time. So does a wrong clock at the genesis. Letting timestamps advance by less than an interval would remove a lead of 2 hours in 2 hours without a
-stop. It was left out: new ids would be too old for as long as with a stop, and the minimum step also limits the block rate.
+Wrong clocks at a restart of a third of stake, faulty stake included, move the chain time by at most 31 minutes. That is about half the default window, so ids with the true
+time still execute. A wrong clock at the genesis, or a confirmation of a wrong time, has no bound. Letting timestamps advance by less than an interval
+would remove a lead without a stop. It was left out, because the minimum step also limits the block rate.

@@ -85,6 +85,7 @@ pub fn build_message_seeds() -> Seeds {
     ];
     let reply = HeadReply {
         allows_observers: true,
+        has_precommit: true,
         nonce: 1,
         height,
         voting_state: VotingState::Voting,
@@ -116,7 +117,12 @@ pub fn build_message_seeds() -> Seeds {
         Message::Safety(SafetyMessage::Head(block.to_finalized_header().into())),
         Message::Safety(SafetyMessage::LatestVote(signed)),
         Message::Ping { nonce: 1 },
-        Message::Pong { nonce: 1, unix_ms: 2000, ready_height: Some(Height(1)) },
+        Message::Pong {
+            nonce: 1,
+            unix_ms: 2000,
+            ready_height: Some(Height(1)),
+            time_claim: Default::default(),
+        },
         Message::Blocks(vec![block.clone()]),
         Message::Checkpoint { block, state: chain::build_checkpoint_seeds().remove(0) },
         Message::SnapshotOffer { shard, summary: LEDGER.states[0].summary() },

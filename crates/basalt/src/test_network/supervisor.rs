@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -54,9 +54,12 @@ impl Supervisor {
         }
         let log_path = home.log_path();
         let log = File::options().create(true).append(true).open(&log_path).with_path(&log_path)?;
+        // Whoever starts a test network thereby confirms the machine's clock.
+        let unix_seconds = UNIX_EPOCH.elapsed()?.as_secs();
         let child = Command::new(&self.executable)
             .args(["node", "--home"])
             .arg(home.path())
+            .arg(format!("--set=protocol.confirmed_unix_seconds={unix_seconds}"))
             .args(self.overrides.iter().map(|assignment| format!("--set={assignment}")))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

@@ -107,7 +107,10 @@ impl RecordedNetwork {
     }
 
     fn start_node(&self, home: &str) -> Process {
-        self.workspace.spawn_command(home, &format!("node --home {home}"))
+        // The recorded chain has been down since it was recorded.
+        let unix_seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let confirmation = format!("--set protocol.confirmed_unix_seconds={unix_seconds}");
+        self.workspace.spawn_command(home, &format!("node --home {home} {confirmation}"))
     }
 
     /// Waits for a successful response of the node at `node_index` that satisfies `is_complete`.

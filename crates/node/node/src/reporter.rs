@@ -133,7 +133,11 @@ fn log_event(event: &Event) {
             error!("halted: data/conflicting-commits records a fork that an operator must resolve")
         }
         Event::ChainTimeDiverged { lead_ms } => {
-            warn!(lead_ms, "the chain time differs from the validators' clocks; check the clocks")
+            warn!(
+                lead_ms,
+                "the chain time differs from the validators' clocks; if they are right and the chain \
+                 is behind, restart with --set protocol.confirmed_unix_seconds=$(date +%s)"
+            )
         }
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),
         Event::HistoryUnavailable { kind, shard, heights } => {

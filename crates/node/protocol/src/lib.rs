@@ -34,7 +34,7 @@ pub use context::job::{Completion, Job, Lane};
 pub use node::Node;
 pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, RelayRole, Request,
-    SignedVote,
+    SignedVote, TimeClaim,
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{

@@ -1,6 +1,7 @@
 //! The complete description of one simulation.
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use basalt_protocol::ProtocolConfig;
 use basalt_types::{Parameters, PeerId, ProtocolVersion, ShardId};
@@ -42,6 +43,8 @@ pub struct Scenario {
     pub parameters: Parameters,
     /// The settings of every node.
     pub config: ProtocolConfig,
+    /// From this time on, an operator confirms the true time to each process that starts.
+    pub time_confirmation_start: Duration,
     /// The generated client requests.
     pub workload: Workload,
     /// Whether most generated transactions have payment ids. Otherwise all have nonces.
@@ -86,6 +89,7 @@ impl Scenario {
                 max_batch_length: 3,
                 recipients: Recipients::Uniform,
             },
+            time_confirmation_start: Duration::ZERO,
             uses_payment_ids: true,
             faults: Vec::new(),
             lasting_fault: None,

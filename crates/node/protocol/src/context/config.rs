@@ -59,6 +59,9 @@ pub struct ProtocolConfig {
     /// without AVX-512 IFMA. Others gain nothing, so it is off by default on a CPU with IFMA. Turn it
     /// on there if many validators lack IFMA. See `journal/ed25519-without-ifma.md`.
     pub signature_hints: bool,
+    /// A Unix time that the operator knows to have passed. It lets the chain time follow the clocks
+    /// after a downtime that no validator has measured. See `journal/chain-time.md`.
+    pub confirmed_unix_seconds: Option<u64>,
 }
 
 impl Default for ProtocolConfig {
@@ -80,6 +83,7 @@ impl Default for ProtocolConfig {
             route_by_round_trip: true,
             fixed_seat_count: None,
             signature_hints: !has_ifma(),
+            confirmed_unix_seconds: None,
         }
     }
 }

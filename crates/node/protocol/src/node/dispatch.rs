@@ -123,9 +123,12 @@ impl Node {
                 let (unix_ms, head_height) =
                     (context.timers.unix_ms(), context.chain.head.height());
                 let ready_height = self.can_propose().then_some(head_height);
-                self.context.send([from], Message::Pong { nonce, unix_ms, ready_height })
+                let time_claim = self.context.build_time_claim();
+                self.context
+                    .send([from], Message::Pong { nonce, unix_ms, ready_height, time_claim })
             }
-            (Message::Pong { nonce, unix_ms, ready_height }, Some(from)) => {
+            (Message::Pong { nonce, unix_ms, ready_height, time_claim }, Some(from)) => {
+                context.record_time_claim(from, time_claim);
                 context.handle_pong(from, nonce, unix_ms, ready_height)
             }
             (Message::Head(height), Some(from)) => {

@@ -97,7 +97,7 @@ impl Node {
         // A killed process leaves unsynced blocks, on which the next vote record will rely.
         store.blocks().sync()?;
         let mut context = Context::new(setup, Arc::new(head), now);
-        context.accept_head_time();
+        context.start_time_guard();
         context.report_latest_epoch();
         if let Some(block) = head_block.clone() {
             context
@@ -316,7 +316,6 @@ impl Node {
         let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;
         self.read_barrier.poll(context, is_voting);
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
-        context.poll_time_guard(is_caught_up);
         self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
         self.write_ahead.poll(context);

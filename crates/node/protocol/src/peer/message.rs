@@ -160,12 +160,23 @@ pub struct HeadReply {
     pub nonce: u64,
     /// The highest height that the validator knows to be finalized.
     pub height: Height,
+    /// Whether it has precommitted a block of the next height.
+    pub has_precommit: bool,
     /// Whether it votes.
     pub voting_state: VotingState,
     /// Whether an observer may yet connect to it and reveal a higher head.
     pub allows_observers: bool,
     /// The latest vote that it has received from the querying validator.
     pub latest_vote: Option<SignedVote>,
+}
+
+/// How late it can be, according to a validator's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeClaim {
+    /// The latest time that the validator believes.
+    pub max_unix_ms: u64,
+    /// False while that time includes a downtime that a new process only assumes.
+    pub is_measured: bool,
 }
 
 /// Any message between nodes.
@@ -243,6 +254,7 @@ pub enum Message {
         nonce: u64,
         unix_ms: u64,
         ready_height: Option<Height>,
+        time_claim: TimeClaim,
     },
     /// A step of the checks for rollbacks, duplicate processes and forks.
     Safety(SafetyMessage),

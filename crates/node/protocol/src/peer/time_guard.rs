@@ -4,133 +4,147 @@
 //! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: each block has its lowest valid timestamp.
 //! A halt of any length is no step, because both clocks advance during it.
 //!
-//! A new process cannot tell downtime from a wrong clock. It proposes no step before [`START_HOLD`]
-//! has passed, but prevotes one, because a validator that has measured the halt may propose it.
-//! Restarting the validators therefore confirms a step. Meanwhile it accepts no transactions, which
+//! A new process cannot tell downtime from a wrong clock. It *claims* a bounded downtime after the
+//! head's time, or after a time that its operator has confirmed. A step needs the claims of over a
+//! third of stake, one of which is honest. Until then a new process accepts no transactions, which
 //! would be dated at the halt. See `journal/chain-time.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Event, context::Context};
+use basalt_types::ValidatorId;
+
+use crate::{Event, TimeClaim, context::Context};
 
 /// The largest step that a proposer makes.
 const MAX_STEP_MS: u64 = 60_000;
 /// Voters accept this much more, so that a step near the limit costs no rounds.
 const VOTER_MARGIN_MS: u64 = 10_000;
-/// Counted from when a new process has caught up with a quorum.
-const START_HOLD: Duration = Duration::from_secs(15);
-/// Time after [`START_HOLD`] in which some proposer makes the step. If none does, the others have
-/// measured that the clocks are wrong, and the held chain time is right.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this many blocks without the step that it accepts, a validator concludes that over a third
-/// of stake refuses the step. Each attempt then costs a round, so it makes few.
-const MAX_UNSTEPPED_BLOCKS: u32 = 16;
-const STEP_RETRY_INTERVAL_BLOCKS: u64 = 32;
+/// The downtime that a new process claims, unless half of the payment id window is shorter. After a
+/// wrong step of that size, ids with the true time are still in their window.
+const MAX_DOWNTIME_MS: u64 = 1_800_000;
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-enum Phase {
-    #[default]
-    CatchingUp,
-    /// The network time is accepted at this time, whatever it is.
-    Starting(Duration),
-    Running,
-}
-
+/// Each origin is the Unix time at which the monotonic clock was zero.
 #[derive(Default)]
 pub(crate) struct TimeGuard {
-    phase: Phase,
-    /// The highest accepted time, as the Unix time at which the monotonic clock was zero. It never
-    /// decreases, so that the correction of slow clocks is no step.
+    /// The highest accepted time. It never decreases, so that the correction of slow clocks is no step.
     origin_ms: i128,
+    confirmed_origin_ms: i128,
+    /// Whether this process has seen the chain time agree with the network time.
+    is_measured: bool,
+    /// The origin and `is_measured` of each peer's latest claim since that last happened.
+    claims: BTreeMap<ValidatorId, (i128, bool)>,
     next_report_at: Duration,
-    /// When a new process stops waiting for a step.
-    step_deadline: Duration,
-    /// Number of consecutive new blocks that lacked a step that this validator accepts.
-    unstepped_count: u32,
 }
 
 impl Context {
-    /// Returns by how much `time_ms` exceeds what the monotonic clock explains.
-    fn compute_time_step_ms(&self, time_ms: u64) -> u64 {
+    fn compute_origin_ms(&self, time_ms: u64) -> i128 {
+        i128::from(time_ms) - self.timers.now().as_millis() as i128
+    }
+
+    /// Returns whether `time_ms` exceeds the time of `origin_ms` by at most [`MAX_STEP_MS`].
+    fn is_within_step(&self, origin_ms: i128, time_ms: u64) -> bool {
         // The genesis has no time.
-        if self.chain.head.height().0 == 0 {
-            return 0;
-        }
-        let expected_ms = self.time_guard.origin_ms + self.timers.now().as_millis() as i128;
-        u64::try_from(i128::from(time_ms) - expected_ms).unwrap_or(0)
+        self.chain.head.height().0 == 0
+            || self.compute_origin_ms(time_ms) <= origin_ms + i128::from(MAX_STEP_MS)
     }
 
     fn accept_time(&mut self, time_ms: u64) {
-        let origin_ms = i128::from(time_ms) - self.timers.now().as_millis() as i128;
-        self.time_guard.origin_ms = self.time_guard.origin_ms.max(origin_ms);
+        self.time_guard.origin_ms = self.time_guard.origin_ms.max(self.compute_origin_ms(time_ms));
+    }
+
+    fn compute_claimed_origin_ms(&self) -> i128 {
+        let TimeGuard { origin_ms, confirmed_origin_ms, is_measured, .. } = self.time_guard;
+        if is_measured {
+            return origin_ms;
+        }
+        let window_ms = self.chain.spec.parameters().get_payment_id_window_ms();
+        origin_ms.max(confirmed_origin_ms) + i128::from(MAX_DOWNTIME_MS.min(window_ms / 2))
+    }
+
+    /// Returns the claim that this validator sends to its peers.
+    pub fn build_time_claim(&self) -> TimeClaim {
+        let max_unix_ms = self.compute_claimed_origin_ms() - self.compute_origin_ms(0);
+        let max_unix_ms = max_unix_ms.clamp(0, u64::MAX.into()) as u64;
+        TimeClaim { max_unix_ms, is_measured: self.time_guard.is_measured }
+    }
+
+    pub fn record_time_claim(&mut self, from: ValidatorId, claim: TimeClaim) {
+        let origin_ms = self.compute_origin_ms(claim.max_unix_ms);
+        self.time_guard.claims.insert(from, (origin_ms, claim.is_measured));
+    }
+
+    /// Returns whether the claims of over a third of stake satisfy `predicate`.
+    fn has_honest_claim(&self, predicate: impl Fn((i128, bool)) -> bool) -> bool {
+        let (guard, own_id) = (&self.time_guard, self.chain.validator_id());
+        let own_claim =
+            own_id.map(|id| (id, (self.compute_claimed_origin_ms(), guard.is_measured)));
+        let claims = guard.claims.iter().map(|(&id, &claim)| (id, claim));
+        let claims = claims.filter(|&(id, _)| Some(id) != own_id).chain(own_claim);
+        let validators = self.chain.head.validators();
+        let claimants = claims.filter(|&(_, claim)| predicate(claim)).map(|(id, _)| id);
+        validators.sum_stake(claimants) > validators.total_stake() / 3
+    }
+
+    fn is_time_trusted(&self, time_ms: u64) -> bool {
+        self.is_within_step(self.time_guard.origin_ms, time_ms)
+            || self.has_honest_claim(|(origin_ms, _)| self.is_within_step(origin_ms, time_ms))
     }
 
     /// Returns the network time, or `None` while the chain time is held.
     pub fn estimate_trusted_time_ms(&self) -> Option<u64> {
-        let time_ms = self.estimate_network_time_ms();
-        let is_refused = self.time_guard.unstepped_count >= MAX_UNSTEPPED_BLOCKS
-            && !self.chain.height().0.is_multiple_of(STEP_RETRY_INTERVAL_BLOCKS);
-        (!is_refused && self.compute_time_step_ms(time_ms) <= MAX_STEP_MS).then_some(time_ms)
+        Some(self.estimate_network_time_ms()).filter(|&time_ms| self.is_time_trusted(time_ms))
     }
 
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid
     /// timestamp is accepted at any time, so no clock can halt the chain.
     pub fn compute_max_timestamp_ms(&self) -> u64 {
         let time_ms = self.estimate_network_time_ms();
-        let is_trusted = !matches!(self.time_guard.phase, Phase::Running)
-            || self.compute_time_step_ms(time_ms) <= MAX_STEP_MS + VOTER_MARGIN_MS;
+        let reduced_ms = time_ms.saturating_sub(VOTER_MARGIN_MS);
+        let is_trusted = self.is_within_step(self.compute_claimed_origin_ms(), reduced_ms)
+            || self.is_time_trusted(reduced_ms);
         self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { 0 })
     }
 
-    /// Returns whether this process is new, and expects the chain time to step to the network time.
+    /// Returns whether this validator is new, and the chain time is behind the network time. It does
+    /// not wait if running validators have measured that the network time is wrong.
     pub fn is_awaiting_time_step(&self) -> bool {
-        let TimeGuard { phase, step_deadline, .. } = &self.time_guard;
-        let head = &self.chain.head;
-        (matches!(phase, Phase::CatchingUp) || self.timers.now() < *step_deadline)
-            && head.height().0 > 0
-            && self.estimate_network_time_ms() > head.get_next_timestamp_ms() + MAX_STEP_MS
+        if self.time_guard.is_measured || self.chain.validator_id().is_none() {
+            return false;
+        }
+        let time_ms = self.estimate_network_time_ms();
+        !self.is_within_step(self.time_guard.origin_ms, time_ms)
+            && !self.has_honest_claim(|(origin_ms, is_measured)| {
+                is_measured && !self.is_within_step(origin_ms, time_ms)
+            })
     }
 
-    /// Accepts the time of the head, which a quorum has approved.
-    pub fn accept_head_time(&mut self) {
+    /// Accepts the time of the stored head, and records the time that the operator has confirmed.
+    pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
+        let confirmed_seconds = self.chain.config.confirmed_unix_seconds.unwrap_or(0);
+        self.time_guard.confirmed_origin_ms =
+            self.compute_origin_ms(confirmed_seconds.saturating_mul(1000));
     }
 
     /// Must follow each new head. `is_live` tells whether the node has seen that block's proposal.
     pub fn observe_chain_time(&mut self, is_live: bool) {
-        self.accept_head_time();
+        let chain_time_ms = self.chain.head.get_next_timestamp_ms();
+        self.accept_time(chain_time_ms);
         let time_ms = self.estimate_network_time_ms();
-        let is_held = self.compute_time_step_ms(time_ms) > MAX_STEP_MS;
+        let is_held = !self.is_within_step(self.time_guard.origin_ms, time_ms);
         if !is_held {
             self.accept_time(time_ms);
-            self.time_guard.phase = Phase::Running;
+            self.time_guard.is_measured = true;
+            self.time_guard.claims.clear();
         }
-        let lead_ms = self.chain.head.get_next_timestamp_ms().wrapping_sub(time_ms) as i64;
-        let count = &mut self.time_guard.unstepped_count;
-        let lacks_step = !is_held && lead_ms < -(MAX_STEP_MS as i64);
-        *count = if lacks_step { count.saturating_add(is_live.into()) } else { 0 };
+        let lead_ms = chain_time_ms.wrapping_sub(time_ms) as i64;
         if is_live
             && (is_held || lead_ms > MAX_STEP_MS as i64)
             && self.timers.has_passed(self.time_guard.next_report_at)
         {
             self.time_guard.next_report_at = self.timers.now() + REPORT_INTERVAL;
             self.outbox.report_event(Event::ChainTimeDiverged { lead_ms });
-        }
-    }
-
-    /// Ends the hold of a new process.
-    pub fn poll_time_guard(&mut self, is_caught_up: bool) {
-        match self.time_guard.phase {
-            Phase::CatchingUp if is_caught_up => {
-                self.time_guard.phase = Phase::Starting(self.timers.now() + START_HOLD);
-                self.time_guard.step_deadline = self.timers.now() + START_HOLD + STEP_TIMEOUT;
-            }
-            Phase::Starting(deadline) if self.timers.has_passed(deadline) => {
-                self.accept_time(self.estimate_network_time_ms());
-                self.time_guard.phase = Phase::Running;
-            }
-            _ => {}
         }
     }
 }

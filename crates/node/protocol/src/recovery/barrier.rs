@@ -1,9 +1,9 @@
 //! Finds, without trusting a clock, a height at or above every height finalized before a read.
 //!
-//! A validator signs its acknowledgement of block `h` after the read arrived. Once block `h + 1`
-//! is final and contains that signature, it cannot have existed at the arrival, so `h` suffices.
-//! Observers, and validators whose acknowledgements are left out, query a quorum instead, once
-//! for all waiting reads.
+//! The node queries a quorum, once for all waiting reads, which takes one round trip. In a large
+//! network validators can afford that only rarely, so they also use their acknowledgements, which take
+//! 1 to 2 blocks. A validator signs that of block `h` after the read arrived. Once block `h + 1` is final
+//! and contains that signature, it cannot have existed at the arrival, so `h` suffices.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -16,10 +16,12 @@ use crate::{Action, HeadReply, RequestId, context::Context};
 /// Further reads are answered with `None` at once.
 const MAX_WAITING_READS: usize = 65_536;
 const READ_TIMEOUT_MS: u32 = 6000;
-/// Number of blocks without this validator's acknowledgement after which it queries a quorum.
+/// Number of blocks without this validator's acknowledgement after which it must query a quorum.
 const MAX_UNACKNOWLEDGED_BLOCKS: u64 = 3;
-const OBSERVER_PROBE_INTERVAL_MS: u32 = 200;
+const MIN_PROBE_INTERVAL_MS: u32 = 200;
 const VALIDATOR_PROBE_INTERVAL_MS: u32 = 1000;
+/// Limit on the queries of all validators together for reads that their acknowledgements would answer.
+const MAX_OPTIONAL_QUERIES_PER_SECOND: u32 = 10_000;
 
 struct WaitingRead {
     request: RequestId,
@@ -37,7 +39,7 @@ pub(crate) struct ReadBarrier {
     probe: Option<Probe>,
     was_voting: bool,
     probe_count: u64,
-    next_probe_at: Duration,
+    last_probe_at: Option<Duration>,
 }
 
 impl ReadBarrier {
@@ -47,7 +49,7 @@ impl ReadBarrier {
             probe: None,
             was_voting: false,
             probe_count: 0,
-            next_probe_at: Duration::ZERO,
+            last_probe_at: None,
         }
     }
 
@@ -89,11 +91,11 @@ impl ReadBarrier {
         }
         // Waiting for the head to reach the bound gives honest replies time to displace false ones.
         if let Some(height) =
-            self.probe.as_ref().and_then(|probe| probe.find_voting_height(&context.chain))
+            self.probe.as_ref().and_then(|probe| probe.find_final_height(&context.chain))
             && height <= context.chain.head.height()
         {
             let probe_count = self.probe_count;
-            self.answer_reads(context, Some(height.next()), |_, read| {
+            self.answer_reads(context, Some(height), |_, read| {
                 read.earlier_probe_count < probe_count
             });
         }
@@ -111,15 +113,20 @@ impl ReadBarrier {
         let needs_probe = oldest.min_fresh_height == Height(u64::MAX)
             || context.chain.head.height().count_blocks_since(oldest.head_at_arrival)
                 >= MAX_UNACKNOWLEDGED_BLOCKS;
+        let validator_count = context.chain.head.validators().validator_count() as u32;
+        let optional_interval_ms =
+            validator_count.pow(2) / (MAX_OPTIONAL_QUERIES_PER_SECOND / 1000);
+        let interval_ms = match context.chain.validator_id() {
+            None => 0,
+            Some(_) if needs_probe => optional_interval_ms.min(VALIDATOR_PROBE_INTERVAL_MS),
+            Some(_) => optional_interval_ms,
+        };
+        let interval_ms = interval_ms.max(MIN_PROBE_INTERVAL_MS);
         if self.probe.is_none()
-            && needs_probe
-            && context.timers.poll_deadline(self.next_probe_at).is_ready()
+            && (self.last_probe_at)
+                .is_none_or(|time| context.timers.poll_delay(time, interval_ms).is_ready())
         {
-            let interval_ms = context
-                .chain
-                .validator_id()
-                .map_or(OBSERVER_PROBE_INTERVAL_MS, |_| VALIDATOR_PROBE_INTERVAL_MS);
-            self.next_probe_at = context.timers.compute_deadline(interval_ms);
+            self.last_probe_at = Some(context.timers.now());
             self.probe = Some(Probe::new(context));
             self.probe_count += 1;
         }

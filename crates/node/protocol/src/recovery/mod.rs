@@ -198,6 +198,7 @@ impl Recovery {
             Message::HeadReply(HeadReply {
                 nonce,
                 height,
+                has_precommit: record.height > height && record.voter.lock().is_some(),
                 voting_state: self.voting_state,
                 allows_observers: !context.observers.is_empty(),
                 latest_vote,

@@ -5,6 +5,9 @@
 //! that commit's block. So no block above `h + 1` was final when the query started, and no honest
 //! validator had voted above `h + 2`. Faulty replies can raise `h`, but never lower it.
 //!
+//! That honest validator had also precommitted the block. If each report adds one for such a precommit,
+//! the quorum's bound therefore covers every final block, and is usually the head.
+//!
 //! The quorum must be one of the set that signs `h + 2`. A query therefore belongs to the latest known
 //! set, raises `h` to two below that set's first height, and starts again when a later set becomes
 //! known. Its result holds once the head has reached `h`, which shows that no other set signs `h + 2`.
@@ -25,6 +28,11 @@ const RESEND_TIMEOUT_MS: u32 = 500;
 struct HeightStakes(BTreeMap<Height, u64>);
 
 impl HeightStakes {
+    fn add_stake(&mut self, height: Height, stake: u64) {
+        let height_stake = self.0.entry(height).or_default();
+        *height_stake = height_stake.strict_add(stake);
+    }
+
     /// Returns the lowest height that bounds the reports of a quorum.
     fn find_quorum_height(
         &self,
@@ -52,6 +60,8 @@ pub(super) struct Probe {
     voting_states: BTreeMap<ValidatorId, VotingState>,
     voting: HeightStakes,
     voting_or_resumable: HeightStakes,
+    /// The highest height that each voting validator has finalized or precommitted.
+    precommitted: HeightStakes,
     /// Stake that was not voting when it first replied.
     recovering_stake: u64,
     /// Number of validators whose first reply showed no block and no allowed observer.
@@ -68,6 +78,7 @@ impl Probe {
             voting_states: BTreeMap::new(),
             voting: HeightStakes::default(),
             voting_or_resumable: HeightStakes::default(),
+            precommitted: HeightStakes::default(),
             recovering_stake: 0,
             new_validator_count: 0,
         }
@@ -89,9 +100,12 @@ impl Probe {
             (VotingState::Resumable, &mut self.voting_or_resumable),
         ] {
             if previous < Some(minimum) && reply.voting_state >= minimum {
-                let height_stake = stakes.0.entry(reply.height).or_default();
-                *height_stake = height_stake.strict_add(stake);
+                stakes.add_stake(reply.height, stake);
             }
+        }
+        if reply.voting_state == VotingState::Voting {
+            let height = reply.height.saturating_add(reply.has_precommit.into());
+            self.precommitted.add_stake(height, stake);
         }
         if previous.is_none() && reply.voting_state != VotingState::Voting {
             self.recovering_stake = self.recovering_stake.strict_add(stake);
@@ -116,6 +130,14 @@ impl Probe {
     /// Returns the bound `h` of the module documentation. It can only fall with further replies.
     pub fn find_voting_height(&self, chain: &HeightContext) -> Option<Height> {
         self.voting.find_quorum_height(chain, &self.validators)
+    }
+
+    /// Returns a height at or above every block that was final when the query started. It holds once
+    /// the head has reached it.
+    pub fn find_final_height(&self, chain: &HeightContext) -> Option<Height> {
+        let height = self.precommitted.find_quorum_height(chain, &self.validators)?;
+        // The quorum says nothing about the blocks of earlier sets.
+        Some(height.max(self.validators.first_height().saturating_sub(1)))
     }
 
     /// Like [`Self::find_voting_height`], but also trusts the logs of recovering validators.

@@ -117,6 +117,7 @@ impl Fixture {
                 height: Height(0),
                 voting_state,
                 allows_observers: false,
+                has_precommit: false,
                 latest_vote: None,
             };
             if usize::from(id) + 1 == voting_states.len() {

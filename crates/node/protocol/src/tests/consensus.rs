@@ -138,7 +138,8 @@ fn answer_ping(node: &mut TestNode, round: u32, can_propose: bool) {
     });
     let unix_ms = node.node.context.timers.unix_ms();
     let ready_height = can_propose.then_some(Height(0));
-    node.receive_message(peer, Message::Pong { nonce: nonce.unwrap(), unix_ms, ready_height });
+    let (nonce, time_claim) = (nonce.unwrap(), Default::default());
+    node.receive_message(peer, Message::Pong { nonce, unix_ms, ready_height, time_claim });
 }
 
 #[test]

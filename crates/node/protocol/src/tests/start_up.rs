@@ -42,6 +42,7 @@ fn repeats_queries_to_a_sample_that_grows_with_the_voting_validators() {
             height: Height(0),
             voting_state,
             allows_observers: false,
+            has_precommit: false,
             latest_vote: None,
         };
         node.receive_message(id, Message::HeadReply(reply));

@@ -103,7 +103,10 @@ impl Adversary {
                 message => mutate_value(&mut self.rng, message),
             },
             (_, Message::HeadReply(reply)) => self.falsify_reply(reply),
-            (_, Message::Pong { unix_ms, .. }) => *unix_ms = self.falsify_time(*unix_ms),
+            (_, Message::Pong { unix_ms, time_claim, .. }) => {
+                *unix_ms = self.falsify_time(*unix_ms);
+                time_claim.max_unix_ms = *unix_ms;
+            }
             (_, Message::Head(height)) => *height = self.falsify_height(*height),
             (_, message) => mutate_value(&mut self.rng, message),
         }
@@ -124,6 +127,7 @@ impl Adversary {
         let voting_states = [VotingState::Rejoining, VotingState::Resumable, VotingState::Voting];
         reply.voting_state = voting_states[self.rng.random_range(0..voting_states.len())];
         reply.height = self.falsify_height(reply.height);
+        reply.has_precommit = false;
         reply.latest_vote = reply.latest_vote.filter(|_| self.rng.random());
         if let Some(signed) = &mut reply.latest_vote {
             signed.vote.height = signed.vote.height.next();

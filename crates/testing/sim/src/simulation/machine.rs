@@ -107,10 +107,13 @@ impl Simulation {
 
     pub(super) fn start_process(&mut self, id: PeerId) -> Result<(), StoreError> {
         let machine = &mut self.machines[id.as_index()];
+        let mut config = self.scenario.config.clone();
+        config.confirmed_unix_seconds = (self.now >= self.scenario.time_confirmation_start)
+            .then_some(START_UNIX_MS / 1000 + self.now.as_secs());
         let setup = NodeSetup {
             spec: self.chain.spec.clone_without_epochs().into(),
             other_keys: self.scenario.list_rotated_keys(machine.identity),
-            config: self.scenario.config.clone(),
+            config,
             role: machine.role.clone(),
             observers: self.scenario.list_observers(id),
             random_seed: self.rng.random(),

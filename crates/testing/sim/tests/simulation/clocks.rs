@@ -116,64 +116,107 @@ fn correction_of_slow_clocks_is_no_step() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
-    let first_height = simulation.head().height();
-    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), SECOND);
-    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 7_200_000 }, 14 * SECOND);
-    simulation.run_for(14 * SECOND)?;
-    assert!(simulation.head().height().count_blocks_since(first_height) >= 4);
-    simulation.run_for(20 * SECOND)?;
-    assert_chain_time_is_true(&simulation);
-    Ok(())
+/// Returns an idle network whose operators confirm the time only from `time_confirmation_start` on.
+fn start_idle_network(time_confirmation_start: Duration) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario { time_confirmation_start, ..Scenario::new(get_seed(), 7, 2) };
+    scenario.parameters.payment_id_window_ms = Some(3_600_000);
+    scenario.workload.requests_per_second = 0;
+    start_simulation(scenario)
 }
 
-#[test]
-fn restarted_validators_accept_the_step_of_those_that_measured_the_halt() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
-    let kind = FaultKind::Outage(Outage::PowerLoss);
-    simulation.inject_fault(kind, (0..3).map(PeerId), 120 * SECOND);
-    simulation.run_for(120 * SECOND)?;
-    let records = finalize_blocks(&mut simulation, 10)?;
-    assert!(records[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
-    assert_chain_time_is_true(&simulation);
-    Ok(())
+fn count_awaiting_validators(simulation: &Simulation) -> usize {
+    let is_awaiting = |&node: &PeerId| simulation.get_status(node).unwrap().is_awaiting_time_step;
+    iter_validators(simulation).filter(is_awaiting).count()
 }
 
+/// Validators 0 and 1 claim that any time is possible.
 #[test]
-fn step_that_only_restarted_validators_accept_costs_few_rounds_until_a_quorum_has_restarted()
--> TestResult {
-    const OFFSET_MS: i64 = 7_200_000;
-    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
-    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: OFFSET_MS }, 900 * SECOND);
-    let kind = FaultKind::Outage(Outage::Kill);
-    simulation.inject_fault(kind, (0..4).map(PeerId), SECOND);
-    finalize_blocks(&mut simulation, 40)?;
-    let records = finalize_blocks(&mut simulation, 64)?;
-    let late_count = records.iter().filter(|record| record.finalized.commit.round.0 > 0).count();
-    assert!(late_count <= 2, "{late_count} of 64 blocks needed another round");
-    assert!(get_chain_lead_ms(&simulation) < 1000);
-
-    simulation.inject_fault(kind, [PeerId(4)], SECOND);
-    simulation.run_until(300 * SECOND, |state| get_chain_lead_ms(state) > OFFSET_MS - 5000)
-}
-
-#[test]
-fn chain_time_follows_a_halt_of_weeks() -> TestResult {
-    // Paused processes have measured the halt, and new ones wait before they believe it.
-    let halt = 21 * 86_400 * SECOND;
-    let cases = [(FaultKind::Pause, 5), (FaultKind::Outage(Outage::PowerLoss), 20)];
-    cases.into_par_iter().try_for_each(|(kind, block_count)| {
-        let mut scenario = Scenario::new(get_seed(), 7, 2);
-        scenario.workload.requests_per_second = 0;
-        let mut simulation = start_simulation(scenario)?;
-        inject_everywhere(&mut simulation, kind, halt);
-        simulation.run_for(halt)?;
-        finalize_blocks(&mut simulation, block_count)?;
+fn restarts_with_wrong_clocks_do_not_move_the_chain_time() -> TestResult {
+    let cases = [(7_200_000, 7, 7), (3650 * DAY_MS, 7, 7), (7_200_000, 4, 0)];
+    cases.into_par_iter().try_for_each(|(offset_ms, restart_count, awaiting_count)| {
+        let mut simulation = start_idle_network(Duration::MAX)?;
+        simulation.set_interceptor(Some(Box::new(|from, _, message| {
+            let mut message = message.clone();
+            if let (0..2, Message::Pong { time_claim, .. }) = (from.0, &mut message) {
+                time_claim.max_unix_ms = u64::MAX;
+            }
+            vec![(Duration::ZERO, message)]
+        })));
+        inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms }, 130 * SECOND);
+        for _ in 0..2 {
+            let kind = FaultKind::Outage(Outage::PowerLoss);
+            simulation.inject_fault(kind, (0..restart_count).map(PeerId), SECOND);
+            simulation.run_for(20 * SECOND)?;
+            let records = finalize_blocks(&mut simulation, 40)?;
+            assert!(records.iter().all(|record| record.finalized.commit.round.0 == 0));
+            assert!(get_chain_lead_ms(&simulation) < 1000);
+            assert_eq!(count_awaiting_validators(&simulation), awaiting_count);
+        }
+        assert!(simulation.counters().get("node.chain_time_diverged") > 0);
+        simulation.run_for(20 * SECOND)?;
         assert_chain_time_is_true(&simulation);
+        assert_eq!(count_awaiting_validators(&simulation), 0);
         Ok(())
     })
+}
+
+#[test]
+fn chain_time_follows_a_halt_that_is_measured_short_or_confirmed() -> TestResult {
+    let (weeks, power_loss) = (21 * 86_400 * SECOND, FaultKind::Outage(Outage::PowerLoss));
+    let cases = [
+        (FaultKind::Pause, 7, weeks, Duration::MAX),
+        (power_loss, 3, 2400 * SECOND, Duration::MAX),
+        (power_loss, 7, 1800 * SECOND, Duration::MAX),
+        (power_loss, 7, weeks, Duration::ZERO),
+    ];
+    cases.into_par_iter().try_for_each(|(kind, stopped_count, halt, time_confirmation_start)| {
+        let mut simulation = start_idle_network(time_confirmation_start)?;
+        simulation.inject_fault(kind, (0..stopped_count).map(PeerId), halt);
+        simulation.run_for(halt)?;
+        let restarted_at = simulation.now();
+        let records = finalize_blocks(&mut simulation, 5)?;
+        assert!(records[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
+        assert_chain_time_is_true(&simulation);
+        assert_eq!(count_awaiting_validators(&simulation), 0);
+        println!("{kind:?}: 5 blocks in {:?}", simulation.now() - restarted_at);
+        Ok(())
+    })
+}
+
+#[test]
+fn unmeasured_halt_of_weeks_needs_the_confirmation_of_a_third_of_stake() -> TestResult {
+    let halt = 21 * 86_400 * SECOND;
+    let mut simulation = start_idle_network(halt + 40 * SECOND)?;
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), halt);
+    simulation.run_for(halt + 40 * SECOND)?;
+    for node in (0..3).map(PeerId) {
+        finalize_blocks(&mut simulation, 10)?;
+        assert!(get_chain_lead_ms(&simulation) < -20 * DAY_MS);
+        assert_eq!(count_awaiting_validators(&simulation), 7);
+        simulation.inject_fault(FaultKind::Outage(Outage::Kill), [node], SECOND);
+    }
+    finalize_blocks(&mut simulation, 15)?;
+    assert_chain_time_is_true(&simulation);
+    assert_eq!(count_awaiting_validators(&simulation), 0);
+    Ok(())
+}
+
+/// The runbook's way back from the largest step that wrong clocks can cause.
+#[test]
+fn stop_removes_the_lead_of_a_restart_with_slightly_wrong_clocks() -> TestResult {
+    const OFFSET_MS: i64 = 1_800_000;
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    let power_loss = FaultKind::Outage(Outage::PowerLoss);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: OFFSET_MS }, 20 * SECOND);
+    inject_everywhere(&mut simulation, power_loss, SECOND);
+    simulation.run_for(30 * SECOND)?;
+    assert!(get_chain_lead_ms(&simulation).abs_diff(OFFSET_MS) < 5000);
+    let lead = Duration::from_millis(OFFSET_MS as u64);
+    inject_everywhere(&mut simulation, power_loss, lead);
+    simulation.run_for(lead)?;
+    finalize_blocks(&mut simulation, 5)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
 }
 
 #[test]

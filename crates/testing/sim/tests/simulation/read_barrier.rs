@@ -35,3 +35,17 @@ fn barrier_covers_a_block_that_only_its_collectors_have_finalized() -> TestResul
     assert_eq!(simulation.counters().get("client.read_answered"), 5 * 17);
     Ok(())
 }
+
+#[test]
+fn barrier_takes_one_round_trip_at_any_time_of_a_height() -> TestResult {
+    let mut scenario = Scenario { observers: vec![Vec::new()], ..Scenario::new(get_seed(), 16, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 5)?;
+    for round in 1..=20 {
+        (0..17).for_each(|index| simulation.request_read_barrier(PeerId(index)));
+        simulation.run_for(Duration::from_millis(450))?;
+        assert_eq!(simulation.counters().get("client.read_answered"), round * 17);
+    }
+    Ok(())
+}
