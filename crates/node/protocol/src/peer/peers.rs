@@ -149,7 +149,8 @@ impl Context {
         let search_width = if endorsers.is_none() && !is_even_attempt { SEARCH_WIDTH } else { 0 };
         let known_holder = match endorsers {
             Some(endorsers) if is_even_attempt => self.choose_peer(endorsers, attempt_index),
-            _ => self.choose_replica(shard, attempt_index),
+            // The nearest replica has no preference, or it could serve a replay one chunk at a time.
+            _ => self.choose_replica(shard, attempt_index.max(1)),
         };
         let guesses =
             (0..search_width).map(|_| self.chain.head.duties().select_present(self.rng.random()));

@@ -1,4 +1,4 @@
-//! Limits the work and traffic that one peer's requests can cause.
+//! Limits the work and traffic that peers' requests can cause.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,6 +11,8 @@ use crate::{Message, context::Context};
 const MAX_SERVED_BYTES_PER_INTERVAL: usize = 32 << 20;
 /// Charged for each requested item, because even a small answer may need a whole chunk read.
 const ITEM_COST_BYTES: usize = 32 << 10;
+/// Once the answers of one interval have this size, each peer gets only its share of it by stake.
+const SHARED_ANSWER_BYTES: u64 = 64 << 20;
 const INTERVAL_MS: u32 = 1000;
 
 /// The bytes charged to each peer in the current interval.
@@ -18,6 +20,9 @@ const INTERVAL_MS: u32 = 1000;
 pub(crate) struct Quotas {
     interval_end: Duration,
     charged_bytes: BTreeMap<PeerId, usize>,
+    /// The size of the answers to each peer, and their sum.
+    answer_bytes: BTreeMap<PeerId, u64>,
+    total_answer_bytes: u64,
 }
 
 impl Quotas {
@@ -31,8 +36,7 @@ impl Quotas {
     /// Returns whether a request of `peer` for `item_count` items may be served, and charges for it.
     pub fn admit_request(&mut self, timers: &Timers, peer: PeerId, item_count: usize) -> bool {
         if timers.has_passed(self.interval_end) {
-            self.interval_end = timers.compute_deadline(INTERVAL_MS);
-            self.charged_bytes.clear();
+            *self = Self { interval_end: timers.compute_deadline(INTERVAL_MS), ..Self::default() };
         }
         self.charge_bytes(peer, item_count.max(1) * ITEM_COST_BYTES)
             <= MAX_SERVED_BYTES_PER_INTERVAL
@@ -40,9 +44,26 @@ impl Quotas {
 }
 
 impl Context {
-    /// Sends `answer` and charges its size to `peer`.
+    /// Returns the total stake divided by that of `peer`. An observer counts as a mean validator.
+    pub fn get_share_divisor(&self, peer: PeerId) -> u64 {
+        let validators = self.chain.head.validators();
+        let stake = validators.find_validator(peer).map(|id| validators.get_validator(id).stake);
+        let divisor = stake.and_then(|stake| validators.total_stake().checked_div(stake));
+        divisor.unwrap_or(validators.validator_count() as u64)
+    }
+
+    /// Sends `answer` and charges its size to `peer`, unless `peer` has used its share of a busy node.
     pub fn send_answer(&mut self, peer: PeerId, answer: Message) {
-        self.peers.quotas.charge_bytes(peer, count_encoded_bytes(&answer));
+        let share_bytes = SHARED_ANSWER_BYTES / self.get_share_divisor(peer);
+        let quotas = &mut self.peers.quotas;
+        let answer_bytes = quotas.answer_bytes.entry(peer).or_default();
+        if quotas.total_answer_bytes > SHARED_ANSWER_BYTES && *answer_bytes > share_bytes {
+            return;
+        }
+        let byte_count = count_encoded_bytes(&answer);
+        *answer_bytes += byte_count as u64;
+        quotas.total_answer_bytes += byte_count as u64;
+        quotas.charge_bytes(peer, byte_count);
         self.send([peer], answer);
     }
 }

@@ -2,7 +2,7 @@
 //! serves, even that of an observer or a former replica.
 
 use basalt_types::{PeerId, ShardId};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::context::Context;
 
@@ -24,12 +24,17 @@ impl Context {
         self.list_other_sources(shard).choose(&mut self.rng).copied()
     }
 
-    /// Chooses one of `sources`, a nearby validator if possible.
-    pub fn choose_source(&mut self, sources: Vec<PeerId>) -> Option<PeerId> {
-        let validators = self.chain.head.validators().clone();
-        let candidates = sources.iter().filter_map(|&peer| validators.find_validator(peer));
-        let validator = self.choose_peer(candidates, 0).map(PeerId::from);
-        validator.or_else(|| sources.choose(&mut self.rng).copied())
+    /// Returns the other nodes among `sources`: nearby validators first, and observers last.
+    pub fn sort_sources(&mut self, mut sources: Vec<PeerId>) -> Vec<PeerId> {
+        let (head, own_id) = (&self.chain.head, self.chain.validator_id());
+        let get_region = |id| head.topology().get_region_index(id);
+        sources.retain(|&source| Some(source) != own_id.map(PeerId::from));
+        sources.shuffle(&mut self.rng);
+        sources.sort_by_key(|&source| {
+            let region = head.validators().find_validator(source).map(get_region);
+            (region.is_none(), region != own_id.map(get_region))
+        });
+        sources
     }
 
     fn list_other_sources(&self, shard: ShardId) -> Vec<PeerId> {

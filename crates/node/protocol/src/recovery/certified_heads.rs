@@ -24,6 +24,9 @@ const REPORT_INTERVAL_MS: u32 = 10_000;
 /// Time between two accepted headers of a banned peer. Each may cost a signature verification.
 const BANNED_HEAD_INTERVAL_MS: u32 = 10_000;
 
+/// The charge for a comparison, which may read a block. A peer's quota covers 64 a block.
+const COMPARISON_COST_ITEMS: usize = 16;
+
 /// How a peer's header relates to this node's chain.
 pub(crate) enum HeadComparison {
     /// It is on the chain, or this node has pruned its height.
@@ -182,6 +185,10 @@ impl CertifiedHeads {
         };
         let is_higher = height > self.get_certified_height();
         if !is_higher && own_header.as_ref().is_some_and(|own| !is_conflict(own, &head)) {
+            return;
+        }
+        // Old headers and those of unknown epochs cost a job but no ban.
+        if !context.peers.quotas.admit_request(&context.timers, from, COMPARISON_COST_ITEMS) {
             return;
         }
         self.is_comparing = true;

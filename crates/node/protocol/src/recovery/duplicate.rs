@@ -14,6 +14,10 @@ use rand::RngExt;
 use super::SafetyMessage;
 use crate::{Message, context::Context};
 
+/// The charge for signing an objection on the event loop. A peer's quota covers 16 a block, and an
+/// honest peer asks for at most 2.
+const OBJECTION_COST_ITEMS: usize = 64;
+
 /// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -75,7 +79,11 @@ impl DuplicateDetector {
         process: ProcessId,
     ) {
         if process > self.own_process
-            && context.peers.quotas.admit_request(&context.timers, from.into(), 1)
+            && context.peers.quotas.admit_request(
+                &context.timers,
+                from.into(),
+                OBJECTION_COST_ITEMS,
+            )
         {
             let signature =
                 context.chain.identity().network_key.sign(&compute_digest(context, process));

@@ -83,6 +83,9 @@ pub(crate) struct Recovery {
     halt: Option<(Height, Duration)>,
     earliest_resume_time: Duration,
     latest_votes: BTreeMap<ValidatorId, SignedVote>,
+    /// The latest known epoch when each peer last returned a vote that no known key has signed. An
+    /// unknown epoch may explain that, so the peer is not banned.
+    unverifiable_epochs: BTreeMap<ValidatorId, u32>,
     /// Height of the vote record at start-up, which bounds what earlier processes acknowledged.
     pub logged_height: Height,
     /// The node may have produced a chunk for an earlier height before it restarted.
@@ -118,6 +121,7 @@ impl Recovery {
             halt: None,
             earliest_resume_time: context.timers.now() + reconnect_time,
             latest_votes: BTreeMap::new(),
+            unverifiable_epochs: BTreeMap::new(),
             logged_height: record.map_or(Height(0), |record| record.height),
             first_chunk_height: Height(0),
             has_unrecorded_rollback: false,
@@ -239,10 +243,18 @@ impl Recovery {
         if is_covered || vote.kind == VoteKind::Timeout || !self.is_logged_height(vote.height) {
             return;
         }
+        let is_known = is_epoch_known(&context.chain, vote.height);
+        let latest_epoch = context.chain.get_latest_validators().epoch();
+        // A verification occupies the event loop, so a peer may cause one failure in each epoch.
+        if !is_known && self.unverifiable_epochs.get(&from) == Some(&latest_epoch) {
+            return;
+        }
         if is_own_vote(context, signed) {
             self.report_rollback(context);
-        } else if is_epoch_known(&context.chain, vote.height) {
+        } else if is_known {
             context.ban_peer(from, "returned a vote that this validator did not sign");
+        } else {
+            self.unverifiable_epochs.insert(from, latest_epoch);
         }
     }
 

@@ -278,6 +278,56 @@ fn keeps_voting_on_logged_timeout_and_forged_votes() {
 }
 
 #[test]
+fn verifies_one_forged_vote_of_an_unknown_epoch_from_each_peer() {
+    let (mut fixture, kind) = (Fixture::start_voting(), VoteKind::Prevote(Hash::default()));
+    // Only a verification could recognize the second vote, which is authentic.
+    for signer in [1, 0] {
+        fixture.receive_message(SafetyMessage::LatestVote(fixture.sign_vote(
+            signer,
+            1 << 40,
+            kind,
+        )));
+        assert!(fixture.recovery.may_vote() && !fixture.has_banned_peer());
+    }
+    let signed = fixture.sign_vote(0, 1 << 40, kind);
+    fixture.recovery.check_own_vote(&mut fixture.context, &fixture.record, ValidatorId(2), signed);
+    assert!(fixture.recovery.has_unrecorded_rollback);
+}
+
+#[test]
+fn signs_and_compares_for_a_flooding_peer_only_within_its_quota() {
+    let mut fixture = Fixture::start_voting();
+    let process = ProcessId { started_unix_ms: u64::MAX, nonce: 0 };
+    let mut future_head = fixture.certify_header(9, 0, 1);
+    future_head.header.epoch = 9;
+    for (time_ms, message, expected_count) in [
+        (8000, SafetyMessage::OtherProcess(process), 16),
+        (9000, SafetyMessage::Head(future_head.into()), 64),
+    ] {
+        fixture.advance_clock(time_ms);
+        let answers = (0..1000).filter(|_| {
+            fixture.receive_message(message.clone());
+            !fixture.sent_messages.is_empty()
+        });
+        assert_eq!(answers.count(), expected_count);
+    }
+}
+
+#[test]
+fn flooding_peers_share_the_answer_bytes_and_leave_others_their_part() {
+    let mut context = Fixture::start_voting().context;
+    let mut count_answers = |peer, request_count| {
+        let bytes = vec![0; 1 << 20];
+        let answer =
+            Message::SnapshotPart { shard: ShardId(0), height: Height(0), index: 0, bytes };
+        (0..request_count).for_each(|_| context.send_answer(PeerId(peer), answer.clone()));
+        context.outbox.take_actions().len()
+    };
+    // Each of the four validators has a share of 16 MiB.
+    assert_eq!([1, 2, 3].map(|peer| count_answers(peer, 100)), [64, 16, 16]);
+}
+
+#[test]
 fn halts_only_the_later_of_two_concurrent_processes() {
     let [mut earlier, mut later, mut restarted] =
         [0, 1, 2].map(|start_ms| Fixture::start_process(start_ms, true));

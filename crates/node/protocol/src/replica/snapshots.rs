@@ -20,6 +20,7 @@ use super::holder_sources::HolderSources;
 use super::job::{ReplicaJobResult, spawn_replica_job};
 use crate::context::outbox::Outbox;
 use crate::context::timers::Timers;
+use crate::sync::part_sources::PartSources;
 use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
 
 const OFFER_TIMEOUT_MS: u32 = 400;
@@ -38,6 +39,13 @@ const MAX_OFFER_ATTEMPTS: u32 = 4;
 /// Number of blocks without a chunk after which a replica takes a snapshot of the last one.
 const STOPPED_SHARD_BLOCKS: u64 = 16;
 
+struct PartRequest {
+    source: PeerId,
+    sent_at: Duration,
+    /// Whether the part has arrived, and a job is writing it.
+    is_answered: bool,
+}
+
 struct Download {
     /// Distinguishes the jobs of this download from those of abandoned ones.
     id: u64,
@@ -46,12 +54,14 @@ struct Download {
     is_backfill: bool,
     /// `None` until the store has listed them.
     missing_indexes: Option<Vec<u32>>,
-    /// The source and time of each request, or `None` while the part is being written.
-    in_flight: BTreeMap<u32, Option<(PeerId, Duration)>>,
+    in_flight: BTreeMap<u32, PartRequest>,
+    /// The replicas that offered the snapshot.
+    sources: PartSources,
     /// Number of timeouts of each replica that offered the snapshot.
     timeout_counts: BTreeMap<PeerId, u32>,
     /// Whether the parts come from the holders of their slices instead.
     is_from_holders: bool,
+    started_at: Duration,
     progressed_at: Duration,
 }
 
@@ -138,7 +148,8 @@ impl Snapshots {
         else {
             return;
         };
-        if download.in_flight.get_mut(&index).and_then(Option::take).is_none() {
+        let request = download.in_flight.get_mut(&index);
+        if request.is_none_or(|request| std::mem::replace(&mut request.is_answered, true)) {
             return;
         }
         let (shard, download_id, summary) = (self.shard, download.id, download.summary);
@@ -162,18 +173,23 @@ impl Snapshots {
         index: u32,
         result: Result<(), String>,
     ) {
-        let Some(download) = self.find_download(download_id) else { return };
-        download.in_flight.remove(&index);
+        let download = self.download.as_mut().filter(|download| download.id == download_id);
+        let Some(download) = download else { return };
+        let request = download.in_flight.remove(&index).filter(|request| request.source == from);
+        let holders = self.holders.as_mut().filter(|_| download.is_from_holders);
+        let sources = holders.map_or(&mut download.sources, |holders| holders.get_sources(index));
         match result {
             Ok(()) => {
                 download.progressed_at = context.timers.now();
-                if download.is_from_holders
-                    && let Some(holders) = &mut self.holders
-                {
-                    holders.record_success(index, from);
-                }
+                // An answer from another peer belongs to a request that has timed out.
+                let response_time = request
+                    .map_or(context.timers.scale_ms(PART_TIMEOUT_MS), |request| {
+                        context.timers.now() - request.sent_at
+                    });
+                sources.record_response(from, response_time);
             }
             Err(reason) => {
+                sources.record_failure(from);
                 download.missing_indexes.get_or_insert_default().push(index);
                 context.ban_peer(from, reason);
             }
@@ -181,13 +197,24 @@ impl Snapshots {
     }
 
     pub(super) fn set_missing_indexes(&mut self, download_id: u64, missing_indexes: Vec<u32>) {
-        if let Some(download) = self.find_download(download_id) {
+        if let Some(download) = self.download.as_mut().filter(|one| one.id == download_id) {
             download.missing_indexes = Some(missing_indexes);
         }
     }
 
-    fn find_download(&mut self, download_id: u64) -> Option<&mut Download> {
-        self.download.as_mut().filter(|download| download.id == download_id)
+    /// Returns whether the download is slow, and a replica that has not failed offers another snapshot.
+    /// A faulty replica can be the only source of the newest one. Each source is abandoned so only once.
+    fn should_try_other_offer(&self, timers: &Timers) -> bool {
+        let has_not_failed = |source| !self.failure_counts.contains_key(source);
+        self.download.as_ref().is_some_and(|download| {
+            let is_alternative =
+                |(source, offer)| has_not_failed(source) && offer != &download.summary;
+            !download.is_backfill
+                && download.sources.is_slow(timers)
+                && timers.has_passed(download.started_at + timers.scale_ms(DOWNLOAD_TIMEOUT_MS))
+                && download.timeout_counts.keys().any(has_not_failed)
+                && self.offers.iter().any(is_alternative)
+        })
     }
 
     pub(super) fn poll(
@@ -196,6 +223,7 @@ impl Snapshots {
         follower: &mut Follower,
         is_caught_up: bool,
     ) {
+        let should_try_other_offer = self.should_try_other_offer(&context.timers);
         if let Some(download) = &mut self.download {
             let holders = self.holders.as_mut().filter(|_| download.is_from_holders);
             let is_obsolete = if download.is_backfill {
@@ -205,7 +233,7 @@ impl Snapshots {
             };
             if is_obsolete {
                 self.download = None;
-            } else if download.has_failed(&mut context.timers) {
+            } else if should_try_other_offer || download.has_failed(&mut context.timers) {
                 for &source in download.timeout_counts.keys() {
                     *self.failure_counts.entry(source).or_default() += 1;
                 }
@@ -350,7 +378,8 @@ impl Snapshots {
     ) -> &mut Download {
         self.download_count += 1;
         let (shard, id) = (self.shard, self.download_count);
-        let timeout_counts = sources.into_iter().map(|source| (source, 0)).collect();
+        let sources = context.sort_sources(sources);
+        let timeout_counts = sources.iter().map(|&source| (source, 0)).collect();
         let (in_flight, progressed_at) = (BTreeMap::new(), context.timers.now());
         spawn_replica_job(
             &mut context.outbox,
@@ -368,8 +397,10 @@ impl Snapshots {
             is_backfill,
             missing_indexes: None,
             in_flight,
+            sources: PartSources::new(sources),
             timeout_counts,
             is_from_holders: false,
+            started_at: progressed_at,
             progressed_at,
         })
     }
@@ -408,36 +439,28 @@ impl Download {
         mut holders: Option<&mut HolderSources>,
     ) -> bool {
         let Some(missing_indexes) = &mut self.missing_indexes else { return false };
-        self.in_flight.retain(|&index, request| match *request {
-            Some((source, sent_at))
-                if context.timers.poll_delay(sent_at, PART_TIMEOUT_MS).is_ready() =>
-            {
-                match &mut holders {
-                    Some(holders) => holders.record_timeout(index, source),
-                    None => *self.timeout_counts.entry(source).or_default() += 1,
-                }
-                missing_indexes.push(index);
-                false
-            }
-            _ => true,
+        let expired = self.in_flight.extract_if(.., |_, request| {
+            !request.is_answered
+                && context.timers.poll_delay(request.sent_at, PART_TIMEOUT_MS).is_ready()
         });
-        self.timeout_counts.retain(|&source, _| {
-            !context.peers.is_banned(&context.timers, source)
-                && Some(source) != context.chain.validator_id().map(PeerId::from)
-        });
-        let min_timeout_count = self.timeout_counts.values().min();
-        let sources =
-            self.timeout_counts.iter().filter(|(_, count)| Some(*count) == min_timeout_count);
+        for (index, PartRequest { source, .. }) in expired {
+            self.timeout_counts.entry(source).and_modify(|count| *count += 1);
+            let holders = holders.as_mut().map(|holders| holders.get_sources(index));
+            holders.unwrap_or(&mut self.sources).record_failure(source);
+            missing_indexes.push(index);
+        }
+        self.timeout_counts.retain(|&source, _| !context.peers.is_banned(&context.timers, source));
         let max_in_flight = if self.is_backfill { 1 } else { MAX_PARTS_IN_FLIGHT };
         while self.in_flight.len() < max_in_flight
             && let Some(&index) = missing_indexes.last()
-            && let Some(source) = match &mut holders {
-                Some(holders) => holders.choose_source(context, index),
-                None => context.choose_source(sources.clone().map(|(&source, _)| source).collect()),
-            }
+            && let Some(source) = holders
+                .as_mut()
+                .map_or(&mut self.sources, |holders| holders.get_sources(index))
+                .choose_source(context)
         {
             missing_indexes.pop();
-            self.in_flight.insert(index, Some((source, context.timers.now())));
+            let request = PartRequest { source, sent_at: context.timers.now(), is_answered: false };
+            self.in_flight.insert(index, request);
             context.timers.arm_timer(context.timers.compute_deadline(PART_TIMEOUT_MS));
             let height = self.summary.last_chunk.height;
             context

@@ -1,5 +1,7 @@
 //! A holder's download of one slice: one part at a time, at the pace of the cycle.
 
+use std::time::Duration;
+
 use basalt_chain::{BLOCKS_PER_PART, Holders, SnapshotCycle};
 use basalt_runtime::verify_snapshot_part;
 use basalt_store::{Store, StoreError};
@@ -12,8 +14,8 @@ use super::SliceJobResult;
 use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, Request, peer::retry::Retry};
 
-/// The delay before each part is random, so that the holders' requests spread over the blocks.
-/// Its mean leaves a quarter of the part's blocks for the transfer.
+/// The time between the first requests for two parts is random, so that the holders' requests spread
+/// over the blocks. It includes the transfer, so a source that answers just in time delays nothing.
 const MAX_PART_DELAY_MS: u32 = BLOCKS_PER_PART as u32 * 1000;
 const MIN_PART_DELAY_MS: u32 = MAX_PART_DELAY_MS / 2;
 const PART_TIMEOUT_MS: u32 = 1500;
@@ -25,11 +27,8 @@ const SHARE_INTERVAL_MS: u32 = 4000;
 enum Phase {
     /// A job is running.
     Working,
-    /// The last of `missing_indexes` is requested after `delay_ms`.
-    Requesting {
-        delay_ms: u32,
-        retry: Retry,
-    },
+    /// The last of `missing_indexes` is requested from `next_request_at` on.
+    Requesting(Retry),
     Signed(SignatureShare, Retry),
 }
 
@@ -43,6 +42,8 @@ pub(super) struct SliceDownload {
     asked_peers: Vec<ValidatorId>,
     /// The peer that served the previous part.
     last_source: Option<ValidatorId>,
+    /// The earliest time of the first request for the next part.
+    next_request_at: Duration,
     phase: Phase,
 }
 
@@ -63,6 +64,7 @@ impl SliceDownload {
             missing_indexes: Vec::new(),
             asked_peers: Vec::new(),
             last_source: None,
+            next_request_at: Duration::ZERO,
             phase: Phase::Working,
         };
         let (height, indexes) = (cycle.snapshot_height(), cycle.get_slice_parts(slice.index));
@@ -81,7 +83,8 @@ impl SliceDownload {
 
     pub fn set_missing_indexes(&mut self, context: &mut Context, missing_indexes: Vec<u32>) {
         self.missing_indexes = missing_indexes;
-        self.schedule_part(context, 0..MIN_PART_DELAY_MS);
+        self.delay_next_request(context, 0..MIN_PART_DELAY_MS);
+        self.schedule_part(context);
     }
 
     pub fn handle_part(
@@ -91,7 +94,7 @@ impl SliceDownload {
         key: (ShardId, Height, u32),
         bytes: &[u8],
     ) {
-        if !matches!(self.phase, Phase::Requesting { .. })
+        if !matches!(self.phase, Phase::Requesting(_))
             || self.get_next_key() != Some(key)
             || !self.asked_peers.contains(&from)
         {
@@ -115,12 +118,13 @@ impl SliceDownload {
     ) {
         if let Err(reason) = result {
             context.ban_peer(from, reason);
-            return self.schedule_part(context, 0..1);
+            self.next_request_at = Duration::ZERO;
+            return self.schedule_part(context);
         }
         self.missing_indexes.pop();
         self.asked_peers.clear();
         self.last_source = Some(from);
-        self.schedule_part(context, MIN_PART_DELAY_MS..MAX_PART_DELAY_MS);
+        self.schedule_part(context);
     }
 
     pub fn set_share(&mut self, share: SignatureShare) {
@@ -130,10 +134,15 @@ impl SliceDownload {
     pub fn poll(&mut self, context: &mut Context) {
         match &mut self.phase {
             Phase::Working => {}
-            Phase::Requesting { delay_ms, retry } => {
-                if let Some(attempt_index) =
-                    retry.poll(&mut context.timers, *delay_ms, PART_TIMEOUT_MS)
+            Phase::Requesting(retry) => {
+                let timers = &mut context.timers;
+                if (retry.attempt_count > 0
+                    || timers.poll_deadline(self.next_request_at).is_ready())
+                    && let Some(attempt_index) = retry.poll(timers, 0, PART_TIMEOUT_MS)
                 {
+                    if attempt_index == 0 {
+                        self.delay_next_request(context, MIN_PART_DELAY_MS..MAX_PART_DELAY_MS);
+                    }
                     self.request_part(context, attempt_index);
                 }
             }
@@ -156,11 +165,14 @@ impl SliceDownload {
         Some((self.slice.shard, self.summary.last_chunk.height, *self.missing_indexes.last()?))
     }
 
-    /// Requests the next part after one of `delays_ms`. After the last, syncs the slice and signs.
-    fn schedule_part(&mut self, context: &mut Context, delays_ms: std::ops::Range<u32>) {
+    fn delay_next_request(&mut self, context: &mut Context, delays_ms: std::ops::Range<u32>) {
+        self.next_request_at = context.timers.compute_deadline(context.rng.random_range(delays_ms));
+    }
+
+    /// Continues with the next part. After the last, syncs the slice and signs.
+    fn schedule_part(&mut self, context: &mut Context) {
         if !self.missing_indexes.is_empty() {
-            let delay_ms = context.rng.random_range(delays_ms);
-            self.phase = Phase::Requesting { delay_ms, retry: Retry::default() };
+            self.phase = Phase::Requesting(Retry::default());
             return;
         }
         let (identity, slice) = (context.chain.identity().clone(), self.slice);

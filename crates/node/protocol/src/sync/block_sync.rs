@@ -2,12 +2,17 @@
 //!
 //! A validator fetches when a peer appears to be ahead or the head stops advancing. An observer
 //! always has a request pending, which its peers answer when they finalize the next block.
+//!
+//! A claim of a higher head is unverified. A validator that does not serve the blocks that it has
+//! claimed is asked again only after all other claimants have failed as often.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
 use basalt_types::{FinalizedBlock, Height, ValidatorId};
+use rand::seq::IndexedRandom;
 
+use super::server::{MAX_REQUEST_ITEMS, is_full_answer};
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
 use crate::context::{outbox::Outbox, timers::Timers};
@@ -20,6 +25,8 @@ const REQUEST_TIMEOUT_MS: u32 = 400;
 const OBSERVER_TIMEOUT_MS: u32 = 1200;
 /// Number of unanswered requests after which any checkpoint ahead of the head is accepted.
 const MAX_REPLAY_ATTEMPTS: u32 = 5;
+/// This many claimants are drawn by stake, so that a nearby one is usually among them.
+const CLAIMANT_SAMPLE_COUNT: usize = 8;
 
 /// A node that fetches this many blocks at once has been stopped or cut off.
 const MIN_OUTAGE_BLOCKS: usize = 3;
@@ -33,6 +40,10 @@ pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
 pub(crate) struct BlockSync {
     /// Unverified claims of heads above this node's.
     claimed_heights: BTreeMap<ValidatorId, Height>,
+    /// The latest claimant that was asked and has not answered, with the height that it claimed.
+    asked_claim: Option<(ValidatorId, Height)>,
+    /// Number of requests that each claimant has answered late or in part since its last good answer.
+    failure_counts: BTreeMap<ValidatorId, u32>,
     behind_retry: Retry,
     stalled_retry: Retry,
     /// Peers whose next answer is expected. Answers from others are ignored.
@@ -63,6 +74,7 @@ impl BlockSync {
         self.claimed_heights.retain(|_, height| *height > chain.head.height());
         (self.behind_retry, self.stalled_retry) = Default::default();
         self.asked_peers.clear();
+        self.asked_claim = None;
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -73,7 +85,11 @@ impl BlockSync {
             && let Some(attempt_index) =
                 self.behind_retry.poll(&mut context.timers, BEHIND_DELAY_MS, REQUEST_TIMEOUT_MS)
         {
-            let peer = context.choose_peer(self.claimed_heights.keys().copied(), attempt_index);
+            if let Some((silent_peer, _)) = self.asked_claim {
+                *self.failure_counts.entry(silent_peer).or_default() += 1;
+            }
+            let peer = self.choose_claimant(context, attempt_index);
+            self.asked_claim = peer.map(|peer| (peer, self.claimed_heights[&peer]));
             self.send_request(context, peer);
         }
         let (first_delay_ms, timeout_ms, peer_count) = match context.chain.validator_id() {
@@ -146,6 +162,34 @@ impl BlockSync {
         });
     }
 
+    fn choose_claimant(&self, context: &mut Context, attempt_index: u32) -> Option<ValidatorId> {
+        let mut claimants = Vec::from_iter(self.claimed_heights.keys().copied());
+        claimants.retain(|&id| !context.peers.is_banned(&context.timers, id.into()));
+        let min_count = claimants.iter().map(|id| self.failure_counts.get(id)).min()?;
+        claimants.retain(|id| self.failure_counts.get(id) == min_count);
+        let validators = context.chain.get_latest_validators();
+        let get_weight = |&id: &ValidatorId| validators.get_validator(id).stake.max(1) as f64;
+        let sample = claimants.sample_weighted(&mut context.rng, CLAIMANT_SAMPLE_COUNT, get_weight);
+        let sample = Vec::from_iter(sample.expect("each weight is positive").copied());
+        context.choose_peer(sample, attempt_index)
+    }
+
+    /// Compares the verified `blocks` of `from` with its claim.
+    fn check_claim(&mut self, chain: &HeightContext, from: ValidatorId, blocks: &VerifiedBlocks) {
+        let Some((_, claimed_height)) = self.asked_claim.take_if(|(peer, _)| *peer == from) else {
+            return;
+        };
+        let is_useful = blocks.last().is_some_and(|(_, head)| {
+            let is_checkpoint = head.height() > chain.height().saturating_add(blocks.len() as u64);
+            is_checkpoint || head.height() >= claimed_height
+        });
+        if is_useful || is_full_answer(blocks.iter().map(|(block, _)| block), MAX_REQUEST_ITEMS) {
+            self.failure_counts.remove(&from);
+        } else {
+            *self.failure_counts.entry(from).or_default() += 1;
+        }
+    }
+
     fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
         let Some(peer) = peer else { return };
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
@@ -190,6 +234,7 @@ impl BlockSync {
     ) -> VerifiedBlocks {
         self.is_verifying = false;
         let blocks = result.inspect_err(|error| context.ban_peer(from, error)).unwrap_or_default();
+        self.check_claim(&context.chain, from, &blocks);
         if blocks.len() >= MIN_OUTAGE_BLOCKS {
             self.reconnecting_until = context.timers.compute_deadline(RECONNECT_MS);
         }

@@ -1,7 +1,7 @@
 //! Answers peers' requests for stored data, on a lane that cannot delay the current height.
 
 use std::ops::RangeInclusive;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use basalt_runtime::derive_deliveries;
 use basalt_store::{Store, StoreError};
@@ -13,11 +13,10 @@ use basalt_types::{
 use borsh::BorshSerialize;
 
 use super::backfill::{MAX_HISTORY_RECORDS, read_history};
+use super::request_queue::RequestQueue;
 use crate::context::job::JobResult;
 use crate::{Lane, Message, Request, context::Context};
 
-/// Further requests of a peer are dropped while this many are queued.
-const MAX_REQUESTS_PER_PEER: usize = 8;
 /// Further items of a request are ignored.
 pub(crate) const MAX_REQUEST_ITEMS: usize = 64;
 /// Number of heights that an inventory covers.
@@ -29,7 +28,7 @@ type Answer = Result<Option<Message>, StoreError>;
 
 #[derive(Default)]
 pub(crate) struct Server {
-    queued_counts: BTreeMap<PeerId, usize>,
+    queue: RequestQueue,
     /// Observers that wait for the next block.
     subscribers: Vec<PeerId>,
 }
@@ -65,22 +64,25 @@ impl Server {
         {
             return;
         }
-        let queued_count = self.queued_counts.entry(from).or_default();
-        if *queued_count == MAX_REQUESTS_PER_PEER {
-            return;
-        }
-        *queued_count += 1;
-        let spec = context.chain.spec.clone();
-        context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
-            Ok(JobResult::RequestServed { peer: from, answer: read_answer(&spec, store, request)? })
-        });
+        let cost = item_count.max(1) as u128 * u128::from(context.get_share_divisor(from));
+        self.queue.push_request(from, request, cost);
+        self.start_request(context);
     }
 
     pub fn finish_request(&mut self, context: &mut Context, peer: PeerId, answer: Option<Message>) {
-        self.queued_counts.entry(peer).and_modify(|count| *count -= 1);
+        self.queue.finish_request(peer);
         if let Some(message) = answer {
             context.send_answer(peer, message);
         }
+        self.start_request(context);
+    }
+
+    fn start_request(&mut self, context: &mut Context) {
+        let Some((peer, request)) = self.queue.start_request() else { return };
+        let spec = context.chain.spec.clone();
+        context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
+            Ok(JobResult::RequestServed { peer, answer: read_answer(&spec, store, request)? })
+        });
     }
 
     /// Returns whether the request needs no disk access.
@@ -177,6 +179,15 @@ fn collect_answer<T: BorshSerialize>(
     build_message: impl FnOnce(Vec<T>) -> Message,
 ) -> Answer {
     collect_items(results).map(|items| (!items.is_empty()).then(|| build_message(items)))
+}
+
+/// Returns whether an answer with `items` had no space for more. It has at most `max_count` items.
+pub(super) fn is_full_answer<T: BorshSerialize>(
+    items: impl ExactSizeIterator<Item = T>,
+    max_count: usize,
+) -> bool {
+    items.len() >= max_count
+        || items.map(|item| count_encoded_bytes(&item)).sum::<usize>() >= MAX_ANSWER_BYTES
 }
 
 /// Reads as many of `results` as fit one answer.

@@ -13,6 +13,7 @@ mod flooding;
 mod history;
 mod late_chunks;
 mod load;
+mod lying_sources;
 mod mutation;
 mod outages;
 mod payments;

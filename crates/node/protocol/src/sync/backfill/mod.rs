@@ -57,6 +57,9 @@ struct Task {
     request_index: usize,
     /// Number of requests since the last stored record.
     failure_count: u32,
+    /// Number of requests since the last complete answer. Only the first prefers a nearby peer, so one
+    /// that serves a record at a time does not get every request.
+    attempt_index: u32,
     next_scan_at: Duration,
     /// Chunks without credit details are inspected from below this height, or from the newest.
     inspected_height: Option<Height>,
@@ -140,6 +143,11 @@ impl Backfill {
             task.failure_count = task.failure_count.wrapping_add(1);
             task.request_index += 1;
         }
+        if result.is_answer_complete || task.requests.is_empty() {
+            task.attempt_index = 0;
+        } else if result.had_request {
+            task.attempt_index = task.attempt_index.wrapping_add(1);
+        }
         if let Some(scan) = result.scan {
             task.requests = scan.requests;
             task.next_scan_at = context.timers.compute_deadline(SCAN_INTERVAL_MS);
@@ -167,6 +175,7 @@ impl Task {
             requests: Vec::new(),
             request_index: 0,
             failure_count: 0,
+            attempt_index: 0,
             next_scan_at: Duration::ZERO,
             inspected_height: None,
             reported_height: None,
@@ -183,9 +192,9 @@ impl Task {
         self.request_index = self.request_index.checked_rem(self.requests.len())?;
         let request = self.requests[self.request_index].clone();
         let peer = match shard {
-            Some(shard) => context.choose_shard_source(shard, self.failure_count)?,
+            Some(shard) => context.choose_shard_source(shard, self.attempt_index)?,
             None => context
-                .choose_peer(context.chain.head.validators().iter_validators(), self.failure_count)?
+                .choose_peer(context.chain.head.validators().iter_validators(), self.attempt_index)?
                 .into(),
         };
         context.send([peer], Message::Request(Request::History(request.clone())));

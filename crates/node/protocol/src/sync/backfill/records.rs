@@ -6,7 +6,7 @@ use basalt_store::{RecordLog, Store, StoreError};
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardId, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::sync::server::collect_items;
+use crate::sync::server::{collect_items, is_full_answer};
 
 /// Maximum number of ranges in a request, and of records in an answer.
 pub(crate) const MAX_HISTORY_RECORDS: usize = 32;
@@ -64,6 +64,22 @@ pub enum HistoryRecords {
     CreditDetails(BTreeMap<Height, CreditDetails>),
     /// The parts are requested separately.
     Snapshot(Option<Box<ShardSummary>>),
+}
+
+impl HistoryRecords {
+    /// Returns the number of records, if the answer had no space for more.
+    pub(super) fn count_if_full(&self) -> Option<usize> {
+        fn count_records<V: BorshSerialize>(records: &BTreeMap<Height, V>) -> Option<usize> {
+            is_full_answer(records.iter(), MAX_HISTORY_RECORDS).then_some(records.len())
+        }
+        match self {
+            Self::Blocks(records) => count_records(records),
+            Self::Checkpoints(records) => count_records(records),
+            Self::Chunks(records) => count_records(records),
+            Self::CreditDetails(records) => count_records(records),
+            Self::Snapshot(_) => None,
+        }
+    }
 }
 
 /// Answers `request`, unless this node does not store its shard.

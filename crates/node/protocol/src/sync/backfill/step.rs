@@ -30,6 +30,8 @@ pub(super) struct Step {
 pub(crate) struct StepResult {
     pub(super) had_request: bool,
     pub(super) stored_count: usize,
+    /// Whether the answer was full, and all its records were new and authentic.
+    pub(super) is_answer_complete: bool,
     /// An authentic snapshot that the store lacks, and the peer that offers it.
     pub(super) snapshot: Option<(PeerId, ShardSummary)>,
     /// Chunks, without their transactions, whose credit details a replica did not supply.
@@ -52,7 +54,9 @@ impl Step {
                     result.snapshot = is_useful.then_some((*peer, *summary));
                 }
                 (Some(records), _) => {
-                    result.stored_count = verifier.store_answer(stored, records)?
+                    let full_count = records.count_if_full();
+                    result.stored_count = verifier.store_answer(stored, records)?;
+                    result.is_answer_complete = full_count == Some(result.stored_count);
                 }
                 (None, _) => {}
             }
