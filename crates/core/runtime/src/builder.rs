@@ -110,6 +110,8 @@ pub fn build_chunk(
     let input = ChunkInput { is_pruning, partial_batch, ..input };
     let mut payments = ChunkPayments::new(&input, selector.payments);
     let payment_proof = payments.build_proof().map_err(ExecutionError::from)?;
+    let mut payments =
+        payments.read_proof(&input, &mut &payment_proof[..]).map_err(ExecutionError::from)?;
     let partial_state = state.extract_partial_state(&input);
     let mut witness = Vec::with_capacity(selector.size.byte_count());
     write_witness(&mut witness, &input, &inbox, &proofs, &payment_proof, &partial_state)?;

@@ -18,7 +18,7 @@ use foldhash::HashMap;
 
 use crate::hashing::{hash_large_value, hash_transactions, hash_values};
 use crate::partial_state::{PartialState, find_leaf_index};
-use crate::payments::ChunkPayments;
+use crate::payments::{ChunkPayments, EditableTree};
 use crate::receipts::OutgoingReceipts;
 use crate::{
     Account, HeaderError, LedgerState, PaymentSetError, TransactionError, validate_expiry,
@@ -224,7 +224,7 @@ impl Execution {
 pub(crate) fn apply_chunk(
     input: &ChunkInput,
     mut state: PartialState,
-    payments: &mut ChunkPayments,
+    payments: &mut ChunkPayments<impl EditableTree>,
     compute_state_root: impl FnOnce(u32, &[(u32, Hash)]) -> Result<Hash, ProofError>,
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {

@@ -259,7 +259,7 @@ impl ShardState {
         execution.validate_results(chunk)?;
         let Execution { header, state, transaction_hashes, signature_claims, .. } = execution;
         let (before, after) = (input.before, header.compute_summary());
-        let payments = PaymentSet::from_view(header.payments, &payments.view, header.height)?;
+        let payments = PaymentSet::from_view(header.payments, &payments.tree, header.height)?;
         let update =
             StateUpdate { before, after, state, trie_update, payments, transaction_hashes };
         Ok((update, signature_claims))

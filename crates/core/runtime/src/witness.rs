@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::execution::{ChunkInput, Execution, apply_chunk};
 use crate::partial_state::{PartialState, list_leaf_accesses};
-use crate::payments::{ChunkPayments, is_pruning_due};
+use crate::payments::{ChunkPayments, ProvedTree, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness_reader::WitnessReader;
 use crate::witness_size::HASH_BYTES;
@@ -176,7 +176,7 @@ pub(crate) fn write_leaves(buffer: &mut Vec<u8>, state: &PartialState) {
 pub(crate) fn apply_proved_chunk(
     input: &ChunkInput,
     state: PartialState,
-    payments: &mut ChunkPayments,
+    payments: &mut ChunkPayments<ProvedTree>,
     proof: &[[u8; HASH_BYTES]],
 ) -> Result<(Execution, PartialTrie), ExecutionError> {
     let mut trie = PartialTrie::default();
@@ -269,7 +269,7 @@ pub fn validate_transfer_witness(
     input.partial_batch = partial_batch;
     input.is_pruning = is_pruning_due(spec, &input.before.payments) && reader.read()?;
     let mut payments =
-        ChunkPayments::read_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;
+        ChunkPayments::from_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;
     let mut state = reader.read_leaves(list_leaf_accesses(&input))?;
     let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;

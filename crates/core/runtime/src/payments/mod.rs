@@ -3,10 +3,12 @@
 //! It is a Merkle crit-bit tree ordered by creation time. Its shape depends only on its keys, new
 //! ids share most of their paths, and pruning any number of old records cuts along one path.
 
+mod edit;
 mod node;
 mod packing;
 mod parts;
 mod proof;
+mod proved_tree;
 mod replay;
 mod rules;
 mod slice;
@@ -17,6 +19,7 @@ use std::{fmt, io};
 use basalt_types::encoding::DecodeError;
 use basalt_types::{AccountId, Hash, Height, PaymentId, PaymentSetSummary};
 
+pub(crate) use edit::EditableTree;
 pub(crate) use node::RecordKey;
 use node::{Content, Tree, join_subtrees};
 pub use node::{PaymentRecord, compute_payment_sort_key};
@@ -25,6 +28,7 @@ pub(crate) use parts::PART_RECORDS;
 pub use parts::PaymentPart;
 pub(crate) use proof::PathCounter;
 pub use proof::{MAX_PAYMENT_PATH_BYTES, verify_payment_records};
+pub(crate) use proved_tree::ProvedTree;
 pub(crate) use rules::{ChunkPayments, is_pruning_due};
 pub use rules::{
     MAX_PAYMENT_ID_LEAD_MS, count_retention_chunks, get_max_chunk_pages, validate_payment_time,

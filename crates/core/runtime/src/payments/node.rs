@@ -2,9 +2,11 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
+use basalt_trie::LeafHasher;
 use basalt_types::{AccountId, Hash, HashDomain, Height, Outcome, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::PaymentView;
 use super::packing::{PackedRecords, Page};
 use super::slice::RecordSlice;
 use crate::hashing::hash_values;
@@ -12,6 +14,8 @@ use crate::hashing::hash_values;
 pub(super) const KEY_BYTES: usize = 24;
 pub(super) const KEY_BITS: u8 = 8 * KEY_BYTES as u8;
 const TIME_BYTES: usize = 6;
+/// The domain, the prefix, and the record count and hash of each child.
+const BRANCH_BYTES: usize = 2 + KEY_BYTES + 2 * (8 + 32);
 
 /// The creation time of a payment id, followed by 144 bits of the hash of its sender and itself.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -82,7 +86,7 @@ impl PartialOrd for RecordKey {
 
 /// The leading bits that all keys of a subtree share.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Prefix {
+pub(crate) struct Prefix {
     pub bit_count: u8,
     /// The bits, padded with zeros.
     pub min_key: RecordKey,
@@ -147,17 +151,17 @@ pub(crate) type Entry = (RecordKey, PaymentRecord);
 pub(super) type Tree = Arc<Node>;
 
 /// A nonempty subtree. Its hash depends only on its records, not on their representation.
-pub(super) struct Node {
+pub(crate) struct Node {
     pub hash: Hash,
     pub record_count: u64,
     pub prefix: Prefix,
-    pub content: Content,
+    pub(super) content: Content,
     /// Number of records in the subtree that are not packed.
     pub leaf_count: u64,
     /// The highest `height` among those of them that were never packed.
     pub modified_height: Height,
     /// For an unpacked subtree, the stored page that has its older records.
-    pub page: Option<Arc<Page>>,
+    pub(super) page: Option<Arc<Page>>,
 }
 
 pub(super) enum Content {
@@ -168,13 +172,13 @@ pub(super) enum Content {
     Slice(RecordSlice),
     /// Encoded records without their hashes.
     Packed(PackedRecords),
-    /// A sibling in a proof. Its prefix is unknown, and so empty.
+    /// A sibling in a snapshot part. Its prefix is unknown, and so empty.
     Omitted,
 }
 
 impl Node {
     /// Creates a node without leaves in memory.
-    pub fn new(hash: Hash, record_count: u64, prefix: Prefix, content: Content) -> Self {
+    pub(super) fn new(hash: Hash, record_count: u64, prefix: Prefix, content: Content) -> Self {
         let (leaf_count, modified_height, page) = Default::default();
         Self { hash, record_count, prefix, content, leaf_count, modified_height, page }
     }
@@ -186,11 +190,11 @@ impl Node {
     }
 
     pub fn from_children(prefix: Prefix, left: Tree, right: Tree) -> Tree {
-        let mut input = [0; 2 + KEY_BYTES + 2 * (8 + 32)];
-        let counts = (left.record_count, right.record_count);
-        (HashDomain::PaymentBranch as u8, prefix, counts, left.hash, right.hash)
-            .serialize(&mut input.as_mut_slice())
-            .expect("the input has the size of its fields");
+        let input = encode_branch(
+            prefix,
+            [left.record_count, right.record_count],
+            [&left.hash, &right.hash],
+        );
         Arc::new(Self {
             hash: Hash(blake3::hash(&input).into()),
             record_count: left.record_count + right.record_count,
@@ -200,6 +204,44 @@ impl Node {
             page: None,
             content: Content::Branch([left, right]),
         })
+    }
+}
+
+/// Returns the input of a branch's hash.
+#[inline]
+fn encode_branch(prefix: Prefix, counts: [u64; 2], hashes: [&Hash; 2]) -> [u8; BRANCH_BYTES] {
+    let mut input = [0; BRANCH_BYTES];
+    (HashDomain::PaymentBranch as u8, prefix, counts[0], counts[1], hashes[0], hashes[1])
+        .serialize(&mut input.as_mut_slice())
+        .expect("the input has the size of its fields");
+    input
+}
+
+/// A branch whose `children` are indexes of hashes.
+pub(super) struct UnhashedBranch {
+    pub prefix: Prefix,
+    pub counts: [u64; 2],
+    pub children: [usize; 2],
+}
+
+/// Sets the hash of each of `branches`, given as its level and its index. A branch's level exceeds
+/// those of its children among `branches`, so the branches of one level share SIMD lanes.
+pub(super) fn hash_branches(
+    hashes: &mut [Hash],
+    mut branches: Vec<(u8, u32)>,
+    get_branch: impl Fn(usize) -> UnhashedBranch,
+) {
+    branches.sort_by_key(|&(level, _)| level);
+    for level in branches.chunk_by(|first, second| first.0 == second.0) {
+        let mut hasher = LeafHasher::with_capacity(level.len());
+        for &(_, index) in level {
+            let UnhashedBranch { prefix, counts, children } = get_branch(index as usize);
+            let input = encode_branch(prefix, counts, children.map(|child| &hashes[child]));
+            hasher.push_unpadded(|buffer| buffer.extend_from_slice(&input));
+        }
+        for (&(_, index), hash) in level.iter().zip(hasher.finalize()) {
+            hashes[index as usize] = hash;
+        }
     }
 }
 
@@ -215,14 +257,7 @@ pub(super) fn join_subtrees(subtrees: &[Tree]) -> Option<Tree> {
         let next_key = &second.prefix.min_key;
         first.prefix.min_key < *next_key && !first.prefix.contains(next_key)
     });
-    (is_ordered && !subtrees.is_empty()).then(|| join_ordered_subtrees(subtrees))
-}
-
-fn join_ordered_subtrees(subtrees: &[Tree]) -> Tree {
-    let [first, .., last] = subtrees else { return subtrees[0].clone() };
-    let first_key = &first.prefix.min_key;
-    let prefix = Prefix::new(first_key, first_key.count_common_bits(&last.prefix.min_key));
-    let index = subtrees.partition_point(|node| !node.prefix.min_key.is_bit_set(prefix.bit_count));
-    let (left, right) = subtrees.split_at(index);
-    Node::from_children(prefix, join_ordered_subtrees(left), join_ordered_subtrees(right))
+    let keyed = Vec::from_iter(subtrees.iter().map(|node| (node.prefix.min_key, node.clone())));
+    (is_ordered && !keyed.is_empty())
+        .then(|| super::edit::join_subtrees(&mut PaymentView::new(None), &keyed))
 }

@@ -10,7 +10,7 @@ use basalt_types::encoding::read_value;
 use basalt_types::{Hash, Height, PaymentSetSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::node::{Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree};
+use super::node::{Content, Entry, KEY_BITS, Node, Prefix, Tree};
 use super::slice::RecordSlice;
 use super::{PaymentSet, PaymentSetError};
 use crate::append_encoded;
@@ -101,18 +101,6 @@ impl Node {
         Self::new(hash, record_count, prefix, Content::Packed(PackedRecords(storage.into()))).into()
     }
 
-    /// Returns the number of pages that the paths of the sorted `keys` reach, without reading any.
-    pub fn count_pages(&self, keys: &[RecordKey]) -> usize {
-        match &self.content {
-            _ if keys.is_empty() => 0,
-            Content::Branch([left, right]) if self.record_count > MAX_PAGE_RECORDS => {
-                let [_, left_keys, right_keys, _] = self.prefix.split_items(keys, |key| key);
-                left.count_pages(left_keys) + right.count_pages(right_keys)
-            }
-            _ => 1,
-        }
-    }
-
     /// Appends the subtree's entries in ascending order.
     pub fn collect_entries(&self, entries: &mut Vec<Entry>) -> Result<(), PaymentSetError> {
         match &self.content {
@@ -122,7 +110,7 @@ impl Node {
             }
             Content::Slice(slice) => entries.extend_from_slice(slice.get_entries()),
             Content::Packed(records) => entries.extend(records.read_entries()?),
-            Content::Omitted => unreachable!("only a proof omits nodes"),
+            Content::Omitted => unreachable!("only a snapshot part omits nodes"),
         }
         Ok(())
     }

@@ -8,9 +8,10 @@ use std::{io, ops::Range};
 use basalt_types::PaymentSetSummary;
 use basalt_types::encoding::{build_invalid_data, decode, read_value};
 
-use super::node::{Content, Prefix, Tree, build_leaves, join_subtrees};
+use super::edit::NodeStore;
+use super::node::{Content, Node, Prefix, Tree, build_leaves, join_subtrees};
 use super::packing::{PageWriter, pack_all_subtrees, write_subtree};
-use super::proof::{NodeHeader, read_node, read_omitted_node, validate_root};
+use super::proof::{Header, NodeHeader, read_header, validate_root};
 use super::{PaymentSet, PaymentSetError, PaymentView};
 use crate::append_encoded;
 
@@ -84,18 +85,17 @@ impl PaymentPart {
         ranks: &Range<u64>,
     ) -> io::Result<Tree> {
         if ranks.is_empty() {
-            return read_omitted_node(reader, record_count);
+            let hash = read_value(reader)?;
+            return Ok(Node::new(hash, record_count, Prefix::default(), Content::Omitted).into());
         }
         if *ranks != (0..record_count) {
-            return read_node(
-                reader,
-                record_count,
-                parent,
-                &mut |reader, prefix, index, counts| {
-                    let ranks = &split_ranks(ranks, counts[0])[index];
-                    self.read_ranks(reader, counts[index], Some(prefix), ranks)
-                },
-            );
+            let Header::Branch(prefix, counts) = read_header(reader, record_count, parent)? else {
+                unreachable!("a node with records inside and outside the part is a branch")
+            };
+            let [left_ranks, right_ranks] = split_ranks(ranks, counts[0]);
+            let left = self.read_ranks(reader, counts[0], Some(prefix), &left_ranks)?;
+            let right = self.read_ranks(reader, counts[1], Some(prefix), &right_ranks)?;
+            return Ok(Node::from_children(prefix, left, right));
         }
         let entries = ranks.clone().map(|_| read_value(reader)).collect::<io::Result<Vec<_>>>()?;
         let tree = join_subtrees(&build_leaves(&entries));

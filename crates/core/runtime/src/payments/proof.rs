@@ -8,13 +8,14 @@ use std::io::{self, Read};
 use basalt_types::encoding::{
     build_invalid_data, count_encoded_bytes, read_value, read_varint, write_varint,
 };
-use basalt_types::{AccountId, Hash, HashDomain, PaymentId, PaymentSetSummary};
+use basalt_types::{AccountId, Hash, PaymentId, PaymentSetSummary};
 use borsh::BorshSerialize;
 use foldhash::HashSet;
 
-use super::node::{Content, KEY_BITS, KEY_BYTES, Node, Prefix, RecordKey, Tree};
+use super::edit::NodeStore;
+use super::node::{Content, Entry, KEY_BITS, KEY_BYTES, Node, Prefix, RecordKey, Tree};
 use super::packing::MAX_PAGE_RECORDS;
-use super::{PaymentRecord, PaymentSetError, PaymentView};
+use super::{PaymentRecord, PaymentSetError, PaymentView, ProvedTree};
 use crate::append_encoded;
 use crate::witness_size::HASH_BYTES;
 
@@ -49,16 +50,20 @@ impl BorshSerialize for NodeHeader<'_> {
     }
 }
 
-/// Reads a child, given its parent's prefix, its index, and the record counts of both children.
-type ChildReader<'a> = dyn FnMut(&mut &[u8], Prefix, usize, [u64; 2]) -> io::Result<Tree> + 'a;
+/// A decoded [`NodeHeader`].
+pub(super) enum Header {
+    Leaf(Entry),
+    /// The prefix, and the record count of each child.
+    Branch(Prefix, [u64; 2]),
+}
 
-/// Reads a [`NodeHeader`] and, for a branch, its children.
-pub(super) fn read_node(
+/// Reads the [`NodeHeader`] of a node with `record_count` records.
+#[inline]
+pub(super) fn read_header(
     reader: &mut &[u8],
     record_count: u64,
     parent: Option<Prefix>,
-    read_child: &mut ChildReader,
-) -> io::Result<Tree> {
+) -> io::Result<Header> {
     let bit_count = if record_count == 1 { KEY_BITS } else { read_value(reader)? };
     let bit_counts = parent.map_or(0, |parent| parent.bit_count + 1)..KEY_BITS;
     if record_count > 1 && !bit_counts.contains(&bit_count) {
@@ -68,8 +73,7 @@ pub(super) fn read_node(
     reader
         .read_exact(&mut min_key.0[(parent_bit_count / 8).into()..bit_count.div_ceil(8).into()])?;
     if record_count == 1 {
-        let entry = (min_key, read_value(reader)?);
-        return Ok(Node::from_entry(entry, Hash::from_value(HashDomain::PaymentLeaf, &entry)));
+        return Ok(Header::Leaf((min_key, read_value(reader)?)));
     }
     let left_count = read_varint(reader)?;
     if !(1..record_count).contains(&left_count) {
@@ -77,28 +81,7 @@ pub(super) fn read_node(
             "left_count {left_count} is not in 1..{record_count}"
         )));
     }
-    let (prefix, counts) = (Prefix { bit_count, min_key }, [left_count, record_count - left_count]);
-    let left = read_child(reader, prefix, 0, counts)?;
-    Ok(Node::from_children(prefix, left, read_child(reader, prefix, 1, counts)?))
-}
-
-pub(super) fn read_omitted_node(reader: &mut &[u8], record_count: u64) -> io::Result<Tree> {
-    Ok(Node::new(read_value(reader)?, record_count, Prefix::default(), Content::Omitted).into())
-}
-
-fn read_paths(
-    reader: &mut &[u8],
-    record_count: u64,
-    parent: Option<Prefix>,
-    keys: &[RecordKey],
-) -> io::Result<Tree> {
-    if keys.is_empty() {
-        return read_omitted_node(reader, record_count);
-    }
-    read_node(reader, record_count, parent, &mut |reader, prefix, index, counts| {
-        let keys = prefix.split_items(keys, |key| key)[1 + index];
-        read_paths(reader, counts[index], Some(prefix), keys)
-    })
+    Ok(Header::Branch(Prefix { bit_count, min_key }, [left_count, record_count - left_count]))
 }
 
 pub(super) fn validate_root(actual: Hash, expected: Hash) -> Result<(), PaymentSetError> {
@@ -106,21 +89,6 @@ pub(super) fn validate_root(actual: Hash, expected: Hash) -> Result<(), PaymentS
 }
 
 impl PaymentView {
-    /// Reads the proof of the sorted `keys`, and verifies it against `summary`.
-    pub fn read_proof(
-        reader: &mut &[u8],
-        summary: &PaymentSetSummary,
-        keys: &[RecordKey],
-    ) -> Result<Self, PaymentSetError> {
-        let PaymentSetSummary { root, record_count, .. } = *summary;
-        if record_count == 0 || keys.is_empty() {
-            let node = Node::new(root, record_count, Prefix::default(), Content::Omitted);
-            return Ok(Self::new((record_count > 0).then(|| node.into())));
-        }
-        let tree = read_paths(reader, record_count, None, keys)?;
-        validate_root(tree.hash, root).map(|()| Self::new(Some(tree)))
-    }
-
     /// Returns the proof of the sorted `keys`.
     pub fn prove_keys(&mut self, keys: &[RecordKey]) -> Result<Vec<u8>, PaymentSetError> {
         let mut proof = Vec::new();
@@ -233,7 +201,7 @@ pub fn verify_payment_records(
     payments: &[(AccountId, PaymentId)],
     mut proof: &[u8],
 ) -> Result<Vec<Option<PaymentRecord>>, PaymentSetError> {
-    let view = PaymentView::read_proof(&mut proof, summary, &derive_sorted_keys(payments))?;
+    let tree = ProvedTree::read_proof(&mut proof, summary, &derive_sorted_keys(payments))?;
     basalt_types::encoding::decode::<()>(proof)?;
-    RecordKey::derive_keys(payments).iter().map(|key| view.find_record(key)).collect()
+    Ok(RecordKey::derive_keys(payments).iter().map(|key| tree.find_record(key)).collect())
 }

@@ -2,7 +2,7 @@
 
 use basalt_types::{ChainSpec, Chunk};
 
-use super::{PaymentRecord, PaymentSet, RecordKey};
+use super::{EditableTree, PaymentRecord, PaymentSet, RecordKey};
 
 impl PaymentSet {
     /// Returns the set after the finalized `chunk`. The result is `None` if a page is unreadable,
@@ -27,7 +27,7 @@ impl PaymentSet {
         if summary.pruned_before_ms != self.summary.pruned_before_ms {
             view.prune_records(&RecordKey::from_time(summary.pruned_before_ms)).ok()?;
         }
-        let root = view.root.as_ref().map(|root| root.hash).unwrap_or_default();
+        let root = view.compute_root().0;
         Self::from_view(summary, &view, header.height).ok().filter(|_| root == summary.root)
     }
 }

@@ -2,7 +2,7 @@
 
 use basalt_types::{ChainSpec, Hash, Outcome, PaymentId, PaymentSetSummary, ProtocolVersion};
 
-use super::{PaymentRecord, PaymentView, RecordKey};
+use super::{EditableTree, PaymentRecord, PaymentView, ProvedTree, RecordKey};
 use crate::execution::ChunkInput;
 use crate::{ExecutionError, PaymentSetError, TransactionError};
 
@@ -49,17 +49,17 @@ fn get_min_created_ms(spec: &ChainSpec, timestamp_ms: u64) -> u64 {
 }
 
 /// The keys that a chunk inserts, and a tree that has their paths.
-pub(crate) struct ChunkPayments {
+pub(crate) struct ChunkPayments<T = PaymentView> {
     /// The key and the index of each transaction with a payment id, in ascending order.
     insertions: Vec<(RecordKey, usize)>,
     /// Those keys and the bound of the chunk's pruning, in ascending order.
     proved_keys: Vec<RecordKey>,
-    pub view: PaymentView,
+    pub tree: T,
 }
 
 impl ChunkPayments {
-    /// Derives the keys of `input`. `view` is the whole set before the chunk.
-    pub fn new(input: &ChunkInput, view: PaymentView) -> Self {
+    /// Derives the keys of `input`. `tree` is the whole set before the chunk.
+    pub fn new(input: &ChunkInput, tree: PaymentView) -> Self {
         let transactions = input.transactions.iter().map(|signed| &signed.transaction);
         let payments = transactions.enumerate().filter_map(|(index, transaction)| {
             Some(((transaction.from, transaction.replay_key.get_payment_id()?), index))
@@ -73,21 +73,34 @@ impl ChunkPayments {
             let bound = RecordKey::from_time(input.before.payments.next_pruned_before_ms);
             proved_keys.insert(proved_keys.partition_point(|key| *key < bound), bound);
         }
-        Self { insertions, proved_keys, view }
-    }
-
-    /// Reads and verifies the result of [`Self::build_proof`].
-    pub fn read_proof(input: &ChunkInput, reader: &mut &[u8]) -> Result<Self, PaymentSetError> {
-        let payments = Self::new(input, PaymentView::new(None));
-        let view = PaymentView::read_proof(reader, &input.before.payments, &payments.proved_keys)?;
-        Ok(Self { view, ..payments })
+        Self { insertions, proved_keys, tree }
     }
 
     /// Returns the payment proof of the chunk's witness.
     pub fn build_proof(&mut self) -> Result<Vec<u8>, PaymentSetError> {
-        self.view.prove_keys(&self.proved_keys)
+        self.tree.prove_keys(&self.proved_keys)
     }
 
+    /// Replaces the tree by the verified result of [`Self::build_proof`], which is faster to edit.
+    pub fn read_proof(
+        self,
+        input: &ChunkInput,
+        reader: &mut &[u8],
+    ) -> Result<ChunkPayments<ProvedTree>, PaymentSetError> {
+        let Self { insertions, proved_keys, .. } = self;
+        let tree = ProvedTree::read_proof(reader, &input.before.payments, &proved_keys)?;
+        Ok(ChunkPayments { insertions, proved_keys, tree })
+    }
+}
+
+impl ChunkPayments<ProvedTree> {
+    /// Derives the keys of `input`, and reads and verifies their proof.
+    pub fn from_proof(input: &ChunkInput, reader: &mut &[u8]) -> Result<Self, PaymentSetError> {
+        ChunkPayments::new(input, PaymentView::new(None)).read_proof(input, reader)
+    }
+}
+
+impl<T: EditableTree> ChunkPayments<T> {
     /// Records the chunk's payments, prunes, and returns the header's `payments`.
     pub fn apply_chunk(
         &mut self,
@@ -99,8 +112,7 @@ impl ChunkPayments {
         if input.version == ProtocolVersion::V1 {
             return Ok(summary);
         }
-        let page_count =
-            self.view.root.as_ref().map_or(0, |root| root.count_pages(&self.proved_keys));
+        let page_count = self.tree.count_pages(&self.proved_keys);
         let max_page_count = get_max_chunk_pages(input.version);
         if page_count > max_page_count {
             return Err(ExecutionError::TooManyPaymentPages { page_count, max_page_count });
@@ -114,7 +126,7 @@ impl ChunkPayments {
             };
             (key, record)
         });
-        let repeats = self.view.insert_entries(entries.collect())?;
+        let repeats = self.tree.insert_entries(entries.collect())?;
         if let Some(repeat) = repeats.first() {
             let (_, index) =
                 self.insertions[self.insertions.partition_point(|(key, _)| key <= repeat) - 1];
@@ -128,13 +140,12 @@ impl ChunkPayments {
         summary.timestamp_ms = input.parent_timestamp_ms;
         summary.unpruned_chunk_count = summary.unpruned_chunk_count.saturating_add(1);
         if input.is_pruning {
-            self.view.prune_records(&RecordKey::from_time(summary.next_pruned_before_ms))?;
+            self.tree.prune_records(&RecordKey::from_time(summary.next_pruned_before_ms))?;
             summary.pruned_before_ms = summary.next_pruned_before_ms;
             summary.next_pruned_before_ms = get_min_created_ms(input.spec, summary.timestamp_ms);
             summary.unpruned_chunk_count = 0;
         }
-        (summary.root, summary.record_count) =
-            self.view.root.as_ref().map(|root| (root.hash, root.record_count)).unwrap_or_default();
+        (summary.root, summary.record_count) = self.tree.compute_root();
         Ok(summary)
     }
 }
@@ -187,7 +198,7 @@ mod tests {
                 (root.hash, root.record_count);
             let view = PaymentView::new(Some(root.clone()));
             let proof = ChunkPayments::new(&input, view).build_proof().unwrap();
-            let mut payments = ChunkPayments::read_proof(&input, &mut &proof[..]).unwrap();
+            let mut payments = ChunkPayments::from_proof(&input, &mut &proof[..]).unwrap();
             payments
                 .apply_chunk(&input, &vec![transaction_hash; count], &vec![outcome; count])
                 .err()

@@ -5,7 +5,9 @@ use std::{ops::Range, sync::Arc};
 
 use basalt_types::{Hash, HashDomain};
 
-use super::node::{Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree};
+use super::node::{
+    Content, Entry, KEY_BITS, Node, Prefix, RecordKey, Tree, UnhashedBranch, hash_branches,
+};
 use crate::hashing::hash_values;
 
 /// A node of a page, which has at most 256 records.
@@ -61,22 +63,16 @@ fn list_shapes(entries: &[Entry]) -> Vec<Shape> {
     shapes
 }
 
-/// Returns the hash of each of `shapes`. The nodes of one level share SIMD lanes.
+/// Returns the hash of each of `shapes`.
 fn hash_shapes(entries: &[Entry], shapes: &[Shape]) -> Vec<Hash> {
     let mut hashes = hash_values(HashDomain::PaymentLeaf, entries.iter());
     hashes.resize(shapes.len(), Hash::default());
-    let mut branches = Vec::from_iter(entries.len()..shapes.len());
-    branches.sort_by_key(|&index| shapes[index].level);
-    for level in branches.chunk_by(|&first, &second| shapes[first].level == shapes[second].level) {
-        let inputs = level.iter().map(|&index| {
-            let [left, right] = shapes[index].children.map(usize::from);
-            let counts = [left, right].map(|child| shapes[child].get_range().len() as u64);
-            (shapes[index].get_prefix(entries), counts[0], counts[1], hashes[left], hashes[right])
-        });
-        for (&index, hash) in level.iter().zip(hash_values(HashDomain::PaymentBranch, inputs)) {
-            hashes[index] = hash;
-        }
-    }
+    let branches = (entries.len()..shapes.len()).map(|index| (shapes[index].level, index as u32));
+    hash_branches(&mut hashes, branches.collect(), |index| {
+        let children = shapes[index].children.map(usize::from);
+        let counts = children.map(|child| shapes[child].get_range().len() as u64);
+        UnhashedBranch { prefix: shapes[index].get_prefix(entries), counts, children }
+    });
     hashes
 }
 

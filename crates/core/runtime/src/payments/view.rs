@@ -1,4 +1,4 @@
-//! Search, insertion and pruning, on a whole tree or on the part that a proof reveals.
+//! The whole tree of a replica during one operation.
 
 use std::collections::hash_map;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use basalt_types::Hash;
 use foldhash::HashMap;
 
-use super::node::{Content, Entry, Node, RecordKey, Tree, build_leaves, join_subtrees};
+use super::edit::{EditableTree, NodeStore};
+use super::node::{Content, Entry, Node, Prefix, RecordKey, Tree, build_leaves};
 use super::{PaymentRecord, PaymentSetError};
 
 /// A tree during one operation, which unpacks each packed subtree at most once.
@@ -18,24 +19,6 @@ pub(crate) struct PaymentView {
 impl PaymentView {
     pub(super) fn new(root: Option<Tree>) -> Self {
         Self { root, unpacked: HashMap::default() }
-    }
-
-    /// Returns the leaf or branch that equals `node`.
-    pub(super) fn open_node(&mut self, node: &Tree) -> Result<Tree, PaymentSetError> {
-        match &node.content {
-            Content::Leaf(_) | Content::Branch(_) => Ok(node.clone()),
-            Content::Slice(slice) => Ok(slice.open_branch(node)),
-            Content::Packed(records) => {
-                let unpacked = match self.unpacked.entry(node.hash) {
-                    hash_map::Entry::Occupied(entry) => entry.get().clone(),
-                    hash_map::Entry::Vacant(entry) => {
-                        entry.insert(records.unpack_tree(node)?).clone()
-                    }
-                };
-                self.open_node(&unpacked)
-            }
-            Content::Omitted => unreachable!("a decoded proof has the path of each of its keys"),
-        }
     }
 
     /// Returns the leaf of `key`, or the slice or packed subtree that may have it.
@@ -67,7 +50,7 @@ impl PaymentView {
                 .find(|entry| entry.0 == *key)
                 .map(|entry| entry.1)),
             Some(Content::Branch(_) | Content::Omitted) => {
-                unreachable!("a decoded proof has the path of each of its keys")
+                unreachable!("a search ends at records")
             }
         }
     }
@@ -79,80 +62,64 @@ impl PaymentView {
             content => matches!(content, Some(Content::Leaf(_))),
         }
     }
+}
 
-    /// Adds `entries`, and returns those that it skipped because their key already had a record.
-    pub fn insert_entries(
-        &mut self,
-        mut entries: Vec<Entry>,
-    ) -> Result<Vec<RecordKey>, PaymentSetError> {
-        let mut repeats = Vec::new();
-        entries.sort_by_key(|entry| entry.0);
-        repeats
-            .extend(entries.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[0].0));
-        entries.dedup_by_key(|entry| entry.0);
-        let leaves = build_leaves(&entries);
-        self.root = match self.root.clone() {
-            Some(root) => Some(self.insert_leaves(&root, &leaves, &mut repeats)?),
-            None => join_subtrees(&leaves),
-        };
-        Ok(repeats)
+impl NodeStore for PaymentView {
+    type Ref = Tree;
+
+    fn get_prefix(&self, node: &Tree) -> Prefix {
+        node.prefix
     }
 
-    fn insert_leaves(
-        &mut self,
-        node: &Tree,
-        leaves: &[Tree],
-        repeats: &mut Vec<RecordKey>,
-    ) -> Result<Tree, PaymentSetError> {
-        if leaves.is_empty() {
-            return Ok(node.clone());
-        }
-        let node = self.open_node(node)?;
-        let [below, left, right, above] =
-            node.prefix.split_items(leaves, |leaf| &leaf.prefix.min_key);
-        let updated = match &node.content {
-            Content::Branch(children) if left.len() + right.len() > 0 => Node::from_children(
-                node.prefix,
-                self.insert_leaves(&children[0], left, repeats)?,
-                self.insert_leaves(&children[1], right, repeats)?,
-            ),
-            _ => {
-                repeats.extend(left.iter().map(|leaf| leaf.prefix.min_key));
-                node.clone()
+    fn get_record_count(&self, node: &Tree) -> u64 {
+        node.record_count
+    }
+
+    fn get_children(&self, node: &Tree) -> Option<[Tree; 2]> {
+        let Content::Branch(children) = &node.content else { return None };
+        Some(children.clone())
+    }
+
+    fn open_node(&mut self, node: &Tree) -> Result<Tree, PaymentSetError> {
+        match &node.content {
+            Content::Leaf(_) | Content::Branch(_) => Ok(node.clone()),
+            Content::Slice(slice) => Ok(slice.open_branch(node)),
+            Content::Packed(records) => {
+                let unpacked = match self.unpacked.entry(node.hash) {
+                    hash_map::Entry::Occupied(entry) => entry.get().clone(),
+                    hash_map::Entry::Vacant(entry) => {
+                        entry.insert(records.unpack_tree(node)?).clone()
+                    }
+                };
+                self.open_node(&unpacked)
             }
-        };
-        let mut tree = join_subtrees(&[below, &[updated], above].concat())
-            .expect("the other leaves are outside the prefix");
-        if let Some(created) = Arc::get_mut(&mut tree) {
-            created.page.clone_from(&node.page);
+            Content::Omitted => unreachable!("only a snapshot part omits nodes"),
         }
-        Ok(tree)
     }
 
-    /// Removes the records below `min_key`. That reads only the path of `min_key`.
-    pub fn prune_records(&mut self, min_key: &RecordKey) -> Result<(), PaymentSetError> {
-        if let Some(root) = self.root.clone() {
-            self.root = self.prune_subtree(&root, min_key)?;
-        }
-        Ok(())
+    fn add_leaves(&mut self, entries: &[Entry]) -> Vec<Tree> {
+        build_leaves(entries)
     }
 
-    fn prune_subtree(
-        &mut self,
-        node: &Tree,
-        min_key: &RecordKey,
-    ) -> Result<Option<Tree>, PaymentSetError> {
-        if node.prefix.contains(min_key)
-            && let Content::Branch([left, right]) = &self.open_node(node)?.content
+    fn add_branch(&mut self, prefix: Prefix, [left, right]: [Tree; 2]) -> Tree {
+        Node::from_children(prefix, left, right)
+    }
+
+    fn inherit_page(&self, extended: &mut Tree, original: &Tree) {
+        if original.page.is_some()
+            && let Some(created) = Arc::get_mut(extended)
         {
-            if min_key.is_bit_set(node.prefix.bit_count) {
-                return self.prune_subtree(right, min_key);
-            }
-            return Ok(Some(match self.prune_subtree(left, min_key)? {
-                Some(left) => Node::from_children(node.prefix, left, right.clone()),
-                None => right.clone(),
-            }));
+            created.page.clone_from(&original.page);
         }
-        Ok((node.prefix.min_key >= *min_key).then(|| node.clone()))
+    }
+}
+
+impl EditableTree for PaymentView {
+    fn root_mut(&mut self) -> &mut Option<Tree> {
+        &mut self.root
+    }
+
+    fn compute_root(&mut self) -> (Hash, u64) {
+        self.root.as_ref().map(|root| (root.hash, root.record_count)).unwrap_or_default()
     }
 }
