@@ -73,16 +73,22 @@ impl PackedRecords {
         self.0.lock().expect("no holder of the lock panics").clone()
     }
 
-    /// Returns the entries in ascending order.
-    pub fn read_entries(&self) -> Result<Vec<Entry>, PaymentSetError> {
+    /// Passes each entry to `visit`, in any order.
+    pub fn visit_entries(&self, mut visit: impl FnMut(Entry)) -> Result<(), PaymentSetError> {
         let Storage { page, added } = self.get_storage();
         let stored = page.map_or(Some(Vec::new()), |page| page.stored.read_bytes());
-        let mut entries: Vec<Entry> = Vec::with_capacity(MAX_PAGE_RECORDS as usize);
         for mut bytes in [&stored.ok_or(PaymentSetError::CorruptPage)?[..], &added] {
             while !bytes.is_empty() {
-                entries.push(read_value(&mut bytes).map_err(|_| PaymentSetError::CorruptPage)?);
+                visit(read_value(&mut bytes).map_err(|_| PaymentSetError::CorruptPage)?);
             }
         }
+        Ok(())
+    }
+
+    /// Returns the entries in ascending order.
+    pub fn read_entries(&self) -> Result<Vec<Entry>, PaymentSetError> {
+        let mut entries = Vec::with_capacity(MAX_PAGE_RECORDS as usize);
+        self.visit_entries(|entry| entries.push(entry))?;
         entries.sort_by_key(|entry| entry.0);
         Ok(entries)
     }

@@ -44,11 +44,15 @@ impl PaymentView {
             None => Ok(None),
             Some(Content::Leaf(record)) => Ok(Some(*record)),
             Some(Content::Slice(slice)) => Ok(slice.find_entry(key).map(|entry| entry.1)),
-            Some(Content::Packed(records)) => Ok(records
-                .read_entries()?
-                .iter()
-                .find(|entry| entry.0 == *key)
-                .map(|entry| entry.1)),
+            Some(Content::Packed(records)) => {
+                let mut found = None;
+                records.visit_entries(|(other, record)| {
+                    if other == *key {
+                        found = Some(record);
+                    }
+                })?;
+                Ok(found)
+            }
             Some(Content::Branch(_) | Content::Omitted) => {
                 unreachable!("a search ends at records")
             }
