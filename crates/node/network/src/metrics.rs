@@ -49,6 +49,7 @@ pub(crate) struct NetworkMetrics {
     pub quic_repair_packets: Counter,
     pub quic_restored_packets: Counter,
     pub quic_slowdowns: Counter,
+    pub quic_host_overflows: Counter,
     pub cross_region_bytes: Counter,
     pub handshake_failures: Counter,
     pub disconnections: CounterFamily<1>,
@@ -83,6 +84,7 @@ impl NetworkMetrics {
             ("quic_repair_packets", "Repair packets sent", &self.quic_repair_packets),
             ("quic_restored_packets", "Lost packets restored", &self.quic_restored_packets),
             ("quic_slowdowns", "Reductions of a pacing rate", &self.quic_slowdowns),
+            ("quic_host_overflows", "Transmit queue overflows found", &self.quic_host_overflows),
         ] {
             registry.register(name, help, counter.clone());
         }

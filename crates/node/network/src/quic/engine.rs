@@ -36,6 +36,8 @@ use crate::{
 
 /// Time after its own overflow for which a peer is subject to the slowdowns of its region.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
+/// The retransmissions after an overflow precede the new records of this priority.
+const RETRANSMISSION_PRIORITY: Priority = Priority::Witness;
 
 /// A connection's handle, which is valid until [`Engine::release_connection`], and its events.
 pub(super) type NewConnection = (ConnectionHandle, mpsc::UnboundedReceiver<LinkEvent>);
@@ -48,6 +50,9 @@ struct Entry {
     is_waiting: [bool; PRIORITY_COUNT],
     is_released: bool,
     congested_until: Instant,
+    /// Whether the packets that an overflow dropped wait for the pacer. quinn cannot send anything
+    /// ahead of them, so a record or a timer of the connection ends the wait.
+    defers_retransmission: bool,
 }
 
 impl Entry {
@@ -70,6 +75,23 @@ struct Group {
     pacer: RegionPacer,
     /// For each priority, the connections that wait for the pacer. Each sends one record in turn.
     waiting: [VecDeque<ConnectionHandle>; PRIORITY_COUNT],
+    /// The connections whose retransmissions wait for the pacer, at `RETRANSMISSION_PRIORITY`.
+    retransmitting: VecDeque<ConnectionHandle>,
+}
+
+impl Group {
+    fn new(now: Instant) -> Self {
+        let (waiting, retransmitting) = Default::default();
+        Self { pacer: RegionPacer::new(now), waiting, retransmitting }
+    }
+
+    /// Returns the highest priority at which a connection waits.
+    fn find_waiting_priority(&self) -> Option<Priority> {
+        Priority::ALL.into_iter().find(|&priority| {
+            !self.waiting[priority as usize].is_empty()
+                || (priority == RETRANSMISSION_PRIORITY && !self.retransmitting.is_empty())
+        })
+    }
 }
 
 pub(super) struct Engine {
@@ -172,8 +194,7 @@ impl Engine {
         now: Instant,
     ) {
         let group_count = self.groups.len().max(2 * (mesh.peers[peer].region.index + 1));
-        let create_group = || Group { pacer: RegionPacer::new(now), waiting: Default::default() };
-        self.groups.resize_with(group_count, create_group);
+        self.groups.resize_with(group_count, || Group::new(now));
         let keepalive_interval = self.settings.keepalive_interval;
         if let Some(entry) = self.activate_entry(handle) {
             entry.link.attach_peer(mesh, peer, keepalive_interval, now);
@@ -184,7 +205,7 @@ impl Engine {
     pub fn release_connection(&mut self, handle: ConnectionHandle, now: Instant) {
         if let Some(entry) = self.activate_entry(handle) {
             entry.link.close(now);
-            entry.is_released = true;
+            (entry.is_released, entry.defers_retransmission) = (true, false);
         }
     }
 
@@ -233,12 +254,15 @@ impl Engine {
         while let Some(&(_, handle)) = self.deadlines.first().filter(|first| first.0 <= now) {
             self.deadlines.pop_first();
             let entry = self.activate_entry(handle).expect("a removed entry has no deadline");
-            entry.deadline = None;
+            (entry.deadline, entry.defers_retransmission) = (None, false);
             entry.link.connection.handle_timeout(now);
         }
         for index in 0..self.active.len() {
             let handle = self.active[index];
             let feedback = self.get_entry(handle).link.process_input(mesh, now);
+            if feedback.lost_packets > 0 && self.pacer.check_host_drops(sink, now) {
+                mesh.metrics.quic_host_overflows.inc();
+            }
             self.apply_feedback(mesh, handle, feedback, now);
             for priority in Priority::ALL {
                 self.enqueue_writer(mesh, handle, priority, now);
@@ -255,9 +279,9 @@ impl Engine {
     /// Returns when [`Self::poll_connections`] has work without further input.
     pub fn get_next_deadline(&self, sink: &dyn PacketSink) -> Option<Instant> {
         let burst_times = self.groups.iter().filter(|_| !sink.is_blocked()).filter_map(|group| {
-            let index = group.waiting.iter().position(|handles| !handles.is_empty())?;
+            let priority = group.find_waiting_priority()?;
             let buckets = [&self.pacer.bucket, &group.pacer.bucket];
-            buckets.iter().map(|bucket| bucket.get_wakeup_time(Priority::ALL[index])).max()
+            buckets.iter().map(|bucket| bucket.get_wakeup_time(priority)).max()
         });
         burst_times.chain(self.deadlines.first().map(|first| first.0)).min()
     }
@@ -277,6 +301,7 @@ impl Engine {
             is_waiting,
             is_released: false,
             congested_until: self.started_at,
+            defers_retransmission: false,
         };
         self.entries.insert(handle, Box::new(entry));
         self.active.push(handle);
@@ -310,11 +335,16 @@ impl Engine {
         let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
             return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
         };
+        let congested_until =
+            std::mem::replace(&mut entry.congested_until, now + CONGESTION_MEMORY);
+        let group_index = entry.get_group_index(mesh, now).expect("the entry has a peer");
+        if !std::mem::replace(&mut entry.defers_retransmission, true) {
+            self.groups[group_index].retransmitting.push_back(handle);
+        }
         // The first overflow says nothing about the rate of a group that the peer was not in.
-        if std::mem::replace(&mut entry.congested_until, now + CONGESTION_MEMORY) <= now {
+        if congested_until <= now {
             return;
         }
-        let group_index = entry.get_group_index(mesh, now).expect("the entry has a peer");
         let get_region = |destination: &Destination| mesh.peers[destination.peer].region.index;
         let destinations = self.entries.values().filter_map(|entry| entry.get_destination(mesh));
         let region = destinations.filter(|other| get_region(other) == get_region(&destination));
@@ -340,7 +370,7 @@ impl Engine {
         }
     }
 
-    /// Writes at most one record of `priority` to each group. Returns whether it wrote any.
+    /// Gives each group at most one turn at `priority`. Returns whether any took it.
     fn write_records(
         &mut self,
         mesh: &Mesh,
@@ -351,13 +381,19 @@ impl Engine {
         let mut has_written = false;
         let (first_index, group_count) = (self.last_group_index + 1, self.groups.len());
         for index in (0..group_count).map(|offset| (first_index + offset) % group_count) {
-            let Group { pacer, waiting } = &mut self.groups[index];
-            if !waiting[priority as usize].is_empty()
-                && !sink.is_blocked()
-                && self.pacer.bucket.has_capacity(priority, now)
-                && pacer.bucket.has_capacity(priority, now)
-                && let Some(handle) = waiting[priority as usize].pop_front()
+            let Group { pacer, waiting, retransmitting } = &mut self.groups[index];
+            if sink.is_blocked()
+                || !self.pacer.bucket.has_capacity(priority, now)
+                || !pacer.bucket.has_capacity(priority, now)
             {
+                continue;
+            }
+            if priority == RETRANSMISSION_PRIORITY
+                && let Some(handle) = retransmitting.pop_front()
+            {
+                self.activate_entry(handle);
+                self.send_pending_packets(mesh, handle, sink, now);
+            } else if let Some(handle) = waiting[priority as usize].pop_front() {
                 let threshold_bytes = pacer.compute_record_bytes(now);
                 let loss_rate = self.loss_estimator.get_rate(index / 2);
                 let policy = RecordPolicy { threshold_bytes, loss_rate };
@@ -367,10 +403,25 @@ impl Engine {
                     link.write_record(mesh, priority, policy, output);
                 });
                 self.enqueue_writer(mesh, handle, priority, now);
-                (has_written, self.last_group_index) = (true, index);
+            } else {
+                continue;
             }
+            (has_written, self.last_group_index) = (true, index);
         }
         has_written
+    }
+
+    /// Sends the connection's acknowledgements and retransmissions.
+    fn send_pending_packets(
+        &mut self,
+        mesh: &Mesh,
+        handle: ConnectionHandle,
+        sink: &mut dyn PacketSink,
+        now: Instant,
+    ) {
+        self.send_packets(mesh, handle, sink, now, |link, output| {
+            output.collect_packets(&mut link.connection);
+        });
     }
 
     /// Sends the packets that `write` produces, and charges them to the peer's group.
@@ -383,6 +434,7 @@ impl Engine {
         write: impl FnOnce(&mut Link, &mut Output),
     ) {
         let entry = self.entries.get_mut(&handle).expect("the entry is active");
+        entry.defers_retransmission = false;
         let (group_index, link) = (entry.get_group_index(mesh, now), &mut entry.link);
         let mut output = Output::new(sink, &mut self.buffers, now);
         write(link, &mut output);
@@ -420,7 +472,7 @@ impl Engine {
         self.get_entry(handle).link.handle_refused_write(refused_bytes);
     }
 
-    /// Sends acknowledgements and retransmissions, and then sets the timer or removes the entry.
+    /// Sends the pending packets unless they are deferred, and then sets the timer or removes the entry.
     fn finish_activity(
         &mut self,
         mesh: &Mesh,
@@ -436,9 +488,9 @@ impl Engine {
                 self.get_entry(handle).link.connection.handle_event(reply);
             }
         }
-        self.send_packets(mesh, handle, sink, now, |link, output| {
-            output.collect_packets(&mut link.connection);
-        });
+        if !self.get_entry(handle).defers_retransmission {
+            self.send_pending_packets(mesh, handle, sink, now);
+        }
         let started_at = self.started_at;
         let entry = self.get_entry(handle);
         let is_released = entry.is_released;
@@ -458,8 +510,10 @@ impl Engine {
         if is_released {
             self.entries.remove(&handle);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
-            let queues = self.groups.iter_mut().flat_map(|group| &mut group.waiting);
-            queues.for_each(|handles| handles.retain(|&other| other != handle));
+            for Group { waiting, retransmitting, .. } in &mut self.groups {
+                let queues = waiting.iter_mut().chain([retransmitting]);
+                queues.for_each(|handles| handles.retain(|&other| other != handle));
+            }
         }
     }
 }

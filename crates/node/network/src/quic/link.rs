@@ -141,7 +141,8 @@ impl Link {
             loss_budget.record_feedback(&feedback)?;
             if feedback.has_acknowledgement {
                 liveness.record_acknowledgement(now);
-                if self.window.0.lock().has_data_in_flight() {
+                // The timer of the ping also limits the deferral of a retransmission.
+                if feedback.lost_packets > 0 || self.window.0.lock().has_data_in_flight() {
                     liveness.expect_acknowledgement(now);
                 }
             }

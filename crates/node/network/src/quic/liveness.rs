@@ -9,14 +9,16 @@ use super::{congestion::Feedback, settings::MIN_DATAGRAM_BYTES};
 use crate::{connection::ConnectionError, socket::ACKNOWLEDGEMENT_TIMEOUT};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Applies once data is overdue, so that a path with heavy loss gets enough attempts.
+const OVERDUE_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// How often each written packet may be lost, on average.
-const LOSSES_PER_PACKET: u64 = 16;
+const LOSSES_PER_PACKET: u64 = 12;
 const INITIAL_LOSS_BUDGET: u64 = 64;
 /// Several times the largest congestion window.
 const MAX_LOSS_BUDGET: u64 = 8192;
 
-/// The number of packets that a connection may still lose. Retransmissions are not paced, so a peer
-/// that reports all data as lost could otherwise cause unlimited traffic.
+/// The number of packets that a connection may still lose. Retransmissions wait for the pacer only
+/// briefly, so a peer that reports all data as lost could otherwise cause unlimited traffic.
 pub(super) struct LossBudget(u64);
 
 impl Default for LossBudget {
@@ -85,9 +87,10 @@ impl Liveness {
         if self.silent_time >= ACKNOWLEDGEMENT_TIMEOUT {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        self.silent_time += PING_INTERVAL;
         self.is_overdue = !self.is_idle;
-        (self.ping_at, self.is_idle) = (now + PING_INTERVAL, false);
+        let interval = if self.is_overdue { OVERDUE_PING_INTERVAL } else { PING_INTERVAL };
+        self.silent_time += interval;
+        (self.ping_at, self.is_idle) = (now + interval, false);
         Ok(true)
     }
 }

@@ -7,6 +7,7 @@ mod congestion;
 mod driver;
 mod endpoint;
 mod engine;
+mod host_drops;
 mod link;
 mod liveness;
 mod loss;

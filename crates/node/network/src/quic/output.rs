@@ -24,6 +24,8 @@ pub(super) trait PacketSink {
     fn get_max_segment_count(&self) -> usize;
     /// Returns whether earlier packets still wait for the socket.
     fn is_blocked(&self) -> bool;
+    /// Returns the number of outbound packets of all processes that the host has dropped so far.
+    fn count_host_drops(&self) -> u64;
 }
 
 /// A number of packets, and their size with IP and UDP headers.

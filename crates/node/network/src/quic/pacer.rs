@@ -2,8 +2,9 @@
 //!
 //! A relay sends each part on many connections at once, which can overflow a shared link although
 //! no connection exceeds its window. The node's rate is therefore a multiple of its recent average,
-//! so that a height's burst takes about the same time at any load. An overflow lowers a rate that
-//! all congested peers of its region share, which then recovers slowly at first and ever faster.
+//! so that a height's burst takes about the same time at any load. That multiple falls while the
+//! host's own transmit queue drops packets. An overflow that a peer reports lowers a rate that all
+//! congested peers of its region share, which then recovers slowly at first and ever faster.
 //! See `journal/congestion.md`.
 
 use std::{
@@ -14,13 +15,21 @@ use std::{
 
 use basalt_types::PeerId;
 
+use super::output::PacketSink;
 use crate::config::Priority;
 
 /// Time constant of the node's average rate.
 const AVERAGING_SECONDS: f64 = 2.0;
-/// The node's rate as a multiple of its average.
-const PACING_GAIN: f64 = 12.0;
-const MIN_NODE_BYTES_PER_SECOND: f64 = 20e6;
+/// A node starts with the first. Each overflow of the host's transmit queue selects the next one.
+const NODE_LIMITS: [NodeLimits; 3] = [
+    NodeLimits { gain: 12.0, min_bytes_per_second: 20e6, max_burst_bytes: 240e3 },
+    NodeLimits { gain: 6.0, min_bytes_per_second: 12e6, max_burst_bytes: 60e3 },
+    NodeLimits { gain: 4.0, min_bytes_per_second: 8e6, max_burst_bytes: 60e3 },
+];
+/// Each period of this length without such an overflow restores the previous limits.
+const HOST_OVERFLOW_MEMORY: Duration = Duration::from_secs(60);
+/// The minimum time between two reads of the host's drop counters.
+const HOST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// 400 nodes at this rate fill a link of 500 Mbit/s.
 const MIN_REGION_BYTES_PER_SECOND: f64 = 150e3;
 /// An overflow multiplies the rate of its region by this.
@@ -31,12 +40,18 @@ const RECOVERY_TIME: Duration = Duration::from_secs(5);
 const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(1);
 /// A record leaves at once, so it holds only the bytes of this time, rounded up to a fragment.
 const RECORD_SECONDS: f64 = 0.025;
-/// An idle bucket releases the bytes of this time at once, up to `MAX_BURST_BYTES`.
+/// An idle bucket releases the bytes of this time at once, up to `max_burst_bytes`.
 const MAX_BURST_TIME: Duration = Duration::from_millis(12);
-const MAX_BURST_BYTES: f64 = 240e3;
 /// Consensus messages may exceed the rate by the bytes of this time. That is longer than any record
 /// takes at the minimum rate, so they wait only for each other.
 const CONSENSUS_LEAD_TIME: Duration = Duration::from_secs(1);
+
+struct NodeLimits {
+    /// The node's rate as a multiple of its average.
+    gain: f64,
+    min_bytes_per_second: f64,
+    max_burst_bytes: f64,
+}
 
 /// A token bucket that a record may overdraw.
 pub(super) struct Bucket {
@@ -50,10 +65,11 @@ impl Bucket {
         Self { drained_at: now, burst_time: MAX_BURST_TIME }
     }
 
-    fn charge_bytes(&mut self, byte_count: u64, rate: f64, now: Instant) {
+    fn charge_bytes(&mut self, byte_count: u64, rate: f64, limits: &NodeLimits, now: Instant) {
         let duration = Duration::from_secs_f64(byte_count as f64 / rate);
         self.drained_at = self.drained_at.max(now) + duration;
-        self.burst_time = MAX_BURST_TIME.min(Duration::from_secs_f64(MAX_BURST_BYTES / rate));
+        self.burst_time =
+            MAX_BURST_TIME.min(Duration::from_secs_f64(limits.max_burst_bytes / rate));
     }
 
     /// Returns when most of a burst of `priority` may leave. The remainder covers a late timer.
@@ -71,15 +87,43 @@ pub(super) struct NodePacer {
     pub bucket: Bucket,
     updated_at: Instant,
     average_bytes_per_second: f64,
+    /// When the host's drops were last counted, and their number.
+    host_drops: Option<(Instant, u64)>,
+    /// When the host's latest overflow was found, and the index in `NODE_LIMITS` after it.
+    host_overflow: (Instant, usize),
 }
 
 impl NodePacer {
     pub fn new(now: Instant) -> Self {
-        Self { bucket: Bucket::new(now), updated_at: now, average_bytes_per_second: 0.0 }
+        Self {
+            bucket: Bucket::new(now),
+            updated_at: now,
+            average_bytes_per_second: 0.0,
+            host_drops: None,
+            host_overflow: (now, 0),
+        }
     }
 
-    fn get_rate(&self) -> f64 {
-        MIN_NODE_BYTES_PER_SECOND.max(PACING_GAIN * self.average_bytes_per_second)
+    fn compute_limits_index(&self, now: Instant) -> usize {
+        let (found_at, index) = self.host_overflow;
+        index.saturating_sub((now - found_at).div_duration_f64(HOST_OVERFLOW_MEMORY) as usize)
+    }
+
+    /// Handles a reported loss. Lowers the limits and returns true if the host has dropped packets
+    /// since the previous check, so no peer's word alone slows the node.
+    pub fn check_host_drops(&mut self, sink: &dyn PacketSink, now: Instant) -> bool {
+        if self.host_drops.is_some_and(|(checked_at, _)| now < checked_at + HOST_CHECK_INTERVAL) {
+            return false;
+        }
+        let drop_count = sink.count_host_drops();
+        let previous = self.host_drops.replace((now, drop_count));
+        // The first check can count drops from before the node's start, which costs one step.
+        let has_overflowed = drop_count > previous.map_or(0, |(_, count)| count);
+        if has_overflowed {
+            let index = self.compute_limits_index(now) + 1;
+            self.host_overflow = (now, index.min(NODE_LIMITS.len() - 1));
+        }
+        has_overflowed
     }
 
     /// Charges `byte_count` to the node and to `region`.
@@ -87,9 +131,11 @@ impl NodePacer {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.average_bytes_per_second *= (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
         self.average_bytes_per_second += byte_count as f64 / AVERAGING_SECONDS;
-        region.max_rate = self.get_rate();
-        self.bucket.charge_bytes(byte_count, self.get_rate(), now);
-        region.bucket.charge_bytes(byte_count, region.compute_rate(now), now);
+        let limits = &NODE_LIMITS[self.compute_limits_index(now)];
+        let rate = limits.min_bytes_per_second.max(limits.gain * self.average_bytes_per_second);
+        region.max_rate = rate;
+        self.bucket.charge_bytes(byte_count, rate, limits, now);
+        region.bucket.charge_bytes(byte_count, region.compute_rate(now), limits, now);
     }
 }
 
@@ -117,7 +163,7 @@ impl RegionPacer {
         let (bucket, lossy_destinations) = (Bucket::new(now), VecDeque::new());
         Self {
             bucket,
-            max_rate: MIN_NODE_BYTES_PER_SECOND,
+            max_rate: NODE_LIMITS[0].min_bytes_per_second,
             slowdown: None,
             series_index: 0,
             lossy_destinations,
@@ -193,7 +239,7 @@ mod tests {
         let now = Instant::now();
         let mut bucket = Bucket::new(now);
         let capacities = [239_000, 2000, 20_000_000].map(|byte_count| {
-            bucket.charge_bytes(byte_count, 20e6, now);
+            bucket.charge_bytes(byte_count, 20e6, &NODE_LIMITS[0], now);
             [Priority::Consensus, Priority::Witness].map(|level| bucket.has_capacity(level, now))
         });
         assert_eq!(capacities, [[true, true], [true, false], [false, false]]);
@@ -208,7 +254,10 @@ mod tests {
                 (0..write_count).for_each(|_| node.charge_bytes(&mut region, 58_000, now));
             }
             let seconds = (node.bucket.drained_at - start).as_secs_f64() - 20.0;
-            assert!((0.9..1.1).contains(&(seconds * PACING_GAIN)), "{write_count}: {seconds}");
+            assert!(
+                (0.9..1.1).contains(&(seconds * NODE_LIMITS[0].gain)),
+                "{write_count}: {seconds}"
+            );
         }
     }
 

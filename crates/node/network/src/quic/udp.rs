@@ -14,6 +14,7 @@ use socket2::{Domain, SockRef, Type};
 use tokio::io::{Interest, unix::AsyncFd};
 
 use super::{
+    host_drops,
     output::{OversizedDatagram, PacketSink},
     settings::get_header_bytes,
 };
@@ -172,6 +173,10 @@ impl PacketSink for Socket {
     fn is_blocked(&self) -> bool {
         !self.blocked_writes.is_empty()
     }
+
+    fn count_host_drops(&self) -> u64 {
+        host_drops::count_transmit_drops()
+    }
 }
 
 #[allow(unsafe_code)]
@@ -192,6 +197,9 @@ fn enlarge_buffers(socket: &UdpSocket) -> io::Result<()> {
     // Linux reduces an excessive size to its limit, and other systems refuse it.
     let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
     let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+    // A process with CAP_NET_ADMIN may exceed that limit.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::net::sockopt::set_socket_recv_buffer_size_force(&*socket, SOCKET_BUFFER_BYTES);
     let buffer_bytes = socket.recv_buffer_size()?;
     if buffer_bytes < SOCKET_BUFFER_BYTES {
         tracing::warn!(

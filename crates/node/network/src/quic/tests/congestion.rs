@@ -53,13 +53,14 @@ fn slows_down_to_the_capacity_of_a_saturated_link(
     #[case] queue_ms: u64,
     #[case] max_loss_rate: f64,
     #[case] min_payload_share: f64,
+    #[values(false, true)] is_on_host: bool,
 ) {
     const RECEIVER_COUNT: usize = 15;
     let mut simulation =
         Simulation::new(sender_count, RECEIVER_COUNT, round_trip_ms).connect_nodes();
     let bytes_per_second = bits_per_second / 8.0;
-    simulation.bottleneck =
-        Some(Bottleneck { bytes_per_second, queue_time: Duration::from_millis(queue_ms) });
+    let queue_time = Duration::from_millis(queue_ms);
+    simulation.bottleneck = Some(Bottleneck { bytes_per_second, queue_time, is_on_host });
     // Each second, all senders together offer 1.2 times the link's capacity in one burst.
     let capacity = bytes_per_second as usize / PART_BYTES;
     let mut part_indexes = 0..;
@@ -81,6 +82,30 @@ fn slows_down_to_the_capacity_of_a_saturated_link(
     let payload_share = part_count as f64 / (12 * capacity) as f64;
     println!("loss_rate {loss_rate:.3}, payload_share {payload_share:.2}");
     assert!(loss_rate < max_loss_rate && payload_share > min_payload_share);
+}
+
+/// Four nodes share an interface with 60 MB/s and a queue of 500 packets. Each sends 15 parts at
+/// the start of each second, to 45 receivers in turn. Returns the simulation after 12 s.
+fn send_bursts_through_short_queue(is_on_host: bool) -> Simulation {
+    let mut simulation = Simulation::new(4, 45, 2).connect_nodes();
+    let queue_time = Duration::from_micros(12_500);
+    simulation.bottleneck = Some(Bottleneck { bytes_per_second: 60e6, queue_time, is_on_host });
+    for second in 0..12 {
+        for index in 0..60 {
+            let receiver = 4 + second % 3 * 15 + index / 4;
+            simulation.send_message(index % 4, receiver, Priority::Witness, PART_BYTES);
+        }
+        simulation.advance_time(1000);
+    }
+    simulation
+}
+
+#[test]
+fn shortens_bursts_while_host_drops_packets() {
+    let [remote, local] = [false, true].map(send_bursts_through_short_queue);
+    let drop_counts = [remote.overflow_count, local.overflow_count];
+    println!("drop_counts {drop_counts:?}");
+    assert!(4 * drop_counts[1] < drop_counts[0], "{drop_counts:?}");
 }
 
 #[test]

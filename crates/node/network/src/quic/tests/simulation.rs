@@ -31,8 +31,13 @@ pub const PART_BYTES: usize = 58_000;
 const STEP: Duration = Duration::from_millis(1);
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(30);
 
-/// The datagrams that a node has sent in one step, with the indexes of their recipients.
-impl PacketSink for Vec<(usize, BytesMut)> {
+struct Sink {
+    /// The datagrams that a node has sent in one step, with the indexes of their recipients.
+    datagrams: Vec<(usize, BytesMut)>,
+    host_drop_count: u64,
+}
+
+impl PacketSink for Sink {
     fn send_packets(
         &mut self,
         transmit: Transmit,
@@ -40,7 +45,7 @@ impl PacketSink for Vec<(usize, BytesMut)> {
     ) -> Result<(), OversizedDatagram> {
         let datagrams = contents.chunks(transmit.segment_size.unwrap_or(transmit.size));
         let recipient = usize::from(transmit.destination.port() - 1);
-        self.extend(datagrams.map(|datagram| (recipient, datagram.into())));
+        self.datagrams.extend(datagrams.map(|datagram| (recipient, datagram.into())));
         Ok(())
     }
 
@@ -50,6 +55,10 @@ impl PacketSink for Vec<(usize, BytesMut)> {
 
     fn is_blocked(&self) -> bool {
         false
+    }
+
+    fn count_host_drops(&self) -> u64 {
+        self.host_drop_count
     }
 }
 
@@ -73,6 +82,8 @@ pub struct Node {
 pub struct Bottleneck {
     pub bytes_per_second: f64,
     pub queue_time: Duration,
+    /// Whether the link is the interface of the senders' host, so that they can count its drops.
+    pub is_on_host: bool,
 }
 
 pub struct Simulation {
@@ -82,6 +93,7 @@ pub struct Simulation {
     pub path_mtu: usize,
     pub bottleneck: Option<Bottleneck>,
     pub overflow_count: usize,
+    host_drop_count: u64,
     sender_count: usize,
     started_at: Instant,
     delay: Duration,
@@ -116,6 +128,7 @@ impl Simulation {
             path_mtu: 1500,
             bottleneck: None,
             overflow_count: 0,
+            host_drop_count: 0,
             sender_count,
             started_at: now,
             delay: Duration::from_millis(round_trip_ms) / 2,
@@ -180,7 +193,8 @@ impl Simulation {
     }
 
     fn poll_node(&mut self, index: usize) {
-        let (elapsed_ms, mut datagrams) = (self.get_elapsed_ms(), Vec::new());
+        let elapsed_ms = self.get_elapsed_ms();
+        let mut sink = Sink { datagrams: Vec::new(), host_drop_count: self.host_drop_count };
         let Node { mesh, engine, connections, latencies_ms, .. } = &mut self.nodes[index];
         for (handle, events) in connections {
             match events.try_recv() {
@@ -193,14 +207,16 @@ impl Simulation {
                 Ok(LinkEvent::Signalled) | Err(_) => {}
             }
         }
-        engine.poll_connections(mesh, &mut datagrams, self.now);
+        engine.poll_connections(mesh, &mut sink, self.now);
         while let Some(mut message) = mesh.inbound.lock().pop() {
             let sent_ms = message.payload.get_u64_le();
             let expected = vec![sent_ms as u8; message.payload.len()];
             assert!(message.payload == expected, "the message of {sent_ms} ms is corrupt");
             latencies_ms.push(elapsed_ms - sent_ms);
         }
-        datagrams.into_iter().for_each(|(to, datagram)| self.route_packet(index, to, datagram));
+        for (to, datagram) in sink.datagrams {
+            self.route_packet(index, to, datagram);
+        }
     }
 
     fn route_packet(&mut self, from: usize, to: usize, datagram: BytesMut) {
@@ -210,6 +226,7 @@ impl Simulation {
         if let Some(link) = self.bottleneck.as_ref().filter(|_| from < self.sender_count) {
             if self.bottleneck_idle_at > self.now + link.queue_time {
                 self.overflow_count += 1;
+                self.host_drop_count += u64::from(link.is_on_host);
                 return;
             }
             let duration = Duration::from_secs_f64(packet_bytes as f64 / link.bytes_per_second);
