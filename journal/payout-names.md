@@ -56,6 +56,33 @@ accepts a name: a finished one beside next month's file, and one that a rerun sh
 rule is no longer a pattern: the two fields are joined and parsed. It applies only if the last column may be omitted, since the
 field count reveals every other split. Units in titles remain a list of words, so runs print the titles that they skip.
 
+## Second readings, by kind
+
+Two trials later, `11,12,5` under `to,amount,id` still paid 12.00, and each trial had found titles that the word list lacked.
+
+| Fault | Options | Choice |
+|---|---|---|
+| A split amount | Thresholds on digits and column order, which had needed three fixes. Or try every run of fields around the amount as one number | Every run. Splitting into k + 1 fields hides only if k fields are omitted, so one piece is always in the amount's column. Whole amounts beside numeric fields now need `.00` |
+| A unit in a title | More words. Accept titles if amounts have decimals, which `in thousands` defeats. A flag for all titles, which a script would pass for ever. The exact text | The exact text. It deleted 181 lines and a dependency |
+
+## No claims about history
+
+`--unpaid-below-height` let the user state that a payout had no earlier payment, and a false statement paid again. Removing it
+alone would end all payouts on a chain that 0.2.0 has pruned. The height is now an optional part of the name, and a run refuses a
+height in the future. So the bound is a fact about that name, and another height is visibly another payout. The Python example's
+`--date` was such a claim too, and now only refuses.
+
+A finished payout of 0.2.0 under a new name equals next month's payroll, and was paid again. Its ids have the sender's phase, so
+its debits are recognizable without guessing from time. A named payout now refuses rows that equal one, and a reference of their own
+resolves that. Ignoring references would refuse every fixed salary for ever. So a copy with converted references, under a name and
+without its journal, still counts as new, and so does one whose name starts above those debits.
+
+## The journal keeps only proved payments
+
+Version 3 first recorded every attempt before sending it, as its predecessors had to. The locks make that needless: within a round
+a rerun uses the same ids, and afterward the statement has them. Python never had a journal. The wallet's is now a cache of
+credits and a checked height, and attempts survive only in the reader of earlier versions.
+
 ## Measurements
 
 Release builds, 100,000 rows, `localnet` with 4 validators and 2 shards, a new network for each run. The nodes and the wallet were
@@ -75,5 +102,5 @@ The model test passed 56 seeds, with 691 runs before the final ones: 216 paid, 1
 when Python ignored the lock's digest (rows paid twice), and when it ignored a payment without a row. Of 129 re-saved variants
 of two payout files, none was misread.
 
-The wallet's payout code did not shrink as planned: 2,123 lines instead of 2,257, and 1,890 instead of 1,842 without tests. The heuristics
-went, but the lock, the `id` column, the dry run and the migration of old journals took their place.
+The wallet's payout code did not halve. It had 2,257 lines in 0.2.0 and 2,313 with names and the word lists. Without those lists
+and the attempts it has about 1,900, including tests. Reading files, reports and the journals of earlier releases are half of that.

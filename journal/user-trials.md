@@ -45,6 +45,9 @@ history.
 
 ## Left as it is
 
+The first three were fixed later: public keys got a prefix, the id always selects the registrar, and
+[named payouts recognize earlier ones](payout-names.md#no-claims-about-history).
+
 | Observation | Reason |
 |---|---|
 | The digits of 1 in 16 unprefixed secret keys pass as `--public-key` | No test can tell them from a public key. A marked public key would break every stored one, and new secret files are marked |
@@ -85,5 +88,5 @@ upgrades and wiped replicas.
 
 | Left as it is | Reason |
 |---|---|
-| `11,12,5` under `to,amount,id` pays 12.00 | The other reading needs both a missing id and a single decimal, and ids of one digit are common |
+| `11,12,5` under `to,amount,id` pays 12.00 | The other reading needs both a missing id and a single decimal, and ids of one digit are common. [Fixed later](payout-names.md#second-readings-by-kind) |
 | A payout that was killed, and whose open attempts are pruned, cannot continue without an archive | No node can show which rows are paid |

@@ -9,7 +9,6 @@ import sqlite3
 import sys
 from datetime import UTC, date, datetime, time
 from pathlib import Path
-from uuid import UUID
 
 from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
 from basalt_ledger.payout_files import read_rows
@@ -28,9 +27,6 @@ def parse_arguments() -> argparse.Namespace:
     identity.add_argument("--payout-id", help="the payout's name, such as salaries-2027-01")
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
-    parser.add_argument(
-        "--unpaid-below-height", type=int, default=1, help="no row was paid below this height"
-    )
     arguments = parser.parse_args()
     if (arguments.payout_id or "").startswith("unnamed-"):
         parser.error("only its --journal identifies a payout whose name starts with unnamed-")
@@ -42,19 +38,6 @@ def parse_arguments() -> argparse.Namespace:
 def parse_date(text: str) -> int:
     """Return the Unix time in milliseconds at which the date `text` starts in UTC."""
     return 1000 * int(datetime.combine(date.fromisoformat(text), time(), UTC).timestamp())
-
-
-def refuse_equal_debits(payout: Payout, rows: list[Row], from_time_ms: int | None) -> None:
-    """The payments of earlier releases carry no name, so an equal debit may have paid a row."""
-    transfers = {row.transfer for row in rows}
-
-    def is_equal(transfer: Transfer, payment_id: UUID | None) -> bool:
-        return transfer in transfers and not (payment_id and payment_id in payout.ids)
-
-    if debits := payout.list_debits(is_equal, from_time_ms):
-        transfer, entry = debits[0]
-        advice = "remove the row if it is paid, or else pass a later --unpaid-below-height"
-        raise ValueError(f"transfer {entry['id']} may have paid {transfer.reference!r}; {advice}")
 
 
 def describe_result(row: Row, receipt: Receipt | None) -> str:
@@ -72,17 +55,14 @@ def main() -> int:
     sender, payout_id = arguments.sender, arguments.payout_id
     key = SigningKey.from_file(arguments.key)
     with Client.from_network_file(arguments.network) as client:
+        client.get_head_height()  # Learns the currencies that were added after the genesis.
         rows = all_rows = read_rows(client.genesis, arguments.file)
         if arguments.journal:
             payout_id, rows = settle_journal(
                 client, arguments.journal, sender, rows, arguments.date or 0
             )
     receipts: list[Receipt | None] = []
-    with Payout(
-        arguments.network, sender, payout_id, rows, arguments.unpaid_below_height
-    ) as payout:
-        if arguments.journal and rows:
-            refuse_equal_debits(payout, rows, arguments.date)
+    with Payout(arguments.network, sender, payout_id, rows) as payout:
         receipts += payout.pay_rows(key) if rows else []
     results = dict(zip(map(id, rows), map(describe_result, rows, receipts), strict=True))
     for row in all_rows:

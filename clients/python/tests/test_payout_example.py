@@ -20,10 +20,12 @@ from basalt_ledger import (
     SigningKey,
     Transaction,
     Transfer,
+    create_payment_id,
     format_account_id,
 )
 from basalt_ledger.payout_files import check_split_amount
 from basalt_ledger.payout_ids import PayoutIds, Round, Row
+from basalt_ledger.payouts import Payout
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 HEADER = "to,amount,currency,reference\n"
@@ -134,7 +136,7 @@ def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, 
     check_run(1, "cannot show what payout", "--network=network.json", "--payout-id=rent")
 
 
-def test_refusal_names_the_first_retained_height(localnet, client, check_run, start_mock_node):
+def test_refuses_pruned_history(localnet, client, check_run, start_mock_node):
     problem = {"code": "not_retained", "detail": "mock", "status": 410}
     problem["missing_heights"] = {"first": 1, "last": 1}
 
@@ -145,7 +147,7 @@ def test_refusal_names_the_first_retained_height(localnet, client, check_run, st
     mock = start_mock_node(routes)
     write_network_file(localnet, client, mock.url)
     write_rows(711, ["rent"])
-    check_run(1, "pass --unpaid-below-height 2:", "--network=network.json", "--payout-id=pruned")
+    check_run(1, "network file of archives", "--network=network.json", "--payout-id=pruned")
 
 
 def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
@@ -155,7 +157,7 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
     write_rows(705, ["123", "ene-27"])
     check_run(0, "'123' credited with the reference", "--payout-id=january")
-    check_run(1, "at most the next height", "--payout-id=march", "--unpaid-below-height=1000000")
+    check_run(1, "must be at most", "--payout-id=march@height-1000000")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8
@@ -224,11 +226,30 @@ def test_continues_a_journal_with_payment_ids(client, check_run, get_received_am
             record = [reference, str(attempt.payment_id)]
             journal.execute("INSERT INTO payment_ids VALUES (?, ?, 0)", record)
     transfer = Transfer(recipient, "USD", 2, "unsigned")
-    height = client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer)).debit_height
-    check_run(1, "may have paid 'unsigned'", "--journal=journal")
-    options = ["--journal=journal", f"--unpaid-below-height={height + 1}"]
-    check_run(0, "1 paid during this run, 2 already paid", *options)
+    client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer))
+    check_run(1, "an earlier release may have paid", "--journal=journal")
+    write_rows(733, ["paid", "unconfirmed", "other"])
+    check_run(1, "'paid' was paid before the date", "--journal=journal", "--date=2999-01-01")
+    check_run(0, "1 paid during this run, 2 already paid", "--journal=journal")
     assert get_received_amount(recipient) == 8
+
+
+def test_refuses_rows_that_an_unnamed_payout_has_paid(
+    localnet, client, start_example, get_received_amount
+):
+    recipient, window_ms = format_account_id(735), client.genesis.payment_id_window_ms
+    client.get_head_height()
+    window_start_ms = (client.verified_timestamp_ms + 60_000) // window_ms * window_ms + 700
+    transfer, payment_id = Transfer(recipient, "USD", 2, "may"), create_payment_id(window_start_ms)
+    client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer, payment_id=payment_id))
+    for reference in ["may", "", "june"]:
+        rows = [Row(replace(transfer, reference=reference))]
+        with Payout(localnet.network_file, SENDER, "renamed", rows) as payout:
+            payout._client.genesis.version = 2
+            refusal = pytest.raises(ValueError, match="an earlier release may have paid")
+            with nullcontext() if reference == "june" else refusal:
+                payout.pay_rows(KEY)
+    assert get_received_amount(recipient) == 4
 
 
 def test_pays_once_after_it_is_killed(client, start_example, get_received_amount):

@@ -41,8 +41,6 @@ class UnavailableError(BasaltError):
     """The most specific error code that a node gave, such as `not_retained`."""
     is_temporary: bool = True
     """Whether any of the causes may end by itself."""
-    last_missing_height: int = 0
-    """The last height of the history that a node reported as missing, or 0."""
 
 
 class ProofError(BasaltError):

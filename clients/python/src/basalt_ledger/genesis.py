@@ -37,6 +37,7 @@ class Genesis:
         """The trusted proofs of later validator sets, in hexadecimal."""
         if document["version"] not in GENESIS_VERSIONS:
             raise ValueError(f"version is {document['version']}, expected 1 to 3")
+        self.version: int = document["version"]
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])
         self.block_interval_ms: int = document["parameters"]["block_interval_ms"]

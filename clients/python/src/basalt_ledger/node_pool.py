@@ -178,8 +178,6 @@ class _Call(Generic[T]):
         error = UnavailableError(f"no node gave a valid answer; {'; '.join(causes)}")
         error.code = ranked[0][1].code
         error.is_temporary = ranked[-1][1].is_temporary
-        with suppress(*SHAPE_ERRORS):
-            error.last_missing_height = int(ranked[0][1].problem["missing_heights"]["last"])
         return error
 
     async def _send_request(self, node: Node) -> NodeError | None:

@@ -18,6 +18,8 @@ from .transactions import Transfer, parse_account_id
 MAX_ROW_COUNT = (1 << 24) - 1
 MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
+DERIVED_NAME_PREFIX = "unnamed-"
+"""Starts the name under which a payout of an earlier release continues."""
 
 RowKey = tuple[int, int, int, bytes]
 """The recipient, currency index, amount and id hash. Rows with equal keys are interchangeable."""
@@ -78,7 +80,13 @@ class PayoutIds:
         material = parse_account_id(sender).to_bytes(8) + parse_payout_id(payout_id).encode()
         self._seed = blake3(material, derive_key_context="basalt payout id").digest()
         self._genesis, self._window_ms, self._rows = genesis, genesis.payment_id_window_ms, rows
-        self._phase_ms = int.from_bytes(self._seed[-8:]) % self._window_ms
+        self._sender_number = parse_account_id(sender)
+        self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
+        phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
+        self._phase_ms = phase % self._window_ms
+        suffix = re.search(r"@height-\+?([0-9]+)$", payout_id)
+        self.start_height = int(suffix[1]) if suffix else 0
+        """No run sends earlier, so the payout has no payment below this height."""
         self._keys = [
             self._build_key(row.transfer, blake3(row.id.encode(), key=self._seed).digest(2))
             for row in rows
@@ -101,6 +109,10 @@ class PayoutIds:
         created_ms = get_created_ms(payment_id)
         prefix = self.get_lock_id(Round(created_ms, 0)).bytes[:10]
         return created_ms % self._window_ms == self._phase_ms and payment_id.bytes[:10] == prefix
+
+    def has_legacy_phase(self, payment_id: UUID) -> bool:
+        """Return whether a payout of release 0.2.0, or its continuation, may have used the id."""
+        return (get_created_ms(payment_id) - self._sender_number) % self._window_ms < 2
 
     def get_lock_id(self, payout_round: Round) -> UUID:
         return self._build_id(payout_round, MAX_ROW_COUNT, bytes(2))

@@ -11,7 +11,7 @@ from blake3 import blake3
 from .client import Client
 from .errors import NotAcceptedError, RejectedError
 from .payment_ids import get_created_ms
-from .payout_ids import Row
+from .payout_ids import DERIVED_NAME_PREFIX, Row
 from .receipts import Receipt
 from .transactions import Attempt
 
@@ -23,7 +23,7 @@ def settle_journal(
 ) -> tuple[str, list[Row]]:
     """Record the outcomes of the open attempts. Return a name for the payout and its unpaid rows.
 
-    Payments before `from_time_ms` belong to other payouts.
+    A row that was paid before `from_time_ms` is refused, because it may belong to another payout.
     """
     with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as journal:
         journal.executescript("""PRAGMA locking_mode = EXCLUSIVE;
@@ -41,14 +41,17 @@ def settle_journal(
         _settle_attempts(client, journal)
         query = """SELECT reference, state, payment_id
             FROM payments LEFT JOIN payment_ids USING (reference)"""
-        paid = {
-            reference
+        paid_times_ms = {
+            reference: get_created_ms(UUID(payment_id)) if payment_id else 0
             for reference, state, payment_id in journal.execute(query)
             if state in PAID_STATES
-            and (get_created_ms(UUID(payment_id)) if payment_id else 0) >= from_time_ms
         }
-    digest = blake3(repr((terms, from_time_ms)).encode()).hexdigest(16)
-    return f"unnamed-{digest}", [row for row in rows if row.transfer.reference not in paid]
+    for transfer, _ in rows:
+        if paid_times_ms.get(transfer.reference, from_time_ms) < from_time_ms:
+            advice = "a new payment needs a new payout and a reference of its own"
+            raise ValueError(f"{transfer.reference!r} was paid before the date; {advice}")
+    name = DERIVED_NAME_PREFIX + blake3(repr(terms).encode()).hexdigest(16)
+    return name, [row for row in rows if row.transfer.reference not in paid_times_ms]
 
 
 def _settle_attempts(client: Client, journal: sqlite3.Connection) -> None:

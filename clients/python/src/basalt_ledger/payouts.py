@@ -10,7 +10,7 @@ from uuid import UUID
 
 from .client import Client
 from .encoding import Json
-from .errors import BasaltError, NotAcceptedError, RejectedError, UnavailableError
+from .errors import BasaltError, NotAcceptedError, RejectedError
 from .payment_set import derive_record_key
 from .payout_ids import ROUND_COUNT, Lock, PayoutIds, Round, Row, SentPayment
 from .receipts import Receipt
@@ -22,21 +22,14 @@ MAX_IDLE_STEPS = 12
 
 
 class Payout:
-    """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement.
-
-    `unpaid_below_height` states that the payout has no payment below that height.
-    """
+    """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement."""
 
     def __init__(
-        self,
-        network_file: Path,
-        sender: str,
-        payout_id: str,
-        rows: Sequence[Row],
-        unpaid_below_height: int = 1,
+        self, network_file: Path, sender: str, payout_id: str, rows: Sequence[Row]
     ) -> None:
         self._stack = ExitStack()
         self._client = client = self._stack.enter_context(Client.from_network_file(network_file))
+        client.get_head_height()  # Learns the currencies that were added after the genesis.
         self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
         self.ids = PayoutIds(client.genesis, sender, payout_id, rows)
         self._nodes = nodes = json.loads(network_file.read_bytes())["nodes"]
@@ -44,7 +37,7 @@ class Payout:
         self._connect_replicas(
             [node for node in nodes if self._shard in node.get("shards", ())] or nodes
         )
-        self._from_height = max(1, unpaid_below_height)
+        self._from_height = max(1, self.ids.start_height)
         self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
         self._declines: dict[int, Receipt] = {}
         self.start_height = 0
@@ -63,9 +56,8 @@ class Payout:
         `BasaltError` if the network fails. Running the payout again is always safe.
         """
         self.start_height = self._client.get_head_height()
-        if self._from_height > self.start_height + 1:
-            limit = f"at most the next height, {self.start_height + 1}"
-            raise ValueError(f"unpaid_below_height is {self._from_height}, expected {limit}")
+        if self.ids.start_height > self.start_height:
+            raise ValueError(f"the height in payout_id must be at most {self.start_height}")
         paid_count, idle_step_count = 0, 0
         while next_round := self._reconcile_rows():
             idle_step_count = idle_step_count + 1 if len(self._paid) == paid_count else 0
@@ -82,8 +74,8 @@ class Payout:
             for row_index, index in enumerate(self.ids.match_payments(self._list_paid()))
         ]
 
-    def list_debits(
-        self, predicate: Callable[[Transfer, UUID | None], bool], from_time_ms: int | None = None
+    def _list_debits(
+        self, predicate: Callable[[Transfer, UUID | None], bool]
     ) -> list[tuple[Transfer, Json]]:
         """Merge the unread statements of a majority of replicas, as one could omit a debit."""
         debits: dict[object, tuple[Transfer, Json]] = {}
@@ -91,9 +83,7 @@ class Payout:
 
         def read_statement(replica: Client) -> None:
             replica.wait_for_height(height)
-            for entry in replica.iter_statement(
-                self._sender, self._from_height, from_time_ms=from_time_ms
-            ):
+            for entry in replica.iter_statement(self._sender, self._from_height):
                 if entry["direction"] == "debit":
                     to, amount = entry["counterparty"], int(entry["amount"])
                     transfer = Transfer(to, entry["currency"], amount, entry["reference"])
@@ -111,21 +101,9 @@ class Payout:
         if (errors := read_statements()) and self._find_moved_replicas():
             errors = read_statements()
         if errors:
-            advice = "Use a network file of archives"
-            unavailable_errors = (error for error in errors if isinstance(error, UnavailableError))
-            missing_height = max(
-                (error.last_missing_height for error in unavailable_errors), default=0
-            )
-            if missing_height:
-                # A later height would also skip the retained payments of an earlier run.
-                retained_height = min(missing_height, height) + 1
-                advice += (
-                    f" or, only if it has no payment below height {retained_height}, pass "
-                    f"--unpaid-below-height {retained_height}"
-                )
             raise ValueError(
-                f"the ledger cannot show what payout {self._payout_id!r} has paid. {advice}: "
-                f"{errors[0]}"
+                f"the ledger cannot show what payout {self._payout_id!r} has paid. Use a network "
+                f"file of archives: {errors[0]}"
             ) from errors[0]
         return list(debits.values())
 
@@ -193,13 +171,38 @@ class Payout:
                 return number, Lock.from_operation(receipt.operation)
         return -1, Lock()
 
-    def _adopt_debits(self) -> None:
-        def is_new(_: Transfer, payment_id: UUID | None) -> bool:
-            return (
-                payment_id is not None and payment_id in self.ids and payment_id not in self._paid
+    def _build_legacy_filter(self) -> Callable[[Transfer, UUID | None], bool]:
+        """Return a test for the debits with which an earlier release may have paid a row."""
+        is_migrated = self.ids.is_migrated
+        is_needed = is_migrated or self._client.genesis.version < 3
+        transfers = [row.transfer for row in self._rows if is_needed]
+        terms = {(transfer.to, transfer.amount, transfer.reference) for transfer in transfers}
+
+        def is_legacy(debit: Transfer, payment_id: UUID | None) -> bool:
+            # An empty reference matches any.
+            has_row = any((debit.to, debit.amount, text) in terms for text in ("", debit.reference))
+            return has_row and (
+                is_migrated or not payment_id or self.ids.has_legacy_phase(payment_id)
             )
 
-        next_height, debits = self._client.verified_height + 1, self.list_debits(is_new)
+        return is_legacy
+
+    def _adopt_debits(self) -> None:
+        is_legacy = self._build_legacy_filter()
+
+        def is_new(transfer: Transfer, payment_id: UUID | None) -> bool:
+            if payment_id and payment_id in self.ids:
+                return payment_id not in self._paid
+            return is_legacy(transfer, payment_id)
+
+        next_height, debits = self._client.verified_height + 1, self._list_debits(is_new)
+        for transfer, entry in debits:
+            if "payment_id" not in entry or UUID(entry["payment_id"]) not in self.ids:
+                raise ValueError(
+                    f"an earlier release may have paid {transfer} with transfer {entry['id']}. "
+                    "Finish such a payout with its journal, and without the rows that others have "
+                    "paid. A new payment needs a new payout and a reference of its own"
+                )
         ids = [UUID(entry["payment_id"]) for _, entry in debits]
         statuses = self._client.get_payments(self._sender, ids)
         for payment_id, (transfer, entry), status in zip(ids, debits, statuses, strict=True):

@@ -118,6 +118,6 @@ async fn refuses_an_unnamed_payout_whose_row_another_run_may_have_paid() {
     let network = Network::start(NetworkOptions::default()).await;
     let payout = install_journal(&network, "version-2-interrupted").await;
     network.ledger.send_transfer(0, 4, 400).await;
-    assert_failure(&network.workspace, &payout, "cannot show whether it paid that row");
+    assert_failure(&network.workspace, &payout, "an earlier release may have paid that row");
     assert_eq!(network.ledger.get_balance_changes([3, 4]).await, [300, 400]);
 }

@@ -290,9 +290,6 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let copy = format!("{payout} --journal copy {pruned}");
     assert_failure(workspace, &copy, "cannot show what payout \"a\" has paid");
     assert_eq!(run_payout(workspace, &format!("{copy},{archive_url}")), [0, 1]);
-    let lost = format!("{payout} --journal lost {pruned}");
-    assert_failure(workspace, &lost, "pass --unpaid-below-height 2;");
-    assert_eq!(run_payout(workspace, &format!("{lost} --unpaid-below-height 2")), [0, 1]);
     assert_failure(workspace, &format!("statement 0 --csv {pruned}"), "not_retained");
     let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_url}"));
     assert_eq!(statement["entries"][0]["amount"], "100");
@@ -300,9 +297,10 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
 
     let height = network.ledger.wait_for_blocks(1).await;
     workspace.write_file("new.csv", "to,amount,currency\n3,1,USD\n");
-    let new_payout =
-        format!("payout new.csv --from 0 --payout-id b {pruned} --unpaid-below-height {height}");
+    let new_payout = format!("payout new.csv --from 0 {pruned} --payout-id b@height-{height}");
+    assert_failure(workspace, &format!("{new_payout}000"), "--payout-id must be at most");
     assert_eq!(run_payout(workspace, &new_payout), [1, 0]);
+    assert_eq!(run_payout(workspace, &format!("{new_payout} --journal lost")), [0, 1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use basalt_client::build_http_client;
-use basalt_types::{AccountId, Height, ProtocolVersion};
+use basalt_types::{AccountId, Height, PaymentId, ProtocolVersion};
 use serde_json::Value;
 
 use crate::harness::{
@@ -228,6 +228,29 @@ impl RecordedNetwork {
         assert_eq!(futures::future::join_all(reads).await, expected, "node {node_index}");
     }
 
+    /// Pays 1 JPY with an id of the payouts of 0.2.0. A named payout must refuse that row, and pay
+    /// one with another reference, after its lock.
+    async fn check_renamed_payout(&self) {
+        let block = self.ledger.get_block(self.ledger.wait_for_blocks(1).await).await;
+        let window_ms = self.ledger.spec.parameters().get_payment_id_window_ms();
+        let start_ms = (block.header.timestamp_ms + 60_000) / window_ms * window_ms;
+        let options = format!("{NETWORK} --key user.key --from BP98-0 --currency JPY");
+        let id = PaymentId::new(start_ms, [1; 10]);
+        self.workspace.run_command(&format!(
+            "transfer {options} --to BP95-1 --amount 1 --reference may --payment-id {id}"
+        ));
+        let write_payout = |reference| {
+            self.workspace
+                .write_file("rows.csv", format!("to,amount,reference\nBP95-1,1,{reference}"));
+            format!("payout rows.csv {options} --payout-id renamed")
+        };
+        for reference in ["may", ""] {
+            self.workspace
+                .assert_failure(&write_payout(reference), "an earlier release may have paid");
+        }
+        self.workspace.run_command(&write_payout("june"));
+    }
+
     fn check_audit_and_backup(&self, min_height: Height, transaction_count: usize) {
         let report: Value =
             self.workspace.run_command(&format!("audit --json {NETWORK}")).parse().unwrap();
@@ -313,7 +336,9 @@ async fn version_2_network_killed_under_load_continues_under_version_3() {
         payment["payment_id"].as_str().unwrap()
     ));
     assert_eq!(repeat.parse::<Value>().unwrap()["id"], payment["result"]["id"]);
-    let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
+    network.check_renamed_payout().await;
+    let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len() + 3;
+    let balances = [balances[0] - 2, balances[1] + 2, balances[2], balances[3]];
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }
 

@@ -1,13 +1,10 @@
 //! Reads debits from the sender's statement, and proves them.
 
-use std::{
-    collections::HashSet,
-    sync::atomic::{AtomicU64, Ordering},
-};
+use std::collections::HashSet;
 
 use anyhow::ensure;
 use basalt_api::{Direction, StatementEntry, StatementQuery};
-use basalt_client::{Attempt, ClientError, NodeError, Receipt};
+use basalt_client::{Attempt, Receipt};
 use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
 
 use super::input::Payment;
@@ -22,19 +19,6 @@ pub struct Debit {
     height: Height,
 }
 
-/// The replicas did not agree on a statement.
-pub struct ListingError {
-    pub cause: anyhow::Error,
-    /// The height after the last one that a replica reported as missing.
-    pub first_retained_height: Option<Height>,
-}
-
-fn get_last_missing_height(error: &anyhow::Error) -> Option<Height> {
-    let ClientError::Unavailable { last_error, .. } = error.downcast_ref()? else { return None };
-    let NodeError::Problem(problem) = &**last_error else { return None };
-    Some(problem.missing_heights.as_ref()?.last)
-}
-
 /// Returns the debits of `sender` from `from_height` through `to_height` that satisfy `predicate`.
 ///
 /// An omitted debit would be paid again, so the replicas of the sender's shard must agree.
@@ -43,21 +27,16 @@ pub async fn list_debits(
     sender: AccountId,
     [from_height, to_height]: [Height; 2],
     predicate: impl Fn(&StatementEntry) -> bool,
-) -> Result<Vec<Debit>, ListingError> {
+) -> anyhow::Result<Vec<Debit>> {
     if from_height > to_height {
         return Ok(Vec::new());
     }
-    let last_missing_height = AtomicU64::new(0);
-    let record_error = |error: &anyhow::Error| {
-        let height = get_last_missing_height(error).unwrap_or_default().min(to_height);
-        last_missing_height.fetch_max(height.0, Ordering::Relaxed);
-    };
     let (from_height, to_height) = (Some(from_height), Some(to_height));
     let period = StatementQuery { from_height, to_height, ..Default::default() };
     let debits = wallet.client.confirm_statement(sender, async |source| {
         let mut pages = StatementPages::new(source, sender, period);
         let (mut seen_ids, mut debits) = (HashSet::new(), Vec::new());
-        while let Some(page) = pages.fetch_page(usize::MAX).await.inspect_err(record_error)? {
+        while let Some(page) = pages.fetch_page(usize::MAX).await? {
             for entry in page.entries.into_iter().filter(&predicate) {
                 let StatementEntry { id, payment_id, height, counterparty: to, amount, .. } = entry;
                 if entry.direction == Direction::Debit && seen_ids.insert(id) {
@@ -70,11 +49,7 @@ pub async fn list_debits(
         }
         anyhow::Ok(debits)
     });
-    debits.await.map_err(|error| {
-        let height = last_missing_height.load(Ordering::Relaxed);
-        let first_retained_height = (height > 0).then(|| Height(height).next());
-        ListingError { cause: error.into(), first_retained_height }
-    })
+    Ok(debits.await?)
 }
 
 /// Returns the proved final receipt of each of `debits`, which must all have payment ids.

@@ -4,94 +4,76 @@ use anyhow::{Context, ensure};
 use basalt_types::AccountId;
 
 use super::{
-    ids::DERIVED_NAME_PREFIX,
-    journal::{Header, JOURNAL_VERSION, JournalEntry, Record},
-    journal_file::Journal,
+    journal::{Header, JOURNAL_VERSION, Journal, Record},
+    legacy::migrate_payout,
 };
 use crate::wallet::Wallet;
 
-/// Makes the payout `payout_id` the current one of `journal`, and returns its header.
+/// Makes the payout `payout_id` the current one of `journal`, whose file has `records`.
 pub async fn select_payout(
     wallet: &Wallet,
     sender: AccountId,
     payout_id: Option<&str>,
     journal: &mut Journal,
-) -> anyhow::Result<Header> {
-    let current = journal.state().header.clone();
-    if let Some(header) = &current {
+    mut records: Vec<Record>,
+) -> anyhow::Result<()> {
+    let last_header = journal.header.clone();
+    if let Some(header) = &last_header {
         check_header(wallet, sender, header).await?;
         ensure!(
             payout_id.is_none() || !header.is_legacy(),
             "it has an unnamed payout of an earlier release; nothing was sent. To finish or check \
              that payout, omit --payout-id. If this is another payout, move the journal away"
         );
+        if header.payout_id.is_none() {
+            let index = records.iter().rposition(|record| record.get_header().is_some());
+            let records = records.split_off(index.unwrap_or_default() + 1);
+            journal.stage_record(migrate_payout(wallet, header, records).await?);
+            return Ok(());
+        }
     }
-    let header = match (payout_id, current) {
-        (None, Some(header)) if header.payout_id.is_none() => Header {
+    let last_name = last_header.as_ref().and_then(|header| header.payout_id.as_deref());
+    let name = payout_id.or(last_name).context(
+        "it has no payout to continue; nothing was sent. Name the payout with --payout-id, such \
+         as --payout-id salaries-2027-01, and use that name in every rerun",
+    )?;
+    let mut is_selected = false;
+    for record in records {
+        if let Some(header) = record.get_header() {
+            is_selected = header.payout_id.as_deref() == Some(name);
+        }
+        if is_selected {
+            journal.apply_record(record).context("it is corrupt; move it away")?;
+        }
+    }
+    if last_name != Some(name) {
+        let height = wallet.client.get_head_height().await?;
+        journal.stage_record(Record::Header(Header {
             version: JOURNAL_VERSION,
-            payout_id: Some(derive_payout_id(&header, &journal.state().entries)),
-            is_migrated: true,
-            ..header
-        },
-        (_, Some(header)) if payout_id.is_none() || header.payout_id.as_deref() == payout_id => {
-            return Ok(header);
-        }
-        _ => {
-            let payout_id = payout_id.context(
-                "it has no payout to continue; nothing was sent. Name the payout with --payout-id, \
-                 such as --payout-id salaries-2027-01, and use that name in every rerun",
-            )?;
-            let height = wallet.client.get_head_height().await?;
-            Header {
-                version: JOURNAL_VERSION,
-                chain_id: *wallet.spec().chain_id(),
-                sender,
-                height,
-                block_hash: wallet.client.get_block(height).await?.header.compute_hash(),
-                payout_id: Some(payout_id.to_owned()),
-                is_migrated: false,
-                date: None,
-                repeat_salt: None,
-            }
-        }
-    };
-    journal.stage_record(Record::Header(header.clone()));
-    Ok(header)
-}
-
-/// Returns a name for an unnamed payout that is equal for all copies of its journal.
-fn derive_payout_id(header: &Header, entries: &[JournalEntry]) -> String {
-    let encode_entry = |entry: &JournalEntry| serde_json::json!(entry.payment).to_string();
-    let mut payments = Vec::from_iter(entries.iter().map(encode_entry));
-    payments.sort_unstable();
-    let start = header.date.clone().unwrap_or_else(|| header.height.to_string());
-    let input = serde_json::json!([start, header.repeat_salt, payments]).to_string();
-    format!("{DERIVED_NAME_PREFIX}{:.32}", blake3::hash(input.as_bytes()).to_hex())
-}
-
-async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {
-    let chain_id = wallet.spec().chain_id();
-    ensure!(
-        header.chain_id == *chain_id,
-        "the journal's chain id is {}, expected {chain_id}",
-        header.chain_id
-    );
-    ensure!(
-        header.sender == sender,
-        "the journal's sender is {}, expected {sender}",
-        header.sender
-    );
-    ensure!(
-        !is_recreated_network(wallet, header).await?,
-        "the journal belongs to an earlier test network with the same genesis"
-    );
+            chain_id: *wallet.spec().chain_id(),
+            sender,
+            height,
+            block_hash: wallet.client.get_block(height).await?.header.compute_hash(),
+            payout_id: Some(name.to_owned()),
+            date: None,
+            repeat_salt: None,
+        }));
+    }
     Ok(())
 }
 
-/// Returns whether `header` comes from another test network that was created from the same seed.
-async fn is_recreated_network(wallet: &Wallet, header: &Header) -> anyhow::Result<bool> {
-    Ok(wallet.is_test_network()
-        && (wallet.client.get_head_height().await? < header.height
-            || (wallet.client.get_block(header.height).await)
-                .is_ok_and(|block| block.header.compute_hash() != header.block_hash)))
+async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {
+    let (client, chain_id) = (&wallet.client, *wallet.spec().chain_id());
+    ensure!(
+        header.chain_id == chain_id,
+        "its chain id is {}, expected {chain_id}",
+        header.chain_id
+    );
+    ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
+    let is_recreated_network = wallet.is_test_network()
+        && (client.get_head_height().await? < header.height
+            || (client.get_block(header.height).await)
+                .is_ok_and(|block| block.header.compute_hash() != header.block_hash));
+    ensure!(!is_recreated_network, "it belongs to an earlier test network with the same genesis");
+    Ok(())
 }

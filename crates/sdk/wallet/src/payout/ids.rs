@@ -14,7 +14,7 @@
 use std::str::FromStr;
 
 use anyhow::ensure;
-use basalt_types::{AccountId, Amount, CurrencyId, Operation, PaymentId};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, PaymentId};
 use unicode_normalization::UnicodeNormalization;
 
 use super::input::Payment;
@@ -42,6 +42,17 @@ pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
     Ok(name)
 }
 
+/// Returns the height with which a name such as `bonus@height-500` ends. No run sends earlier, so
+/// the payout has no payment below it.
+pub fn parse_start_height(name: &str) -> Option<Height> {
+    name.rsplit_once("@height-")?.1.parse().ok().map(Height)
+}
+
+/// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.
+pub fn has_legacy_phase(id: PaymentId, sender: AccountId, window_ms: u64) -> bool {
+    [0, 1].iter().any(|offset| id.get_created_ms() % window_ms == (sender.0 + offset) % window_ms)
+}
+
 /// What identifies a row in its payout. Rows with equal keys are interchangeable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RowKey {
@@ -61,7 +72,10 @@ impl PayoutIds {
     pub fn new(sender: AccountId, name: &str, window_ms: u64) -> Self {
         let input = [&sender.0.to_be_bytes(), name.as_bytes()].concat();
         let seed = blake3::derive_key("basalt payout id", &input);
-        let phase = u64::from_be_bytes(*seed.last_chunk().expect("a hash has 32 bytes"));
+        let phase = match name.starts_with(DERIVED_NAME_PREFIX) {
+            true => sender.0 + 1,
+            false => u64::from_be_bytes(*seed.last_chunk().expect("a hash has 32 bytes")),
+        };
         Self { seed, window_ms, phase_ms: phase % window_ms }
     }
 

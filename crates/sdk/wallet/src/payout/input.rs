@@ -57,6 +57,14 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// Panics unless `operation` is a transfer.
+    pub fn from_operation(operation: &Operation) -> Self {
+        let Operation::Transfer { to, currency, amount, reference } = operation.clone() else {
+            panic!("the operation of a row is {operation:?}, expected a transfer")
+        };
+        Self { to, currency, amount, reference }
+    }
+
     pub fn to_operation(&self) -> Operation {
         let Self { to, currency, amount, reference } = self.clone();
         Operation::Transfer { to, currency, amount, reference }

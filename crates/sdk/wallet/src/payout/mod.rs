@@ -9,7 +9,7 @@ mod identity;
 mod ids;
 mod input;
 mod journal;
-mod journal_file;
+mod legacy;
 mod matching;
 mod report;
 mod run;
@@ -20,10 +20,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use basalt_types::Height;
 use clap::Args;
 
-use self::{ids::PayoutIds, journal_file::Journal, matching::RowMatcher, run::PayoutRun};
+use self::{ids::PayoutIds, journal::Journal, matching::RowMatcher, run::PayoutRun};
 use crate::{
     output::{Output, escape_controls, print_progress},
     wallet::{NetworkArguments, Wallet},
@@ -47,7 +46,7 @@ pub struct PayoutArguments {
     /// The sender's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The record of what was sent [default: FILE with the extension payout-journal]
+    /// The record of what was paid [default: FILE with the extension payout-journal]
     #[arg(long, value_name = "FILE")]
     journal: Option<PathBuf>,
     /// Where to write the result of each row [default: FILE with the extension results.csv]
@@ -56,9 +55,6 @@ pub struct PayoutArguments {
     /// Show the rows as read, the skipped lines and the totals, without sending anything or writing a journal
     #[arg(long)]
     dry_run: bool,
-    /// State that the payout has no payment below this height that its journal lacks
-    #[arg(long, value_name = "HEIGHT")]
-    unpaid_below_height: Option<Height>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -78,30 +74,28 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     );
     basalt_files::refuse_protected_file(&results_file)?;
 
-    let mut journal = Journal::open(&journal_path).with_context(describe_journal)?;
+    let (mut journal, records) = Journal::open(&journal_path).with_context(describe_journal)?;
     // Earlier releases ignored the id column.
-    let reads_ids = !journal.state().header.as_ref().is_some_and(journal::Header::is_legacy);
-    let content = input::read_file(&wallet, file, from, &arguments.format, reads_ids)?;
-    let selection = identity::select_payout(&wallet, from, payout_id.as_deref(), &mut journal);
-    let header = selection.await.with_context(describe_journal)?;
+    let reads_ids = !journal.header.as_ref().is_some_and(journal::Header::is_legacy);
+    let read_file = || input::read_file(&wallet, file, from, &arguments.format, reads_ids);
+    let content = wallet.parse_with_current_currencies(read_file).await?;
+    let selection =
+        identity::select_payout(&wallet, from, payout_id.as_deref(), &mut journal, records);
+    selection.await.with_context(describe_journal)?;
     input::check_recipients(&wallet, file, &content.rows).await?;
     // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
     let account = wallet.client.get_sender_account(&sender).await?;
-    let unpaid_below_height = arguments.unpaid_below_height.unwrap_or_default();
-    ensure!(
-        unpaid_below_height <= account.height.next(),
-        "--unpaid-below-height must be at most the next height, {}",
-        account.height.next()
-    );
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
-    let name = header.payout_id.as_deref().expect("a selected payout has a name");
+    let name = journal.header.as_ref().and_then(|header| header.payout_id.clone());
+    let name = &name.expect("a selected payout has a name");
     let matcher = RowMatcher::new(PayoutIds::new(from, name, window_ms), &content.rows);
     let mut run = PayoutRun {
         wallet: &wallet,
-        header,
+        sender: from,
+        name,
         journal,
         matcher,
-        unpaid_below_height,
+        attempts: Default::default(),
         requires_equal_references: payout_id.is_none(),
         start_height: account.height,
         paid_now: Default::default(),

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use basalt_api::TransactionState;
 use basalt_files::write_atomically;
 use basalt_types::{
     AccountId, Amount, CurrencyId, DeclineReason, Height, PaymentId, TransactionId,
@@ -9,10 +10,20 @@ use basalt_types::{
 use serde::Serialize;
 use serde_json::json;
 
-use super::{input::SkippedLine, journal::PaymentState, run::PayoutRun};
+use super::{input::SkippedLine, run::PayoutRun};
 use crate::output::{
     ExitStatus, Output, escape_controls, format_csv, format_table, format_variant,
 };
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum PaymentState {
+    Credited,
+    Declined,
+    NotSent,
+    /// The latest attempt has no final outcome.
+    Unknown,
+}
 
 #[derive(Serialize)]
 struct RowResult<'a> {
@@ -36,10 +47,15 @@ struct RowResult<'a> {
 
 fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
     let (wallet, rows) = (run.wallet, run.matcher.rows);
-    let results = rows.iter().zip(run.match_entries()).map(|(row, entry)| {
-        let (payment, status) = (&row.payment, entry.and_then(|entry| entry.status));
-        let state = entry.map_or(PaymentState::NotSent, |entry| entry.get_state());
-        let payment_id = entry.and_then(|entry| entry.get_payment_id());
+    let results = rows.iter().zip(run.match_outcomes()).map(|(row, entry)| {
+        let (payment, status) = (&row.payment, entry.map(|entry| entry.status));
+        let state = match status.map(|status| status.state) {
+            None => PaymentState::NotSent,
+            Some(TransactionState::Credited) => PaymentState::Credited,
+            Some(TransactionState::Declined) => PaymentState::Declined,
+            Some(_) => PaymentState::Unknown,
+        };
+        let payment_id = entry.and_then(|entry| entry.payment_id);
         RowResult {
             line: row.line,
             row_id: Some(&row.id[..]).filter(|id| !id.is_empty()),
@@ -54,7 +70,7 @@ fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
             state,
             decline_reason: status.and_then(|status| status.decline_reason),
             credit_height: status.and_then(|status| status.credit_height),
-            id: entry.and_then(|entry| entry.get_id(&run.header)),
+            id: entry.map(|entry| entry.id),
             payment_id,
             paid_now: payment_id.is_some_and(|id| run.paid_now.contains(&id))
                 && !run.has_concurrent_run,
@@ -103,7 +119,7 @@ pub fn report_plan(
         totals_by_code.insert(&wallet.get_currency(currency).code, total);
     }
     let value = json!({
-        "payout_id": run.header.payout_id, "row_count": rows.len(), "unpaid_count": unpaid_count,
+        "payout_id": run.name, "row_count": rows.len(), "unpaid_count": unpaid_count,
         "totals": totals_by_code, "skipped_lines": skipped_lines, "rows": rows,
     });
     Output::new(text, &value)
@@ -125,7 +141,7 @@ struct Report<'a> {
 
 /// Writes the rows to `results_file` and summarizes them. `error` is why the run stopped early.
 pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String>) -> Output {
-    let (payout_id, rows) = (run.get_payout_id(), &list_results(run));
+    let (payout_id, rows) = (run.name, &list_results(run));
     let [credited, declined, not_sent, unknown] = [
         PaymentState::Credited,
         PaymentState::Declined,

@@ -7,18 +7,22 @@
 //!   so it knows every payment of earlier rounds.
 //! - All runs of a round have the same row keys, and therefore the same ids.
 
-use std::{collections::HashSet, io};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+};
 
 use anyhow::{Context, bail, ensure};
 use basalt_api::TransactionState;
 use basalt_client::{Attempt, BatchEntry, BatchJournal, PaymentStatus, Receipt, Sender};
-use basalt_types::{Height, PaymentId};
+use basalt_types::{AccountId, Height, PaymentId, ReplayKey};
 
 use super::{
     history,
-    ids::{Lock, Round},
-    journal::{Header, JournalEntry, PaymentState, Record},
-    journal_file::Journal,
+    ids::{Lock, Round, parse_start_height},
+    input::Payment,
+    journal::{Journal, Outcome, Record},
+    legacy::LegacyFilter,
     matching::{RowMatcher, SentPayment},
 };
 use crate::{output::print_progress, wallet::Wallet};
@@ -28,11 +32,12 @@ const MAX_IDLE_STEPS: usize = 12;
 
 pub struct PayoutRun<'a> {
     pub wallet: &'a Wallet,
-    pub header: Header,
+    pub sender: AccountId,
+    pub name: &'a str,
     pub journal: Journal,
     pub matcher: RowMatcher<'a>,
-    /// The user's statement that the journal lacks no payment below this height.
-    pub unpaid_below_height: Height,
+    /// The open and declined transfers of the latest round that this run sent.
+    pub attempts: HashMap<PaymentId, Outcome>,
     /// Without a stated name, a file with other references may be meant as a new payout.
     pub requires_equal_references: bool,
     /// A verified height before the run sent anything.
@@ -53,29 +58,23 @@ pub struct PayoutStatus {
 }
 
 impl PayoutRun<'_> {
-    pub fn get_payout_id(&self) -> &str {
-        self.header.payout_id.as_deref().unwrap_or_default()
-    }
-
-    /// Returns the credited entry of each row, or else its latest declined or open one.
-    pub fn match_entries(&self) -> Vec<Option<&JournalEntry>> {
-        use PaymentState::{Credited, Declined, Unknown};
-        let [paid, tried] = [&[Credited][..], &[Credited, Declined, Unknown]].map(|states| {
-            let entries = self.journal.state().list_entries(states);
-            let matches = self.matcher.match_payments(&list_payments(&entries));
-            Vec::from_iter(matches.into_iter().map(|index| Some(entries[index?])))
-        });
-        let select_entry = |(paid, tried): (Option<_>, Option<_>)| {
-            paid.or(tried.filter(|entry: &&JournalEntry| entry.get_state() != Credited))
+    /// Returns the credited transfer of each row, or else its open or declined one.
+    pub fn match_outcomes(&self) -> Vec<Option<&Outcome>> {
+        let paid = &self.journal.paid;
+        let outcomes = Vec::from_iter(paid.iter().chain(self.attempts.values()));
+        let credits = self.matcher.match_payments(&list_payments(paid));
+        let attempts = self.matcher.match_payments(&list_payments(outcomes.iter().copied()));
+        let select_outcome = |(credit, attempt): (Option<usize>, Option<usize>)| {
+            Some(outcomes[credit.or(attempt.filter(|&index| index >= paid.len()))?])
         };
-        paid.into_iter().zip(tried).map(select_entry).collect()
+        credits.into_iter().zip(attempts).map(select_outcome).collect()
     }
 
-    /// Returns the indexes of the rows without a credited entry. Fails if such an entry has no row:
+    /// Returns the indexes of the rows without a credit. Fails if a credit has no row:
     /// that row may have been edited, and paying the new version would pay it twice.
     fn list_unpaid_rows(&self) -> anyhow::Result<Vec<usize>> {
-        let (rows, paid) = (self.matcher.rows, self.list_entries(PaymentState::Credited));
-        let matches = self.matcher.match_payments(&list_payments(&paid));
+        let (rows, paid) = (self.matcher.rows, &self.journal.paid);
+        let matches = self.matcher.match_payments(&list_payments(paid));
         let mut has_row = vec![false; paid.len()];
         for (row, index) in
             rows.iter().zip(&matches).filter_map(|(row, index)| Some((row, (*index)?)))
@@ -86,16 +85,12 @@ impl PayoutRun<'_> {
             bail!(
                 "payout {:?} has paid {}, but the file has no such row, or its id{} differs. Restore \
                  the row, and add any correction as a new row. A new payout needs a new --payout-id",
-                self.get_payout_id(),
+                self.name,
                 paid[index].payment.format_summary(self.wallet),
                 if self.requires_equal_references { " or reference" } else { "" }
             );
         }
         Ok((0..rows.len()).filter(|&index| matches[index].is_none()).collect())
-    }
-
-    fn list_entries(&self, state: PaymentState) -> Vec<&JournalEntry> {
-        self.journal.state().list_entries(&[state])
     }
 
     /// Stages the payments that the journal lacks, and returns what remains to be sent.
@@ -104,18 +99,18 @@ impl PayoutRun<'_> {
         client.get_head_height().await?;
         let mut round = Round { window_start_ms: self.get_window_start_ms(), index: 0 };
         let unpaid_indexes = self.list_unpaid_rows()?;
-        if unpaid_indexes.is_empty() && self.list_entries(PaymentState::Unknown).is_empty() {
+        if unpaid_indexes.is_empty() {
             return Ok(PayoutStatus { unpaid_indexes, round, is_locked: false });
         }
         let last_lock = self.fetch_last_lock(round.window_start_ms).await?;
-        self.adopt_debits(round.window_start_ms).await?;
+        self.adopt_debits(&unpaid_indexes).await?;
         let (unpaid_indexes, mut is_locked) = (self.list_unpaid_rows()?, false);
         if let Some((index, lock)) = last_lock.filter(|_| !unpaid_indexes.is_empty()) {
             is_locked = self.matcher.rows.len() - unpaid_indexes.len() < lock.row_count;
             let end_ms =
                 round.window_start_ms + self.wallet.spec().parameters().get_payment_id_window_ms();
             let seconds = end_ms.saturating_sub(client.get_verified_timestamp_ms()) / 1000 + 1;
-            let name = self.get_payout_id();
+            let name = self.name;
             ensure!(
                 !is_locked || lock == self.matcher.compute_lock(),
                 "a run of payout {name:?} with other rows ({} in all) is running or was \
@@ -186,7 +181,7 @@ impl PayoutRun<'_> {
     async fn fetch_last_lock(&self, window_start_ms: u64) -> anyhow::Result<Option<(u8, Lock)>> {
         let get_id = |index| self.matcher.ids.get_lock_id(Round { window_start_ms, index });
         let (client, ids) = (&self.wallet.client, Vec::from_iter((0..=u8::MAX).map(get_id)));
-        let statuses = client.fetch_payments(self.header.sender, &ids).await?;
+        let statuses = client.fetch_payments(self.sender, &ids).await?;
         for (index, status) in (0..=u8::MAX).zip(statuses).rev() {
             if let PaymentStatus::Executed(Receipt { id, status, operation, .. }) = status {
                 client.wait_for_height(status.debit_height.unwrap_or_default()).await?;
@@ -198,110 +193,52 @@ impl PayoutRun<'_> {
         Ok(None)
     }
 
-    /// Stages the outcomes of the open attempts, and the payout's debits in the statement.
-    async fn adopt_debits(&mut self, window_start_ms: u64) -> anyhow::Result<()> {
-        let (wallet, sender) = (self.wallet, self.header.sender);
-        let unchecked_height = self.journal.state().checked_height.next();
-        let from_height = unchecked_height.max(self.unpaid_below_height);
-        let unresolved =
-            self.settle_attempts(window_start_ms, from_height > unchecked_height).await?;
-        let (ids, paid) = (&self.matcher.ids, self.list_entries(PaymentState::Credited));
-        let known_ids: HashSet<_> =
-            paid.iter().filter_map(|entry| entry.get_id(&self.header)).collect();
-        // The payments of earlier releases carry no name, so an equal debit may be one of them.
-        let legacy_indexes =
-            if self.header.is_legacy() { self.list_unpaid_rows()? } else { Vec::new() };
-        let legacy_rows = legacy_indexes.iter().map(|&index| &self.matcher.rows[index].payment);
-        let legacy_terms: HashSet<_> =
-            legacy_rows.map(|payment| (payment.to, payment.amount)).collect();
-        let is_own = |id: Option<PaymentId>| id.is_some_and(|id| ids.contains(id));
+    /// Stages the payout's debits in the part of the statement that the journal has not checked.
+    async fn adopt_debits(&mut self, unpaid_indexes: &[usize]) -> anyhow::Result<()> {
+        let Self { wallet, sender, name, ref matcher, .. } = *self;
+        let start_height = parse_start_height(name).unwrap_or_default();
+        let from_height = self.journal.checked_height.next().max(start_height);
         let height = wallet.client.get_verified_height();
+        ensure!(start_height <= height, "the height in --payout-id must be at most {height}");
+        let known_ids: HashSet<_> = self.journal.paid.iter().map(|outcome| outcome.id).collect();
+        let unpaid = unpaid_indexes.iter().map(|&index| &matcher.rows[index].payment);
+        let legacy_filter = LegacyFilter::new(wallet, sender, name, unpaid);
+        let is_own = |id: Option<PaymentId>| id.is_some_and(|id| matcher.ids.contains(id));
         let listing = history::list_debits(wallet, sender, [from_height, height], |entry| {
             !known_ids.contains(&entry.id)
-                && (is_own(entry.payment_id)
-                    || legacy_terms.contains(&(entry.counterparty, entry.amount)))
+                && (is_own(entry.payment_id) || legacy_filter.is_match(entry))
         });
-        let debits = listing.await.map_err(|error| {
-            // A later height would also skip the retained payments of a run whose journal is lost.
-            let advice = error.first_retained_height.map(|height| {
-                format!(
-                    " Only if it has no payment below height {height} that the present journal \
-                     lacks, pass --unpaid-below-height {height}; such a row would be paid again."
-                )
-            });
-            error.cause.context(format!(
-                "the ledger cannot show what payout {:?} has paid. Pass its latest journal as \
-                 --journal, or name only archives with --node.{} The statement from height \
-                 {from_height} is unavailable",
-                self.get_payout_id(),
-                advice.unwrap_or_default()
-            ))
+        let debits = listing.await.with_context(|| {
+            format!(
+                "the ledger cannot show what payout {name:?} has paid. Pass its latest journal as \
+                 --journal, or name only archives with --node. The statement from height \
+                 {from_height} is unavailable"
+            )
         })?;
         if let Some(debit) = debits.iter().find(|debit| !is_own(debit.payment_id)) {
             bail!(
-                "transfer {} of {} equals an unpaid row, and the journal of an earlier release \
-                 cannot show whether it paid that row. Remove each row that is paid from the file, \
-                 and pass --unpaid-below-height {height} if equal transfers remain",
+                "transfer {} of {} equals an unpaid row, and an earlier release may have paid that \
+                 row with it; nothing was sent. Finish such a payout with its journal, without \
+                 --payout-id and without the rows that others have paid. A new payment needs a \
+                 new payout and a reference of its own, such as the month",
                 debit.id,
                 debit.payment.format_summary(wallet)
             );
         }
         let receipts = history::prove_debits(wallet, sender, &debits).await?;
-        let first_index =
-            self.journal.stage_payments(debits.into_iter().map(|debit| debit.payment).collect());
-        if !receipts.is_empty() {
-            self.journal.stage_record(Record::from_receipts((first_index..).zip(&receipts)));
-        }
-        if !unresolved.is_empty() {
-            // Those that have paid a row were in the statement, and now have other entries.
-            let outcomes =
-                unresolved.into_iter().map(|index| (index, TransactionState::Expired.into()));
-            self.journal.stage_record(Record::Outcomes(outcomes.collect()));
-        }
+        self.record_credits(receipts.iter());
         self.journal.stage_record(Record::Checked(height));
         Ok(())
     }
 
-    /// Stages the outcomes of the open attempts, and returns the indexes of those that only the
-    /// statement can resolve. An attempt of the current window needs no outcome, because its round
-    /// reuses its id, unless the run `skips_history` in which that round may have ended.
-    async fn settle_attempts(
-        &mut self,
-        window_start_ms: u64,
-        skips_history: bool,
-    ) -> anyhow::Result<Vec<usize>> {
-        let (indexes, attempts): (Vec<_>, Vec<_>) = (self
-            .journal
-            .state()
-            .entries
-            .iter()
-            .enumerate())
-        .filter(|(_, entry)| {
-            skips_history
-                || entry.get_payment_id().is_none_or(|id| id.get_created_ms() != window_start_ms)
-        })
-        .filter_map(|(index, entry)| Some((index, entry.get_open_attempt(self.header.sender)?)))
-        .unzip();
-        if attempts.is_empty() {
-            return Ok(Vec::new());
+    fn record_credits<'r>(&mut self, receipts: impl Iterator<Item = &'r Receipt>) {
+        let credits = Vec::from_iter(receipts.map(Outcome::from));
+        for id in credits.iter().filter_map(|credit| credit.payment_id) {
+            self.attempts.remove(&id);
         }
-        print_progress(format_args!(
-            "Waiting for the outcomes of {} earlier attempts",
-            attempts.len()
-        ));
-        let receipts = self.wallet.client.wait_for_outcomes(&attempts).await?;
-        self.journal.stage_record(Record::from_receipts(indexes.iter().copied().zip(&receipts)));
-        let entries = &self.journal.state().entries;
-        let is_unknown = |&index: &usize| entries[index].get_state() == PaymentState::Unknown;
-        let unresolved = Vec::from_iter(indexes.into_iter().filter(is_unknown));
-        if let Some(&index) = unresolved.first().filter(|_| skips_history) {
-            bail!(
-                "no node retains the outcome of {} sent payment(s), such as {}. Name an archive with --node",
-                unresolved.len(),
-                entries[index].payment.format_summary(self.wallet)
-            );
+        if !credits.is_empty() {
+            self.journal.stage_record(Record::Paid(credits));
         }
-        Ok(unresolved)
     }
 
     async fn send_lock(
@@ -317,24 +254,17 @@ impl PayoutRun<'_> {
 
     async fn send_round(&mut self, sender: &Sender, round: Round) -> anyhow::Result<Vec<Receipt>> {
         let (client, rows) = (&self.wallet.client, self.matcher.rows);
-        let paid = list_payments(&self.list_entries(PaymentState::Credited));
-        let (final_count, assignments) = (paid.len(), self.matcher.assign_ids(round, &paid));
-        let build_entry = |(index, id): (usize, _)| {
-            (
-                rows[index].payment.clone(),
-                BatchEntry::Payment(id, rows[index].payment.to_operation()),
-            )
-        };
-        let (payments, entries): (Vec<_>, Vec<_>) =
-            assignments.into_iter().map(build_entry).unzip();
-        let first_index = self.journal.stage_payments(payments);
-        let mut recorder = RowRecorder { run: self, first_index, final_count };
-        Ok(client.execute_batch(sender, &entries, &mut recorder).await?)
+        let assignments = self.matcher.assign_ids(round, &list_payments(&self.journal.paid));
+        let build_entry =
+            |(index, id): (usize, _)| BatchEntry::Payment(id, rows[index].payment.to_operation());
+        let entries = Vec::from_iter(assignments.into_iter().map(build_entry));
+        self.attempts.clear();
+        Ok(client.execute_batch(sender, &entries, self).await?)
     }
 }
 
-fn list_payments<'a>(entries: &[&'a JournalEntry]) -> Vec<SentPayment<'a>> {
-    entries.iter().map(|entry| (&entry.payment, entry.get_payment_id())).collect()
+fn list_payments<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>) -> Vec<SentPayment<'a>> {
+    outcomes.into_iter().map(|outcome| (&outcome.payment, outcome.payment_id)).collect()
 }
 
 /// A lock moves no money, and every run reads it from the ledger, so it needs no record.
@@ -350,36 +280,42 @@ impl BatchJournal for LockRecorder {
     }
 }
 
-struct RowRecorder<'a, 'b> {
-    run: &'a mut PayoutRun<'b>,
-    /// The journal index of the batch's first entry.
-    first_index: usize,
-    final_count: usize,
-}
-
-impl BatchJournal for RowRecorder<'_, '_> {
+/// Attempts need no durable record: a later run reuses their ids, or finds them in the statement.
+impl BatchJournal for PayoutRun<'_> {
     fn record_attempts(&mut self, attempts: &[(usize, Attempt)]) -> io::Result<()> {
-        let attempts =
-            attempts.iter().map(|(index, attempt)| (self.first_index + index, attempt.into()));
-        self.run.journal.stage_record(Record::Attempts(attempts.collect()));
-        self.run.journal.write_staged_records()
+        for (_, Attempt { transaction, .. }) in attempts {
+            let ReplayKey::Payment(key) = transaction.replay_key else { continue };
+            let payment = Payment::from_operation(&transaction.operation);
+            let id = transaction.compute_id(self.wallet.spec().chain_id());
+            let status = TransactionState::Unknown.into();
+            self.attempts.insert(key, Outcome { payment, id, payment_id: Some(key), status });
+        }
+        Ok(())
     }
 
     fn record_receipts(&mut self, receipts: &[(usize, Receipt)]) -> io::Result<()> {
-        for (_, Receipt { status, payment_id, is_repeat, .. }) in receipts {
-            self.final_count += usize::from(status.state.is_executed());
-            if status.state == TransactionState::Credited
-                && status.debit_height > Some(self.run.start_height)
-            {
-                self.run.paid_now.extend(payment_id);
-                self.run.has_concurrent_run |= is_repeat;
+        let mut credits = Vec::new();
+        for (_, receipt) in receipts {
+            let Some(id) = receipt.payment_id else { continue };
+            match receipt.status.state {
+                TransactionState::Credited => {
+                    if receipt.status.debit_height > Some(self.start_height) {
+                        self.paid_now.insert(id);
+                        self.has_concurrent_run |= receipt.is_repeat;
+                    }
+                    credits.push(receipt);
+                }
+                TransactionState::Declined => _ = self.attempts.insert(id, receipt.into()),
+                TransactionState::Expired | TransactionState::Refused => {
+                    _ = self.attempts.remove(&id)
+                }
+                _ => {}
             }
         }
-        let receipts = receipts.iter().map(|(index, receipt)| (self.first_index + index, receipt));
-        self.run.journal.stage_record(Record::from_receipts(receipts));
-        self.run.journal.write_staged_records()?;
-        let row_count = self.run.matcher.rows.len();
-        print_progress(format_args!("{} of {row_count} rows are final", self.final_count));
+        self.record_credits(credits.into_iter());
+        self.journal.write_staged_records()?;
+        let (paid_count, row_count) = (self.journal.paid.len(), self.matcher.rows.len());
+        print_progress(format_args!("{paid_count} of {row_count} rows are final"));
         Ok(())
     }
 }
