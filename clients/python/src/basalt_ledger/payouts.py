@@ -37,7 +37,8 @@ class Payout:
         self._connect_replicas(
             [node for node in nodes if self._shard in node.get("shards", ())] or nodes
         )
-        self._from_height = max(1, self.ids.start_height)
+        # The start height does not bound the payments of earlier releases, unless they are pruned.
+        self._from_height = 1 if client.genesis.version < 3 else max(1, self.ids.start_height)
         self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
         self._declines: dict[int, Receipt] = {}
         self.start_height = 0
@@ -99,6 +100,9 @@ class Payout:
             return errors if 2 * len(errors) >= len(futures) else []
 
         if (errors := read_statements()) and self._find_moved_replicas():
+            errors = read_statements()
+        if errors and self._from_height < self.ids.start_height:
+            self._from_height = self.ids.start_height
             errors = read_statements()
         if errors:
             raise ValueError(

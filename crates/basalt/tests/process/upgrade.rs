@@ -248,6 +248,9 @@ impl RecordedNetwork {
             self.workspace
                 .assert_failure(&write_payout(reference), "an earlier release may have paid");
         }
+        let height = self.ledger.wait_for_blocks(2).await;
+        let with_height = format!("{}@height-{height}", write_payout("may"));
+        self.workspace.assert_failure(&with_height, "an earlier release may have paid");
         self.workspace.run_command(&write_payout("june"));
     }
 

@@ -141,6 +141,10 @@ impl<'a> LegacyFilter<'a> {
         Self { terms: terms.collect(), is_migrated, sender, window_ms }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.terms.is_empty()
+    }
+
     pub fn is_match(&self, entry: &StatementEntry) -> bool {
         let has_row = |text| self.terms.contains(&(entry.counterparty, entry.amount, text));
         let is_legacy_id = |id| has_legacy_phase(id, self.sender, self.window_ms);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::TransactionState;
+use basalt_api::{StatementEntry, TransactionState};
 use basalt_client::{Attempt, BatchEntry, BatchJournal, PaymentStatus, Receipt, Sender};
 use basalt_types::{AccountId, Height, PaymentId, ReplayKey};
 
@@ -197,18 +197,26 @@ impl PayoutRun<'_> {
     async fn adopt_debits(&mut self, unpaid_indexes: &[usize]) -> anyhow::Result<()> {
         let Self { wallet, sender, name, ref matcher, .. } = *self;
         let start_height = parse_start_height(name).unwrap_or_default();
-        let from_height = self.journal.checked_height.next().max(start_height);
+        let unchecked_height = self.journal.checked_height.next();
+        let from_height = unchecked_height.max(start_height);
         let height = wallet.client.get_verified_height();
         ensure!(start_height <= height, "the height in --payout-id must be at most {height}");
         let known_ids: HashSet<_> = self.journal.paid.iter().map(|outcome| outcome.id).collect();
         let unpaid = unpaid_indexes.iter().map(|&index| &matcher.rows[index].payment);
         let legacy_filter = LegacyFilter::new(wallet, sender, name, unpaid);
         let is_own = |id: Option<PaymentId>| id.is_some_and(|id| matcher.ids.contains(id));
-        let listing = history::list_debits(wallet, sender, [from_height, height], |entry| {
+        let is_new = |entry: &StatementEntry| {
             !known_ids.contains(&entry.id)
                 && (is_own(entry.payment_id) || legacy_filter.is_match(entry))
-        });
-        let debits = listing.await.with_context(|| {
+        };
+        let list_debits = |first| history::list_debits(wallet, sender, [first, height], is_new);
+        // The start height does not bound the payments of earlier releases, unless they are pruned.
+        let first_height = if legacy_filter.is_empty() { from_height } else { unchecked_height };
+        let listing = match list_debits(first_height).await {
+            Err(_) if first_height < from_height => list_debits(from_height).await,
+            listing => listing,
+        };
+        let debits = listing.with_context(|| {
             format!(
                 "the ledger cannot show what payout {name:?} has paid. Pass its latest journal as \
                  --journal, or name only archives with --node. The statement from height \
