@@ -20,6 +20,9 @@ keys in the adversary's hands. All verdicts are model-labelled. They rest on rea
 | A client accepts a header of an ended epoch whose signers keep over a third of stake. Faulty proposers can collect honest precommits for a block that never becomes final, and leaked keys can complete that commit later. It takes over a third of that epoch's stake, faulty and leaked together, where the manual had implied two-thirds. In the last two epochs, the same commit halts nodes as a conflict | Requiring a quorum of current keys would refuse most saved receipts after any removal. An accumulator of block hashes in the header would close it |
 | A node that replays an ended epoch accepts forged blocks or a forged checkpoint of it, given two-thirds of its keys. It cannot cross the known boundary, so it never votes or passes a read barrier on that history | Forward replay has no successor to link to. The same accumulator would close it |
 
+Both were addressed later by hash links ([client-epochs.md](client-epochs.md)). Clients refuse such a block, only a conflict in the latest epoch halts
+a node, and a node answers no read while it replays an ended epoch. A forged replay still costs that node its `data/`.
+
 ## Found sound
 
 | Question | Reason |

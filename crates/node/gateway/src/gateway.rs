@@ -75,7 +75,7 @@ impl Gateway {
             barrier: ReadBarrier::new(backend.clone()),
             chain: ChainView::default(),
             committee_rules: Mutex::default(),
-            block_cache: BlockCache::default(),
+            block_cache: BlockCache::new(spec.clone()),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
             history: Mutex::default(),

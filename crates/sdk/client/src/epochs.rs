@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use basalt_api::{EpochQuery, ErrorCode, ProofError, ProofVerifier, limits::MAX_LISTED_EPOCHS};
-use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Hash, Height};
+use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Height};
 use futures::TryFutureExt;
 use reqwest::StatusCode;
 
@@ -88,26 +88,6 @@ impl EpochTracker {
         }
     }
 
-    /// Returns the hash of the final block at `height`, which it links in `proofs`: from the successor
-    /// if that suffices, and otherwise from the latest epoch. `fetch_descendant` must run
-    /// [`Self::fetch_descendant`] on some node.
-    pub async fn link_height<E, F: Future<Output = Result<(), E>>>(
-        &self,
-        proofs: &ProofVerifier,
-        height: Height,
-        mut fetch_descendant: impl FnMut(Height) -> F,
-    ) -> Result<Hash, E> {
-        let mut successor = Some(height.next());
-        loop {
-            let next_height = match proofs.find_link(height) {
-                Some((linked_height, hash)) if linked_height == height => return Ok(hash),
-                Some((linked_height, _)) => linked_height,
-                None => self.spec.get_latest_validators().first_height().max(height.next()),
-            };
-            fetch_descendant(successor.take().unwrap_or(next_height)).await?;
-        }
-    }
-
     fn add_epoch(&self, after: u32, proof: EpochProof) -> Result<(), NodeError> {
         if proof.last_header.header.epoch != after {
             let cause = format!("the proof does not continue epoch {after}");
@@ -159,7 +139,7 @@ impl Client {
                 Err(error @ ProofError::RetiredKeys { height }) => {
                     let proofs = &self.verifier.proofs;
                     let fetch = |height| self.fetch_descendant(proofs, height).map_ok(drop);
-                    let link = self.epochs.link_height(proofs, height, fetch);
+                    let link = proofs.link_height(height, fetch);
                     link.await
                         .map_err(|cause| NodeError::InvalidResponse(format!("{error}: {cause}")))?;
                 }

@@ -102,7 +102,7 @@ impl Client {
         let chunks = response.proof.iter().flat_map(|one| one.credit.iter().chain([&one.debit]));
         let headers = Vec::from_iter(chunks.map(|chunk| chunk.shard.header.0.clone()));
         for header in &headers {
-            let link = self.epochs.link_height(&proofs, header.height, &fetch_descendant);
+            let link = proofs.link_height(header.height, &fetch_descendant);
             if header.epoch < self.spec.get_latest_validators().epoch() {
                 link.await?;
             } else {

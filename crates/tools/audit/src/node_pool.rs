@@ -174,7 +174,7 @@ impl NodePool {
                 self.epochs.fetch_descendant(&self.proofs, &node, height).await.map(drop)
             })
         };
-        match self.epochs.link_height(&self.proofs, height, fetch_descendant).await? {
+        match self.proofs.link_height(height, fetch_descendant).await? {
             expected if expected == hash => Ok(()),
             expected => Err(AuditError::ForgedBlock { height, hash, expected }),
         }

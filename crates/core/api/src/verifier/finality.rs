@@ -65,8 +65,27 @@ impl ProofVerifier {
         Ok(())
     }
 
+    /// Returns the hash of the final block at `height`, which it links: from the successor if that
+    /// suffices, and otherwise from the latest epoch. `fetch_descendant` must pass the block of its
+    /// height to [`Self::verify_descendant`], and fail on any error but [`ProofError::RetiredKeys`].
+    pub async fn link_height<E, F: Future<Output = Result<(), E>>>(
+        &self,
+        height: Height,
+        mut fetch_descendant: impl FnMut(Height) -> F,
+    ) -> Result<Hash, E> {
+        let mut successor = Some(height.next());
+        loop {
+            let next_height = match self.find_link(height) {
+                Some((linked_height, hash)) if linked_height == height => return Ok(hash),
+                Some((linked_height, _)) => linked_height,
+                None => self.spec.get_latest_validators().first_height().max(height.next()),
+            };
+            fetch_descendant(successor.take().unwrap_or(next_height)).await?;
+        }
+    }
+
     /// Returns the lowest linked height from `min_height` on, with the hash of its block.
-    pub fn find_link(&self, min_height: Height) -> Option<(Height, Hash)> {
+    fn find_link(&self, min_height: Height) -> Option<(Height, Hash)> {
         let epoch = self.spec.get_latest_validators().epoch();
         let range = (epoch, min_height)..=(epoch, Height(u64::MAX));
         let headers = self.headers.lock();

@@ -3,13 +3,13 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem};
+use basalt_api::{ErrorCode, Problem, ProofError};
 use basalt_types::{FinalizedBlock, Height, PeerId, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::replica::{Audience, BlockQuery, BlockReply};
+use crate::replica::{Audience, BlockQuery, BlockReply, read_block};
 use crate::{Gateway, routing::Route};
 
 /// Time for which a validator is not asked again about heights that it lacks. Only a restore from
@@ -39,6 +39,35 @@ impl Gateway {
         self: &Arc<Self>,
         height: Height,
     ) -> Result<FinalizedBlock, Problem> {
+        let proofs = &self.block_cache.proofs;
+        if height < self.spec.get_latest_validators().first_height() {
+            proofs.link_height(height, |height| self.load_descendant(height)).await?;
+        }
+        self.search_peers(height, |one| {
+            proofs.verify_header(&one.block.header, &one.commit).is_ok()
+        })
+        .await
+    }
+
+    /// Links the ancestors of the block at `height`, unless that block needs a link itself.
+    async fn load_descendant(self: &Arc<Self>, height: Height) -> Result<(), Problem> {
+        let is_valid = |finalized: &FinalizedBlock| {
+            let result =
+                self.block_cache.proofs.verify_descendant(&finalized.to_finalized_header());
+            matches!(result, Ok(()) | Err(ProofError::RetiredKeys { .. }))
+        };
+        self.select_head(Some(height)).await?;
+        match read_block(self, height).await? {
+            BlockReply::Found(finalized) if is_valid(&finalized) => Ok(()),
+            _ => self.search_peers(height, is_valid).await.map(drop),
+        }
+    }
+
+    async fn search_peers(
+        self: &Arc<Self>,
+        height: Height,
+        is_final: impl Fn(&FinalizedBlock) -> bool + Copy + Send + Sync,
+    ) -> Result<FinalizedBlock, Problem> {
         let missing_ranges = &self.block_cache.missing_ranges;
         let validators = self.spec.get_latest_validators();
         let iter_validators =
@@ -58,7 +87,7 @@ impl Gateway {
             }
             let peers = queue.drain(..fan_out.min(queue.len()));
             let mut replies: FuturesUnordered<_> = peers
-                .map(|peer| async move { (peer, self.query_block(peer, height).await) })
+                .map(|peer| async move { (peer, self.query_block(peer, height, is_final).await) })
                 .collect();
             while let Some((peer, reply)) = replies.next().await {
                 match reply {
@@ -84,12 +113,17 @@ impl Gateway {
         })
     }
 
-    async fn query_block(self: &Arc<Self>, peer: PeerId, height: Height) -> Option<BlockReply> {
+    async fn query_block(
+        self: &Arc<Self>,
+        peer: PeerId,
+        height: Height,
+        is_final: impl Fn(&FinalizedBlock) -> bool + Send + Sync,
+    ) -> Option<BlockReply> {
         let is_valid = |reply: &BlockReply| match reply {
-            BlockReply::Found(FinalizedBlock { block, commit }) => {
+            BlockReply::Found(finalized @ FinalizedBlock { block, .. }) => {
                 block.header.height == height
                     && block.header.body_hash == block.body.compute_hash()
-                    && self.spec.verify_commit(&block.header, commit).is_ok()
+                    && is_final(finalized)
             }
             BlockReply::Missing(heights) => heights.contains(&height),
         };

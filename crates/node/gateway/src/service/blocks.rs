@@ -2,10 +2,11 @@
 
 use std::{num::NonZeroUsize, sync::Arc};
 
-use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem};
+use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem, ProofVerifier};
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BatchId, Block, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height, MAX_CREDIT_KEY, ShardId,
+    BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
+    MAX_CREDIT_KEY, ShardId,
 };
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -21,13 +22,16 @@ const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
     views: Mutex<LruCache<Height, Arc<BlockView>>>,
+    /// Verifies the blocks of peers.
+    pub(super) proofs: ProofVerifier,
     pub(super) missing_ranges: MissingRanges,
     pub(super) remote_chunks: RemoteChunks,
 }
 
-impl Default for BlockCache {
-    fn default() -> Self {
+impl BlockCache {
+    pub fn new(spec: Arc<ChainSpec>) -> Self {
         Self {
+            proofs: ProofVerifier::new(spec),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
             missing_ranges: MissingRanges::default(),

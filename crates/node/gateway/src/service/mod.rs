@@ -40,7 +40,20 @@ impl Gateway {
                 Problem::new(ErrorCode::NodeBehind, detail)
             })?,
         };
-        self.chain.wait_for_head(min_height, MIN_HEIGHT_TIMEOUT).await
+        // Retired keys can forge the blocks that a node replays, but not the end of their epoch.
+        let validators = self.spec.get_latest_validators();
+        let end_height = validators.first_height().saturating_sub(1);
+        let head = self.chain.wait_for_head(min_height.max(end_height), MIN_HEIGHT_TIMEOUT).await?;
+        let header = &head.view.finalized.block.header;
+        let is_epoch_end = || {
+            let proofs = self.spec.list_epoch_proofs(header.epoch, 1);
+            proofs.iter().any(|proof| proof.last_header.header == *header)
+        };
+        if header.epoch < validators.epoch() && !is_epoch_end() {
+            let detail = format!("the node's chain does not lead to epoch {}", validators.epoch());
+            return Err(Problem::new(ErrorCode::NodeBehind, detail));
+        }
+        Ok(head)
     }
 
     /// Groups the indexes of `senders` by the shard that stores each account.

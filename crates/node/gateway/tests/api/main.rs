@@ -13,6 +13,7 @@ mod periods;
 mod reads;
 mod requests;
 mod retention;
+mod retired_keys;
 mod routing;
 mod same_block;
 mod transactions;

@@ -209,10 +209,10 @@ fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader
     HaltCause::ConflictingCommits { height: heads[0].header.height, peer }
 }
 
-/// Returns whether `head` is of the latest known epoch, the one before it, or a later one. The keys
-/// of older epochs may have leaked, and must not be able to halt a node, even one that is behind.
+/// Returns whether `head` is of the latest known epoch or a later one. The keys of ended epochs may
+/// have leaked, and must not be able to halt a node, even one that is behind.
 fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
-    head.header.epoch.saturating_add(1) >= context.chain.spec.get_latest_validators().epoch()
+    head.header.epoch >= context.chain.spec.get_latest_validators().epoch()
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -401,7 +401,7 @@ fn ignores_an_objection_by_a_revoked_key() {
 
 #[test]
 fn ignores_conflicts_of_old_epochs_while_behind() {
-    for (latest_epoch, expected) in [(1, true), (2, false)] {
+    for (latest_epoch, expected) in [(0, true), (1, false), (2, false)] {
         let mut fixture = Fixture::start_process(0, true);
         (0..latest_epoch).for_each(|index| fixture.learn_rotation(ValidatorId(9 + index)));
         let heads = [0, 1].map(|timestamp_ms| fixture.certify_header(5, timestamp_ms, 3));

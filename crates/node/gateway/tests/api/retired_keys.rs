@@ -1,0 +1,52 @@
+//! Blocks of an ended epoch that have a valid commit, but that the later chain lacks.
+
+use std::sync::Arc;
+
+use basalt_api::testing::{derive_later_keys, sign_commit};
+use basalt_api::{AccountResponse, BlockResponse, ErrorCode};
+use basalt_types::{AccountId, Change, Edit, EpochProof, Hash, Height, ValidatorId};
+
+use crate::{Cluster, get_error_code, start_gateways};
+
+/// Teaches every node an epoch with a rotated key, which follows another block than their head.
+fn start_epoch(cluster: &Cluster) {
+    let (validator, state_hash) = (ValidatorId(0), Hash::default());
+    let edits = vec![Edit::RotateKeys { validator, keys: derive_later_keys(validator) }];
+    let change = Change { epoch: 1, expiry_height: Height(900), edits };
+    let mut last_header = cluster.history.last().unwrap().block.to_finalized_header();
+    last_header.header.chain_state_hash = EpochProof::compute_commitment(&state_hash, &change);
+    last_header.commit = sign_commit(cluster.spec(), &last_header.header, usize::MAX);
+    cluster.spec().add_epoch(EpochProof { last_header, state_hash, change }).unwrap();
+}
+
+#[tokio::test]
+async fn answers_no_read_from_a_chain_that_misses_the_end_of_its_epoch() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(2);
+    start_epoch(&cluster);
+    let path = format!("/v1/accounts/{}?min_height=1", AccountId(4));
+    let response = cluster.get_json::<AccountResponse>(0, &path).await;
+    assert_eq!(get_error_code(response), ErrorCode::NodeBehind);
+    cluster.finalize_blocks(1);
+    assert!(cluster.get_json::<AccountResponse>(0, &path).await.is_ok());
+}
+
+#[tokio::test]
+async fn takes_a_pruned_block_of_an_ended_epoch_only_if_its_successor_names_it() {
+    const ARCHIVE: usize = 5;
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(70);
+    start_epoch(&cluster);
+    cluster.finalize_blocks(1);
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        node.store.blocks().prune(|height| height.0 > 30 || index == ARCHIVE).unwrap();
+    }
+    let mut forged = cluster.history[4].block.clone();
+    Arc::make_mut(&mut forged.block).header.timestamp_ms += 1;
+    forged.commit = sign_commit(cluster.spec(), &forged.block.header, usize::MAX);
+    cluster.nodes[ARCHIVE].store.blocks().put(Height(5), &forged).unwrap();
+    let response = cluster.get_json::<BlockResponse>(0, "/v1/blocks/7").await;
+    assert_eq!(response.unwrap().height, Height(7));
+    let response = cluster.get_json::<BlockResponse>(0, "/v1/blocks/5").await;
+    assert_eq!(get_error_code(response), ErrorCode::HistoryUnavailable);
+}
