@@ -35,6 +35,9 @@ use pending::{Output, PendingTransfers, Sequence};
 const MAX_BATCH_TRANSFERS: usize = 1024;
 /// At this limit due transfers wait, and then form larger batches.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 64;
+/// The same for the transfers of those submissions. A replica verifies 32,768 at once, and more would
+/// only wait there until they time out or are refused as `overloaded`.
+const MAX_SUBMITTED_TRANSFERS: usize = 4096;
 /// A request times out this long after it became slow.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 /// Each failover doubles the timeout up to this factor, until a status request succeeds. A network
@@ -60,7 +63,7 @@ struct Submission {
 
 enum PollResult {
     Head(Height),
-    Statuses(Vec<Sequence>, Vec<StatusResponse>),
+    Statuses(Vec<Sequence>, StatusResponse),
     /// No node has the next height yet, or the replica asked for a later retry.
     Repeat,
     Failed,
@@ -72,6 +75,8 @@ pub struct ShardTask {
     node: usize,
     pending: PendingTransfers,
     submissions: JoinSet<Submission>,
+    /// The number of transfers in `submissions`.
+    submitted_count: usize,
     /// Cancels the submissions in progress.
     cancellation: Arc<Notify>,
     probes: JoinSet<()>,
@@ -81,6 +86,9 @@ pub struct ShardTask {
     min_height: Height,
     /// The height through which the statuses are known.
     status_height: Height,
+    /// If the statuses need a further request, its first transfer and the lowest height of the
+    /// responses so far. A failover continues there, or a long backlog would never get its statuses.
+    status_cursor: Option<(Sequence, Height)>,
     next_batch_offset: Duration,
     slow_since: Option<Instant>,
     timeout_factor: u32,
@@ -95,11 +103,13 @@ impl ShardTask {
             shard,
             pending: PendingTransfers::default(),
             submissions: JoinSet::new(),
+            submitted_count: 0,
             cancellation: Arc::default(),
             probes: JoinSet::new(),
             poll: async { PollResult::Repeat }.boxed(),
             min_height: height,
             status_height: height,
+            status_cursor: None,
             next_batch_offset: Duration::ZERO,
             slow_since: None,
             timeout_factor: 1,
@@ -146,7 +156,8 @@ impl ShardTask {
     fn get_next_batch_time(&self) -> Option<Instant> {
         let time =
             self.context.start + self.pending.get_next_due_time()?.max(self.next_batch_offset);
-        let has_capacity = self.submissions.len() < MAX_CONCURRENT_SUBMISSIONS;
+        let has_capacity = self.submissions.len() < MAX_CONCURRENT_SUBMISSIONS
+            && self.submitted_count < MAX_SUBMITTED_TRANSFERS;
         (has_capacity && time < self.context.deadline).then_some(time)
     }
 
@@ -165,7 +176,9 @@ impl ShardTask {
         if transfers.len() < MAX_BATCH_TRANSFERS {
             self.next_batch_offset = now + self.context.linger;
         }
-        let slow_threshold = self.get_slow_threshold(transfers.len());
+        self.submitted_count += transfers.len();
+        // A replica may verify the earlier submissions first.
+        let slow_threshold = self.get_slow_threshold(self.submitted_count);
         let call = self.build_call(slow_threshold);
         let (client, min_height) = (self.context.client.clone(), self.min_height);
         let cancellation = self.cancellation.clone().notified_owned();
@@ -182,6 +195,7 @@ impl ShardTask {
 
     fn handle_submission(&mut self, Submission { node, sequences, is_slow, result }: Submission) {
         let now = self.context.get_offset();
+        self.submitted_count -= sequences.len();
         let Some(result) = result else {
             for sequence in sequences {
                 self.pending.handle_failure(now, sequence, Disposition::Unknown);
@@ -221,23 +235,28 @@ impl ShardTask {
                 self.min_height = self.min_height.max(height);
                 return self.start_status_poll();
             }
-            PollResult::Statuses(sequences, responses) => {
+            PollResult::Statuses(sequences, StatusResponse { height, statuses }) => {
                 let now = self.context.get_offset();
-                let heights = responses.iter().map(|response| response.height);
-                self.status_height = heights.clone().min().unwrap_or(self.min_height);
-                self.min_height = heights.fold(self.min_height, Height::max);
-                let statuses = responses.into_iter().flat_map(|response| response.statuses);
+                self.min_height = self.min_height.max(height);
+                let lowest_height =
+                    self.status_cursor.take().map_or(height, |(_, lowest)| lowest.min(height));
+                let next_sequence = sequences.get(MAX_STATUS_IDS - 1).map(|last| last + 1);
                 let mut lacks_history = false;
                 for (sequence, status) in sequences.into_iter().zip(statuses) {
                     lacks_history |= status.state == TransactionState::Unknown;
                     self.pending.handle_status(now, sequence, status);
                 }
-                if lacks_history {
-                    self.context.nodes.mark_failed(self.node);
-                } else {
-                    self.pending.handle_height(self.status_height);
-                }
                 self.timeout_factor = 1;
+                if lacks_history {
+                    self.status_height = lowest_height;
+                    self.context.nodes.mark_failed(self.node);
+                } else if let Some(sequence) = next_sequence {
+                    self.status_cursor = Some((sequence, lowest_height));
+                    return self.start_status_poll();
+                } else {
+                    self.status_height = lowest_height;
+                    self.pending.handle_height(lowest_height);
+                }
             }
             PollResult::Repeat => {}
             PollResult::Failed => self.context.nodes.mark_failed(self.node),
@@ -269,17 +288,19 @@ impl ShardTask {
 
     fn start_status_poll(&mut self) {
         let (client, min_height) = (self.context.client.clone(), self.min_height);
-        let (sequences, ids) = self.pending.list_submitted();
-        let call = self.build_call(self.get_slow_threshold(ids.len().min(MAX_STATUS_IDS)));
+        let first_sequence = self.status_cursor.map_or(0, |(sequence, _)| sequence);
+        let submitted = self.pending.iter_submitted(first_sequence).take(MAX_STATUS_IDS);
+        let (sequences, ids): (Vec<_>, Vec<_>) = submitted.unzip();
+        let call = self.build_call(self.get_slow_threshold(ids.len()));
         self.poll = Box::pin(async move {
-            let mut responses = Vec::new();
-            for ids in ids.chunks(MAX_STATUS_IDS) {
-                match client.get_statuses(call, min_height, ids).await {
-                    Ok(response) => responses.push(response),
-                    Err(error) => return handle_poll_error(error).await,
-                }
+            if ids.is_empty() {
+                let response = StatusResponse { height: min_height, statuses: Vec::new() };
+                return PollResult::Statuses(sequences, response);
             }
-            PollResult::Statuses(sequences, responses)
+            match client.get_statuses(call, min_height, &ids).await {
+                Ok(response) => PollResult::Statuses(sequences, response),
+                Err(error) => handle_poll_error(error).await,
+            }
         });
     }
 

@@ -121,10 +121,14 @@ impl PendingTransfers {
         due.map(start_attempt).unzip()
     }
 
-    /// Lists the transfers whose status can change.
-    pub fn list_submitted(&self) -> (Vec<Sequence>, Vec<TransactionId>) {
-        let submitted = self.entries.iter().filter(|(_, entry)| entry.open_attempt_count > 0);
-        submitted.map(|(&sequence, entry)| (sequence, entry.transfer.id)).unzip()
+    /// Iterates over the transfers from `first_sequence` on whose status can change.
+    pub fn iter_submitted(
+        &self,
+        first_sequence: Sequence,
+    ) -> impl Iterator<Item = (Sequence, TransactionId)> {
+        let entries = self.entries.range(first_sequence..);
+        let submitted = entries.filter(|(_, entry)| entry.open_attempt_count > 0);
+        submitted.map(|(&sequence, entry)| (sequence, entry.transfer.id))
     }
 
     /// Handles an attempt that got no response.

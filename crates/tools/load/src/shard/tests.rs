@@ -60,7 +60,7 @@ fn resends_the_same_bytes_with_backoff_until_the_transfer_expires() {
     let mut now = SECOND;
     for delay_seconds in [2, 2, 4, 8, 8] {
         pending.handle_refusal(now, 0, &problem);
-        assert!(pending.list_submitted().0.is_empty());
+        assert_eq!(pending.iter_submitted(0).count(), 0);
         now += delay_seconds * SECOND;
         assert_eq!(pending.get_next_due_time(), Some(now));
         assert_eq!(pending.take_batch(now, 1).1[0].signed, transfer.signed);
@@ -96,7 +96,8 @@ fn keeps_polling_a_refused_transfer_whose_earlier_attempt_timed_out() {
     assert_eq!(pending.take_batch(2 * SECOND, 1).0, [0]);
     pending.handle_refusal(2 * SECOND, 0, &Problem::new(ErrorCode::Congested, ""));
     pending.handle_height(EXPIRY_HEIGHT);
-    assert_eq!(pending.list_submitted().1, [transfer.id]);
+    assert_eq!(Vec::from_iter(pending.iter_submitted(0)), [(0, transfer.id)]);
+    assert_eq!(pending.iter_submitted(1).count(), 0);
     pending.abandon_transfers();
     assert_eq!(take_progress(&mut pending), [Progress::Unknown]);
 }
