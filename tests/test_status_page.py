@@ -119,15 +119,21 @@ def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path,
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
 
 
+def replace_replicas(body):
+    body["shards"][0]["replicas"], body["shards"][1]["replicas"] = [0, 1], [6, 7]
+    return body
+
+
+def mark_absent_validator(page, validator):
+    def edit_blocks(body):
+        blocks = [block | {"absent_validators": [validator]} for block in body["blocks"]]
+        return body | {"blocks": blocks}
+
+    edit_responses(page, "**/v1/blocks?*", edit_blocks)
+
+
 def test_halt_names_shards_without_replicas_and_doubts_connected_validators(page, tmp_path):
-    def replace_replicas(body):
-        body["shards"][0]["replicas"], body["shards"][1]["replicas"] = [0, 1], [6, 7]
-        return body
-
-    def mark_absence(body):
-        return body | {"blocks": [block | {"absent_validators": [3]} for block in body["blocks"]]}
-
-    edit_responses(page, "**/v1/blocks?*", mark_absence)
+    mark_absent_validator(page, 3)
     status = {"phase": "stalled", "unreachable_validators": [7]}
     edit_responses(page, "**/v1/status?*", lambda body: body | status)
     edit_responses(page, "**/v1/shards?*", replace_replicas)
@@ -138,6 +144,14 @@ def test_halt_names_shards_without_replicas_and_doubts_connected_validators(page
     expect(problems).not_to_contain_text("of stake is online")
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
     check_layout(page, tmp_path / "hanging")
+
+
+def test_warns_before_a_shard_without_replicas_stalls(page):
+    mark_absent_validator(page, 7)
+    edit_responses(page, "**/v1/shards?*", replace_replicas)
+    expected = "Too few replicas are online for shard 1, where payments will stop unless"
+    expect(page.get_by_label("Problems")).to_contain_text(expected)
+    expect(page.get_by_role("status")).to_have_text("Degraded")
 
 
 def test_reports_repaired_and_unprotected_shards(page, tmp_path):

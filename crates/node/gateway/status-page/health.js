@@ -56,13 +56,14 @@ function describeHalt({ blocks, headAgeMs }, connectedShare) {
 
 const countOnlineReplicas = (replicas, missingValidators) => replicas.filter((id) => !missingValidators.includes(id)).length;
 
-// Without new blocks no shard is marked as stalled, so this counts the replicas.
-function describeShardsWithoutReplicas(shards, missingValidators) {
+// A shard is marked as stalled only some blocks after it has lost its replicas, so this counts them.
+function describeShardsWithoutReplicas(shards, missingValidators, isHalted) {
   const lacksReplicas = ({ replicas }) =>
     countOnlineReplicas(replicas, missingValidators) < Math.min(replicas.length, replicas.length < MIN_LARGE_REPLICA_COUNT ? 2 : 3);
   const ids = shards.filter(lacksReplicas).map(({ shard }) => shard);
   if (!ids.length) return [];
-  return [`Too few replicas are online for ${formatList("shard", ids)}, where payments also need those replicas to return or be replaced.`];
+  const consequence = isHalted ? "also need those replicas to return or be replaced" : "will stop unless those replicas return";
+  return [`Too few replicas are online for ${formatList("shard", ids)}, where payments ${consequence}.`];
 }
 
 // Returns the conditions that stop no payment.
@@ -130,10 +131,12 @@ export function assessHealth(view) {
   // A validator that hangs can keep its connection, so a connected quorum says nothing during a halt.
   const onlineShare = isHalted && presentShare > QUORUM_SHARE ? null : presentShare;
   const stalledShards = shards.filter((shard) => shard.is_stalled);
+  const runningShards = shards.filter((shard) => !shard.is_stalled);
   const problems = [
     ...(node.phase in PHASE_PROBLEMS ? [PHASE_PROBLEMS[node.phase]] : []),
-    ...(isHalted ? [describeHalt(view, presentShare), ...describeShardsWithoutReplicas(shards, missingValidators)] : []),
+    ...(isHalted ? [describeHalt(view, presentShare), ...describeShardsWithoutReplicas(shards, missingValidators, true)] : []),
     ...(isStale ? [] : [...describeStalledShards(stalledShards, missingValidators), ...describeOmissions(view)]),
+    ...(isStale ? [] : describeShardsWithoutReplicas(runningShards, missingValidators, false)),
     ...describeMissingValidators(view, missingValidators, onlineShare),
   ];
   const [, label, className] = [
