@@ -10,8 +10,27 @@ A log now keeps one entry per run of consecutive keys in a segment, and reads po
 Writing 4 million records raised anonymous memory by 288 KiB: 0.07 bytes per record, or 1.2 MB a day for that archive.
 Each shard keeps four snapshots open.
 
-Memory is still not constant. The index keeps about 260 bytes for each of its files, which at 25,000 transfers/s is 6 MB
-a day (computed).
+That left an entry per file, first estimated at 7 MB a day. A second search found more:
+
+| Growth | Size for that archive | Change |
+|---|---|---|
+| A descriptor of each index file | 6 MB a day (computed) | A file's name is its first height and its header has the last, so a chain of files is one *span*. Beyond 1,024 spans a shard merges the smallest neighbors |
+| A run and a number for each log segment | 1.2 MB a day | Beyond 256 entries, segments with ascending keys merge into *groups*, in which a read does a binary search |
+| A run of subtree roots after each empty chunk | None at peak, but tens of MB a day if half of the chunks are empty (computed) | An empty chunk stores an empty record, so the keys are consecutive |
+| A descriptor of each page file, and a set of their numbers per snapshot | Up to 8 MB a day with an id window of 24 hours (computed) | Only files in use are registered, and the numbers are kept as runs |
+| All activity of the account, for each page of a statement or of events | Per request | A page keeps 129 chunks, and only sums the others |
+| Thinning snapshots compared every pair | CPU, every 16 blocks | Binary search |
+
+No file format changed. A log now takes 47,067 bytes of heap with 1,000 segments and with 10,000 (`long_history` in the store's tests).
+On a disk, with the dev profile and a busy machine, one log of 5, 30 and 60 days took 208, 173 and 186 kB after 200 reads. It opened in
+59, 103 and 274 ms, and a random read took 92, 99 and 104 µs.
+
+Memory is still not constant: a snapshot's summary takes 329 bytes and a checkpoint 60 (measured over 1,266 each), which is 0.46 MB a day.
+A gap in a log's keys costs one run, as a checkpoint does. Three options were considered and not built:
+
+- Spilling runs to a scratch file would bound the gaps too, but `contains` and `list_gaps` would do I/O under the lock that puts need.
+- Reading summaries from the snapshot files would leave about 60 bytes each, and every backfill scan would have to change.
+- A catalog file of the groups would make a start independent of history. It is a new format that must stay consistent across a power loss.
 
 ## Sorted files against embedded stores
 
@@ -34,4 +53,4 @@ stores write 6 to 29 times as much with about ten times the CPU. Pruning deletes
 
 The stores win on statements. A search for an account reads every file of its range, about 20 µs each when cached:
 7 ms per day of peak history, or 2.5 s per year by extrapolation. If that matters, merging old files into larger ones would
-shorten it, and also remove the remaining growth of memory. That has not been built.
+shorten it. That has not been built.

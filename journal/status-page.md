@@ -27,4 +27,9 @@ A repair and a missing certified snapshot are notices, and leave the label "Live
 | Observation | Reason |
 |---|---|
 | `balance`, `status` and `statement` take up to 2 s, longer than a transfer | A new process knows no height, so only a read barrier excludes a balance from before a payment that another process has confirmed. A transfer needs none, because its own block is its proof |
-| A resuming `localnet` has no `network.json` for seconds | Scripts wait for that file as the signal that blocks finalize. An old one would release them early, with the process ids of the previous run |
+
+A resuming `localnet` removed `network.json`, so that its return would signal finalized blocks. A script that looked before the removal
+still passed early, and then found no file. The old file now stays until the new one replaces it.
+
+With three of a shard's four replicas suspended, the page only named the validators, because such a shard runs for up to 64 more blocks.
+It now says that the shard will stop.
