@@ -102,5 +102,9 @@ The model test passed 56 seeds, with 691 runs before the final ones: 216 paid, 1
 when Python ignored the lock's digest (rows paid twice), and when it ignored a payment without a row. Of 129 re-saved variants
 of two payout files, none was misread.
 
+Removing the attempts was timed in the same way, unpinned. At a load average near 130, first runs took 11.9, 12.8 and 13.0 s before and
+14.0, 11.9 and 12.1 s after, and reruns 3.4, 3.2 and 3.0 s before and 3.1, 3.2 and 3.3 s after. At up to 228, first runs took 14 to 24 s
+before and 17 to 26 s after. The model test then passed 64 seeds. None of 67 variants of a file gave a wrong amount or recipient.
+
 The wallet's payout code did not halve. It had 2,257 lines in 0.2.0 and 2,313 with names and the word lists. Without those lists
-and the attempts it has about 1,900, including tests. Reading files, reports and the journals of earlier releases are half of that.
+and the attempts it has about 1,900, including tests. Reading files, reports and journals are half of that.
