@@ -37,5 +37,4 @@ slowest transfer took 4.1 s, in a run with one failover; `network.json` still li
 
 ## Not built
 
-Adding a currency changes the supply rules of execution, the witness limits, the audit and both SDKs, and was left out. The
-transport keeps a peer's region until a restart, because its pacing groups are indexed by region.
+The transport keeps a peer's region until a restart, because its pacing groups are indexed by region.

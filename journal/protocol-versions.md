@@ -38,3 +38,13 @@ The fixture runs for 300 blocks, because an index segment and a snapshot are wri
 `ValidatorSet` is reached through `ChainHead::validators` or `ChainSpec::get_validator_set`, and certificates are
 verified against the set of their height. `ChainSpec` still dereferences to the genesis set. Removing that
 implementation makes the compiler list every caller that epochs must give a height.
+
+## The first rolling upgrade
+
+Building a successor with a version 4 showed that nothing tied new blocks to the activating change: a release proposed and
+accepted only its own highest version, so a half-upgraded network would have split. New blocks now have the version that the
+epoch requires. The successor is a patched copy of the source, not a Cargo feature, because features unify across a workspace
+and `--all-features` would turn it on everywhere.
+
+On one overloaded machine, 16 validators were upgraded under 500 transfers/s. All 160 blocks kept their 1,000 ms schedule, 3 needed a
+second round, 98.0% of chunks were included, and the credit p99 was 2.6 s.

@@ -59,3 +59,14 @@ One run on a shared 32-core machine with an optimized debug build: `localnet --v
 All 34,983 transfers were credited, with a p99 of 1.58 s and 1.93 s in the worst 10 s, and 99.6% of chunks were included.
 The audit and the history check passed. A shard had 250,000 accounts and the links were loopback, so this says little about sync
 times on the reference network.
+
+## Deleting a former replica's files
+
+Without a retention, a validator that was moved often would have come to store every shard.
+
+| Option | Result |
+|---|---|
+| Delete after a fixed time | Not built. The files may be the only copy of some history, as one simulation shows |
+| Download and compare each record | Not built. It costs a whole backfill, and a liar can fetch the records from the asker |
+| Confirmations of a durable number of replicas | Not built. Two or three liars could then cause the deletion |
+| Confirmations of all replicas, and a later certified snapshot | Chosen. One honest replica suffices for the history, and none is needed for the state. A liar can keep the files on a disk, which loses nothing |

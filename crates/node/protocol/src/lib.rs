@@ -41,4 +41,5 @@ pub use recovery::{
     HaltCause, Objection, ProcessId, SILENT_BLOCK_COUNT, SafetyMessage, VotingState,
 };
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
+pub use sync::departure::HistoryCopy;
 pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;

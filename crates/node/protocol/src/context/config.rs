@@ -12,8 +12,8 @@ const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
-    /// Minimum number of recent heights whose blocks and chunks stay on disk. Unset, nothing is
-    /// deleted, because this node may hold the only copy.
+    /// Minimum number of recent heights whose blocks and chunks stay on disk. Unset, a replica
+    /// deletes nothing, because this node may hold the only copy.
     pub retention_blocks: Option<u64>,
     /// Heights below this one are neither kept nor backfilled, for history that no copy has left.
     pub retention_start_height: u64,
@@ -91,9 +91,13 @@ impl Default for ProtocolConfig {
 impl ProtocolConfig {
     /// Returns the first height that a node with the head `head_height` keeps.
     pub fn get_retention_start(&self, head_height: Height) -> Height {
-        let retention_blocks = self.retention_blocks.filter(|_| !self.archive);
-        let window_start = head_height.saturating_sub(retention_blocks.unwrap_or(u64::MAX));
+        let window_start = head_height.saturating_sub(self.get_retention_blocks());
         Height(self.retention_start_height).clamp(window_start, head_height)
+    }
+
+    /// Returns the length of the retention window, which is `u64::MAX` without a limit.
+    pub(crate) fn get_retention_blocks(&self) -> u64 {
+        self.retention_blocks.filter(|_| !self.archive).unwrap_or(u64::MAX)
     }
 
     /// Returns the length of the aligned windows of which pruning keeps the first snapshot each.

@@ -52,7 +52,7 @@ pub enum Event {
     Halted(HaltCause),
     /// This validator has started to follow `shard`, usually as a learner.
     ShardOpened { shard: ShardId },
-    /// This validator no longer follows `shard`. Its files stay.
+    /// This validator no longer follows `shard`. Its files stay until they are redundant.
     ShardClosed { shard: ShardId },
     /// A shard's state was replaced by a snapshot from peers.
     SnapshotInstalled { shard: ShardId, height: Height },

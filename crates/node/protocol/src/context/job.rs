@@ -125,7 +125,7 @@ pub(crate) enum JobResult {
         comparison: HeadComparison,
     },
     ConflictWritten,
-    StorePruned,
+    StorePruned(Vec<crate::HistoryCopy>),
 }
 
 /// The result of a [`HeightJob`].

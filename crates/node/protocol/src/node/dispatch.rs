@@ -6,7 +6,8 @@ use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
 
 use crate::{
-    Action, HeightMessage, Input, Message, Node, VotingState, context::Context, replica::Replica,
+    Action, HeightMessage, Input, Message, Node, Request, VotingState, context::Context,
+    replica::Replica,
 };
 
 impl Node {
@@ -61,6 +62,9 @@ impl Node {
             (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
             (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
+            // A replica that will delete the history sooner than the former one confirms nothing.
+            (Message::Request(Request::HistoryCopy(copy)), _)
+                if context.chain.config.get_retention_blocks() < copy.retention_blocks => {}
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
@@ -161,6 +165,9 @@ impl Node {
                         .into_iter()
                         .for_each(|message| self.dispatch_message(origin, message));
                 }
+            }
+            (Message::HistoryKept(copy), Some(from)) => {
+                self.retention.confirmations.handle_confirmation(from, copy)
             }
             (Message::SliceShare { slice, share }, Some(from)) => {
                 self.slices.handle_share(from, slice, share)

@@ -43,7 +43,7 @@ impl Node {
                 self.recovery.finish_comparison(context, from, comparison)
             }
             JobResult::ConflictWritten | JobResult::Expired => {}
-            JobResult::StorePruned => self.retention.finish_pruning(),
+            JobResult::StorePruned(departed) => self.retention.finish_pruning(context, departed),
         }
     }
 

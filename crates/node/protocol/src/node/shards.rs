@@ -1,6 +1,6 @@
 //! Opens and closes shards as the placement changes, and announces that a learner is ready.
 //!
-//! A closed shard leaves memory, but its files stay and are served to peers. See
+//! A closed shard leaves memory, but its files are served to peers until they are redundant. See
 //! [`crate::sync::departure`].
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -11,8 +11,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, HistoryRecords, HistoryRequest, Multicast, PartRoles, PayloadId, Route,
-    SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
+    BatchOffer, HistoryCopy, HistoryRecords, HistoryRequest, Multicast, PartRoles, PayloadId,
+    Route, SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -151,6 +151,8 @@ pub enum Request {
     History(HistoryRequest),
     /// The proofs of the epochs after `known_epoch`.
     EpochProofs { known_epoch: u32 },
+    /// Former replica to replicas: whether they keep all that it would delete.
+    HistoryCopy(HistoryCopy),
 }
 
 /// A validator's answer to [`Message::HeadQuery`].
@@ -266,6 +268,8 @@ pub enum Message {
     AddressRequest(Vec<basalt_types::ValidatorId>),
     /// The sender's own record, or an answer to an `AddressRequest`. The driver handles it.
     Addresses(Vec<basalt_types::AddressRecord>),
+    /// Confirms a [`Request::HistoryCopy`].
+    HistoryKept(HistoryCopy),
 }
 
 impl Message {
@@ -331,6 +335,7 @@ impl Message {
             | Self::AddressRequest(_)
             | Self::Addresses(_)
             | Self::History { .. }
+            | Self::HistoryKept(_)
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }
             | Self::SnapshotPart { .. } => Priority::Sync,

@@ -6,7 +6,7 @@ use basalt_chain::{ChainHead, SnapshotCycles};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, ShardId, ValidatorId, iter_inclusion_heights};
 
-use super::departure::release_shard;
+use super::departure::{Confirmations, HistoryCopy, release_shard};
 use crate::context::job::JobResult;
 use crate::node::shards::list_followed_shards;
 use crate::{Lane, ProtocolConfig, context::Context};
@@ -21,6 +21,7 @@ const RECENT_SNAPSHOT_COUNT: usize = 2;
 pub(crate) struct Retention {
     pruned_at: Height,
     is_pruning: bool,
+    pub confirmations: Confirmations,
 }
 
 impl Retention {
@@ -31,25 +32,29 @@ impl Retention {
         {
             return;
         }
-        *self = Self { pruned_at: context.chain.head.height(), is_pruning: true };
+        (self.pruned_at, self.is_pruning) = (context.chain.head.height(), true);
+        let confirmations = std::mem::take(&mut self.confirmations);
         let (head, config) = (context.chain.head.clone(), context.chain.config.clone());
         let validator = context.chain.validator_id();
         context.outbox.spawn_job(Lane::Maintenance, "prune_store", move |store| {
-            prune_store(store, &head, &config, validator).map(|()| JobResult::StorePruned)
+            prune_store(store, &head, &config, validator, &confirmations)
+                .map(JobResult::StorePruned)
         });
     }
 
-    pub fn finish_pruning(&mut self) {
-        self.is_pruning = false;
+    pub fn finish_pruning(&mut self, context: &mut Context, departed: Vec<HistoryCopy>) {
+        (self.is_pruning, self.confirmations) = (false, Confirmations::request(context, departed));
     }
 }
 
+/// Returns what the store still has of the shards that `validator` no longer follows.
 fn prune_store(
     store: &Store,
     head: &ChainHead,
     config: &ProtocolConfig,
     validator: Option<ValidatorId>,
-) -> Result<(), StoreError> {
+    confirmations: &Confirmations,
+) -> Result<Vec<HistoryCopy>, StoreError> {
     let spec = head.spec();
     let pending_chunks: BTreeSet<_> = head.ledger().iter_pending_chunks().collect();
     let durable_heights: Vec<_> =
@@ -75,15 +80,19 @@ fn prune_store(
     if config.archive {
         store.mark_archive()?;
     }
+    let (is_archive, mut departed) = (store.is_archive()?, Vec::new());
     let retention_start =
-        if store.is_archive()? { Height(0) } else { config.get_retention_start(head.height()) };
+        if is_archive { Height(0) } else { config.get_retention_start(head.height()) };
     let mut first_needed = retention_start;
     for shard in spec.iter_shards() {
         let Some(stored) = store.get_shard(shard) else { continue };
-        if validator.is_some_and(|id| !list_followed_shards(head, id).contains(&shard))
-            && release_shard(stored, head, retention_start)?
+        if !is_archive
+            && validator.is_some_and(|id| !list_followed_shards(head, id).contains(&shard))
         {
-            continue;
+            match release_shard(stored, head, config, retention_start, confirmations)? {
+                Some(copy) => departed.push(copy),
+                None => continue,
+            }
         }
         let cycle_height = cycles.find_running(shard).map(|cycle| cycle.snapshot_height());
         let base_height = prune_snapshots(stored, retention_start, cycle_height, config)?;
@@ -106,7 +115,7 @@ fn prune_store(
     // The recovery of a shard reads the headers of the chunks after its snapshot from the blocks.
     let oldest_cycles = spec.iter_shards().filter_map(|shard| cycles.find_oldest(shard));
     let first_needed = oldest_cycles.map(|cycle| cycle.start_height).fold(first_needed, Ord::min);
-    store.blocks().prune(|&height| height >= first_needed)
+    store.blocks().prune(|&height| height >= first_needed).map(|()| departed)
 }
 
 /// Returns whether the snapshot of `shard` at `height` is certified or may become so. That includes

@@ -50,7 +50,7 @@ impl Server {
             Request::ChunkHeaders { newest, floor, .. } => {
                 newest.height.count_blocks_since(*floor).min(MAX_REQUEST_ITEMS as u64) as usize
             }
-            Request::History(_) => MAX_HISTORY_RECORDS,
+            Request::History(_) | Request::HistoryCopy(_) => MAX_HISTORY_RECORDS,
             Request::EpochProofs { .. } => crate::context::epochs::MAX_EPOCH_PROOFS,
             _ => 1,
         };
@@ -150,6 +150,9 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             let proofs =
                 spec.list_epoch_proofs(known_epoch, crate::context::epochs::MAX_EPOCH_PROOFS);
             Ok((!proofs.is_empty()).then_some(Message::EpochProofs(proofs)))
+        }
+        Request::HistoryCopy(copy) => {
+            Ok(copy.is_stored_in(store)?.then_some(Message::HistoryKept(copy)))
         }
         Request::Inventory { shard, first_height } => {
             Ok(read_inventory(store, shard, first_height))

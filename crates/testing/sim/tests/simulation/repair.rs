@@ -201,6 +201,34 @@ fn departure_waits_while_the_remaining_replicas_are_killed_during_the_move() -> 
 }
 
 #[test]
+fn former_replica_deletes_its_files_only_once_every_replica_keeps_its_history() -> TestResult {
+    let mut scenario = build_scenario();
+    scenario.config.retention_blocks = None;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 8)?;
+    let former = list_replicas(&simulation, SHARD)[0];
+    // The successor gets the state but no history. All other replicas confirm.
+    simulation.set_interceptor(drop_shard_history());
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [former], 40 * SECOND);
+    wait_for_departure(&mut simulation, &[former], 40)?;
+    finalize_blocks(&mut simulation, 100)?;
+    assert!(has_first_chunk(&simulation, former));
+
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 50)?;
+    let store = simulation.copy_store(former);
+    let stored = store.get_shard(SHARD).unwrap();
+    assert_eq!(
+        (stored.chunks().get_last_key(), stored.credit_details().get_last_key()),
+        (None, None)
+    );
+    assert_eq!(stored.snapshots().list_complete(), []);
+    let replicas = list_replicas(&simulation, SHARD);
+    assert!(replicas.iter().all(|&node| has_first_chunk(&simulation, node)));
+    simulation.run_until_recovered()
+}
+
+#[test]
 fn former_replica_supplies_history_that_all_replicas_lack() -> TestResult {
     let mut scenario = build_scenario();
     scenario.config.retention_blocks = Some(1000);
