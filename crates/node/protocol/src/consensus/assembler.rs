@@ -72,6 +72,10 @@ impl Assembler {
             })
     }
 
+    pub fn has_late_chunk(&self, chain: &HeightContext) -> bool {
+        self.verified.values().any(|chunk| chunk.header.height < chain.height())
+    }
+
     pub fn is_verifying(&self) -> bool {
         self.job_count > 0
     }

@@ -154,14 +154,19 @@ impl Consensus {
 
     /// Returns when this proposer stops waiting for certificates. Late witnesses slow the votes down,
     /// so a height that has started behind its schedule closes earlier, which restores the interval.
-    fn get_closing_time(&self, context: &Context) -> Duration {
+    /// Omitted chunks alone show no load, because faulty producers and proposers cause those too.
+    fn get_closing_time(&self, context: &Context, assembler: &Assembler) -> Duration {
         let start_ms = context
             .estimate_network_time_ms()
             .saturating_sub(context.get_time_since_height_start().as_millis() as u64);
         let lag = Duration::from_millis(
             start_ms.saturating_sub(context.chain.head.get_next_timestamp_ms()),
         );
-        let lag = lag.min(get_loaded_lag(context));
+        let has_late_chunk = assembler.has_late_chunk(&context.chain)
+            || context.chain.recent_blocks.back().is_some_and(|recent| {
+                recent.finalized.block.body.chunks.iter().any(|chunk| chunk.header.delay_blocks > 0)
+            });
+        let lag = lag.min(get_loaded_lag(context) * has_late_chunk.into());
         let deadline = context.chain.get_endorsement_deadline().saturating_sub(lag);
         deadline.max(self.get_lock_deadline(&context.timers))
     }
@@ -170,8 +175,8 @@ impl Consensus {
     /// process was stalled at the deadline, unread.
     fn is_draining(&mut self, context: &mut Context, assembler: &mut Assembler) -> bool {
         let noticed_at = *self.round_state.overdue_since.get_or_insert(context.timers.now());
-        let was_stalled =
-            noticed_at > self.get_closing_time(context) + context.timers.scale_ms(READ_GRACE_MS);
+        let was_stalled = noticed_at
+            > self.get_closing_time(context, assembler) + context.timers.scale_ms(READ_GRACE_MS);
         if was_stalled && context.timers.poll_delay(noticed_at, READ_GRACE_MS).is_pending() {
             return true;
         }
@@ -193,7 +198,7 @@ impl Consensus {
         for certificate in self.prevote_certificates.values() {
             self.candidates.fetch_block(context, certificate);
         }
-        let deadline = self.get_closing_time(context);
+        let deadline = self.get_closing_time(context, assembler);
         let earliest = self.get_lock_deadline(&context.timers).max(context.chain.height_start);
         // Only acknowledgements end false absences and confirm chunks, so a block waits for them too.
         let is_complete = assembler.is_complete(&context.chain)
