@@ -66,7 +66,7 @@ pub struct IncludedChunkJson {
     pub signers: Vec<ValidatorId>,
     /// Number of validators in the certificate. One validator may hold several seats.
     pub endorser_count: u32,
-    /// Size of the witness according to its producer.
+    /// Size of the witness. Unverified: the producer, an aggregator or the proposer can falsify it.
     pub witness_bytes: u32,
     /// Time from the start of the height to the certificate, according to the proposer.
     pub certified_after_ms: u16,
@@ -136,9 +136,9 @@ pub struct BlockSummary {
     /// Number of blocks from the height at which the chunk executed to this block.
     #[serde(default)]
     pub delay_blocks: Vec<Option<u8>>,
-    /// Size of the witness.
+    /// Size of the witness. Unverified: the producer, an aggregator or the proposer can falsify it.
     pub witness_bytes: Vec<Option<u32>>,
-    /// Time from the start of the height to the certificate.
+    /// Time from the start of the height to the certificate, according to the proposer.
     pub certified_after_ms: Vec<Option<u16>>,
     /// The validators whose acknowledgement of the parent block is not in this block. Null if it
     /// has no acknowledgements.

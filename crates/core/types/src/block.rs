@@ -100,7 +100,8 @@ pub struct IncludedChunk {
     pub seat_count: u16,
     /// Endorsements of [`Self::compute_endorsed_hash`] by a quorum of that committee.
     pub endorsements: AggregateSignature,
-    /// Size of the witness according to its producer. Advisory: no validity rule reads it.
+    /// Size of the witness, for statistics only. Endorsements do not cover it, so the producer, an
+    /// aggregator or the proposer can falsify it.
     pub witness_bytes: u32,
     /// Time from the start of the height until the proposer had the certificate. Advisory.
     pub certified_after_ms: u16,
