@@ -117,7 +117,10 @@ async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
     }
     let _stream = dial_raw_stream(&config, 1).await.unwrap();
     assert!(node.network.is_connected(PeerId(1)));
-    assert!(!socket::is_open_and_idle(&idle_sockets[0]));
+    assert_eq!(node.network.mesh.metrics.handshake_failures.get(), 1);
+    // A child process that another test is spawning holds the node's end open until its `exec`.
+    wait_until(|| !socket::is_open_and_idle(&idle_sockets[0])).await;
+    assert!(idle_sockets[1..].iter().all(socket::is_open_and_idle));
 }
 
 #[tokio::test]
