@@ -36,6 +36,8 @@ use crate::{
 
 /// Time after its own overflow for which a peer is subject to the slowdowns of its region.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
+/// Applies to keepalive pings. It is less than the time by which the acceptor's follow the dialer's.
+const DISTANT_TIMER_RESOLUTION: Duration = Duration::from_millis(1500);
 /// The retransmissions after an overflow precede the new records of this priority.
 const RETRANSMISSION_PRIORITY: Priority = Priority::Witness;
 
@@ -382,7 +384,8 @@ impl Engine {
         let (first_index, group_count) = (self.last_group_index + 1, self.groups.len());
         for index in (0..group_count).map(|offset| (first_index + offset) % group_count) {
             let Group { pacer, waiting, retransmitting } = &mut self.groups[index];
-            if sink.is_blocked()
+            if (waiting[priority as usize].is_empty() && retransmitting.is_empty())
+                || sink.is_blocked()
                 || !self.pacer.bucket.has_capacity(priority, now)
                 || !pacer.bucket.has_capacity(priority, now)
             {
@@ -494,11 +497,8 @@ impl Engine {
         let started_at = self.started_at;
         let entry = self.get_entry(handle);
         let is_released = entry.is_released;
-        let deadline = entry.link.get_next_deadline().filter(|_| !is_released).map(|deadline| {
-            let nanos = (deadline - started_at).as_nanos();
-            started_at
-                + Duration::from_nanos_u128(nanos.next_multiple_of(TIMER_RESOLUTION.as_nanos()))
-        });
+        let deadline = entry.link.schedule_next_poll(now).filter(|_| !is_released);
+        let deadline = deadline.map(|deadline| round_deadline(deadline, started_at, now));
         entry.is_active = false;
         let old_deadline = std::mem::replace(&mut entry.deadline, deadline);
         if old_deadline != deadline {
@@ -516,4 +516,12 @@ impl Engine {
             }
         }
     }
+}
+
+/// Rounds up to a multiple of a resolution from `origin`, so that many timers share one wake-up.
+fn round_deadline(deadline: Instant, origin: Instant, now: Instant) -> Instant {
+    let is_distant = deadline > now + 8 * DISTANT_TIMER_RESOLUTION;
+    let resolution = if is_distant { DISTANT_TIMER_RESOLUTION } else { TIMER_RESOLUTION };
+    let nanos = (deadline - origin).as_nanos().next_multiple_of(resolution.as_nanos());
+    origin + Duration::from_nanos_u128(nanos)
 }

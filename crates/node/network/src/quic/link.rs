@@ -15,7 +15,7 @@ use super::{
     liveness::{Liveness, LossBudget},
     output::Output,
     reader::Reader,
-    settings::{MIN_DATAGRAM_BYTES, STREAM_COUNT},
+    settings::{MAX_ACKNOWLEDGEMENT_DELAY, MIN_DATAGRAM_BYTES, STREAM_COUNT},
     writer::{RecordPolicy, Writer},
 };
 use crate::{
@@ -58,6 +58,8 @@ pub(super) struct Link {
     unread_streams: Vec<StreamId>,
     /// Whether a packet has arrived since the last one was sent.
     pub owes_acknowledgement: bool,
+    /// The deadline of a delayed acknowledgement that the next poll sends instead.
+    early_acknowledgement: Option<Instant>,
     /// Sent bytes that are not yet charged to a region, because the peer was unknown.
     pub uncharged_bytes: u64,
 }
@@ -77,6 +79,7 @@ impl Link {
             attachment: None,
             unread_streams: Vec::new(),
             owes_acknowledgement: false,
+            early_acknowledgement: None,
             uncharged_bytes: 0,
         }
     }
@@ -132,6 +135,9 @@ impl Link {
 
     /// Handles the effects of received packets and expired timers.
     pub fn process_input(&mut self, mesh: &Mesh, now: Instant) -> Feedback {
+        if let Some(deadline) = self.early_acknowledgement.take() {
+            self.connection.handle_timeout(deadline.max(now));
+        }
         let feedback = self.window.0.lock().take_feedback(now);
         let result = self.handle_events(mesh).and_then(|()| {
             let Some(Attachment { reader, liveness, loss_budget, .. }) = &mut self.attachment
@@ -189,12 +195,25 @@ impl Link {
         }
     }
 
-    pub fn get_next_deadline(&mut self) -> Option<Instant> {
+    /// Returns when the connection needs a poll, unless it requests one at once from its waker.
+    pub fn schedule_next_poll(&mut self, now: Instant) -> Option<Instant> {
+        let deadline = self.connection.poll_timeout();
+        // Waiting saves no packet once every message is complete, and costs a wake-up. One poll's
+        // delay lets a prompt reply carry the acknowledgement. With data in flight, the deadline
+        // could be that of a loss.
+        if self.owes_acknowledgement
+            && deadline.is_some_and(|deadline| deadline <= now + MAX_ACKNOWLEDGEMENT_DELAY)
+            && self.attachment.as_ref().is_some_and(|state| state.reader.is_between_messages())
+            && !self.window.0.lock().has_data_in_flight()
+        {
+            self.early_acknowledgement = deadline;
+            self.waker.wake_by_ref();
+            return None;
+        }
         // The peer's acknowledgement may be late by its timer resolution, which is not a loss.
         let slack = if self.owes_acknowledgement { Duration::ZERO } else { 2 * TIMER_RESOLUTION };
-        let deadline = self.connection.poll_timeout().map(|deadline| deadline + slack);
         let ping_at = self.attachment.as_ref().map(|attachment| attachment.liveness.ping_at);
-        deadline.into_iter().chain(ping_at).min()
+        deadline.map(|deadline| deadline + slack).into_iter().chain(ping_at).min()
     }
 
     fn handle_events(&mut self, mesh: &Mesh) -> Result<(), ConnectionError> {

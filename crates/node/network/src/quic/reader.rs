@@ -38,6 +38,11 @@ impl Reader {
         Self { peer, streams, reassembly_bytes: 0 }
     }
 
+    /// Returns whether no message is partly received.
+    pub fn is_between_messages(&self) -> bool {
+        self.reassembly_bytes == 0
+    }
+
     /// Reads and removes `unread_streams`, and then reads the repair packets. If the inbound queue
     /// fills first, it wakes `waker` once it has capacity again.
     pub fn read_messages(

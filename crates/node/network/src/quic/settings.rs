@@ -32,7 +32,7 @@ const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
 /// More than a witness part has, but no more than the smallest congestion window holds, so that a
 /// bulk transfer never waits for a timer.
 const PACKETS_PER_ACKNOWLEDGEMENT: u8 = 45;
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
+pub(super) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
 /// Unread or unsent repair packets of one connection. Above it, the oldest are dropped.
 const REPAIR_BUFFER_BYTES: usize = 256 << 10;
 

@@ -50,6 +50,38 @@ fn sends_one_packet_per_keepalive_interval_when_idle() {
 }
 
 #[test]
+fn sends_keepalives_of_many_connections_together() {
+    let mut simulation = Simulation::new(1, 20, 2).connect_nodes();
+    for receiver in 1..=20 {
+        simulation.send_message(0, receiver, Priority::Consensus, 200);
+        simulation.advance_time(50);
+    }
+    let count_packets = |_| {
+        simulation.clear_measurements();
+        simulation.advance_time(10);
+        simulation.nodes[0].packet_sizes.len()
+    };
+    let batch_sizes = Vec::from_iter((0..3000).map(count_packets).filter(|&count| count > 0));
+    assert!(batch_sizes.len() <= 2 && batch_sizes.iter().sum::<usize>() == 20, "{batch_sizes:?}");
+}
+
+#[rstest]
+fn acknowledges_complete_message_without_timer(#[values(false, true)] has_reply: bool) {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
+    simulation.clear_measurements();
+    simulation.send_message(0, 1, Priority::Consensus, 200);
+    simulation.advance_time(2);
+    assert_eq!(simulation.nodes[1].latencies_ms.len(), 1);
+    if has_reply {
+        simulation.send_message(1, 0, Priority::Consensus, 200);
+    }
+    for duration_ms in [1, 100] {
+        simulation.advance_time(duration_ms);
+        assert_eq!(simulation.nodes[1].packet_sizes.len(), 1);
+    }
+}
+
+#[test]
 fn stops_sending_messages_to_silent_peer_until_it_answers() {
     let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
     simulation.nodes[1].loss_rate = 1.0;
