@@ -23,7 +23,10 @@ use crate::{
     warnings::WarningLimit,
 };
 
-/// All witness parts of a height can arrive at the one socket while the process has no core.
+/// A validator with a large stake receives the witnesses of most shards at once, faster than one
+/// thread reads them. The kernel allocates only what is queued.
+const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
+/// Holds the witness parts that a typical validator receives or sends in one height.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Holds the largest datagram, or all datagrams that the kernel has coalesced.
 pub(super) const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -196,15 +199,16 @@ fn enlarge_buffers(socket: &UdpSocket) -> io::Result<()> {
     let socket = SockRef::from(socket);
     // Linux reduces an excessive size to its limit, and other systems refuse it.
     let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
-    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+    let _ = (socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES))
+        .or_else(|_| socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES));
     // A process with CAP_NET_ADMIN may exceed that limit.
     #[cfg(target_os = "linux")]
-    let _ = rustix::net::sockopt::set_socket_recv_buffer_size_force(&*socket, SOCKET_BUFFER_BYTES);
+    let _ = rustix::net::sockopt::set_socket_recv_buffer_size_force(&*socket, RECEIVE_BUFFER_BYTES);
     let buffer_bytes = socket.recv_buffer_size()?;
     if buffer_bytes < SOCKET_BUFFER_BYTES {
         tracing::warn!(
             buffer_bytes,
-            "the UDP receive buffer is small: raise net.core.rmem_max to {SOCKET_BUFFER_BYTES}"
+            "the UDP receive buffer is small: raise net.core.rmem_max to {RECEIVE_BUFFER_BYTES}"
         );
     }
     Ok(())
