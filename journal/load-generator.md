@@ -49,6 +49,10 @@ an overloaded network makes every replica look slow. That case has not been meas
 Stopping the selected replica with SIGSTOP among 16 real validators at 2,000/s gave one failover and
 a maximum credit latency of 3,075 ms.
 
+The generator keeps its own node selection, although the audit and the wallet use the SDK's pool. That pool decides for each call: it hedges a
+slow request and retries a failed node after 30 s. The generator pins each shard's stream to its nearest replica, moves it on a threshold of round trips, and returns
+only after a probe, which the figures above depend on. Only the order of failed nodes is common to both. A merge was not tried.
+
 ## Checking partitions
 
 A partition knows all debits of its senders but not their credits, so it cannot compare a closing
