@@ -1,6 +1,6 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use basalt_protocol::{HistoryRecords, Message, Request};
+use basalt_protocol::{HistoryKind, HistoryRecords, Message, Request};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{Height, PeerId, ShardId};
 
@@ -156,6 +156,32 @@ fn former_archive_prunes_nothing_after_a_start_without_the_setting() -> TestResu
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [OBSERVER], SECOND);
     finalize_blocks(&mut simulation, 50)?;
     assert_early_history(&simulation, OBSERVER);
+    Ok(())
+}
+
+/// The requests for chunks alternate with those for the genesis state, and one kind fails forever.
+#[test]
+fn lost_history_does_not_keep_a_replica_from_what_only_an_observer_has() -> TestResult {
+    for kind in [HistoryKind::Chunks, HistoryKind::Snapshots] {
+        let mut simulation = start_network(true)?;
+        finalize_blocks(&mut simulation, 130)?;
+        let node = list_replicas(&simulation, SHARD)[0];
+        simulation.set_interceptor(build_filter(move |_, to, message| match message {
+            Message::Request(Request::History(request)) if request.shard.is_some() => {
+                (to == OBSERVER && request.kind == kind).then_some(Duration::ZERO)
+            }
+            _ => Some(Duration::ZERO),
+        }));
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], SECOND);
+        simulation.run_for(60 * SECOND)?;
+        let store = simulation.copy_store(node);
+        let stored = store.get_shard(SHARD).unwrap();
+        let has_older_record = match kind {
+            HistoryKind::Chunks => stored.chunks().contains(&Height(140)),
+            _ => stored.snapshots().list_complete()[0].last_chunk.height == Height(0),
+        };
+        assert!(has_older_record, "{kind:?}");
+    }
     Ok(())
 }
 

@@ -191,10 +191,17 @@ impl Task {
     fn send_request(&mut self, context: &mut Context, shard: Option<ShardId>) -> Option<()> {
         self.request_index = self.request_index.checked_rem(self.requests.len())?;
         let request = self.requests[self.request_index].clone();
+        // Sources rotate with a period that is a power of two. An even number of requests would pair
+        // each with the same ones forever, so every pass over them then skips an index.
+        let request_count = self.requests.len() as u32;
+        let pass_count = self.attempt_index / request_count;
+        let attempt_index = self
+            .attempt_index
+            .wrapping_add(pass_count * u32::from(request_count.is_multiple_of(2)));
         let peer = match shard {
-            Some(shard) => context.choose_shard_source(shard, self.attempt_index)?,
+            Some(shard) => context.choose_shard_source(shard, attempt_index)?,
             None => context
-                .choose_peer(context.chain.head.validators().iter_validators(), self.attempt_index)?
+                .choose_peer(context.chain.head.validators().iter_validators(), attempt_index)?
                 .into(),
         };
         context.send([peer], Message::Request(Request::History(request.clone())));
