@@ -4,6 +4,9 @@
 //! ones even in a healthy network, but those differ with the producer and the aggregator. A
 //! validator that nearly all of its certificates lack is *silent*: stopped, slow or withholding.
 //!
+//! A member that misses a certificate although its committee had to grow was not merely among the
+//! slowest. It is silent at once, unless blocks were already incomplete, as they are under overload.
+//!
 //! A validator that withholds only some endorsements looks like a distant one. What shows it is that
 //! certificates are longer than the silent validators explain.
 //!
@@ -11,8 +14,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use basalt_chain::{ChainHead, Committee};
-use basalt_types::{Block, MAX_INDEPENDENT_SEATS, ValidatorId};
+use basalt_chain::{ChainHead, Committee, Duties};
+use basalt_types::{Block, Height, MAX_INDEPENDENT_SEATS, ShardId, ValidatorId};
+
+use super::recipients::find_sufficient_size;
 
 /// The weight of one certificate in a validator's miss rate.
 const SAMPLE_WEIGHT: f32 = 0.125;
@@ -30,21 +35,36 @@ pub(crate) struct EndorsementHistory {
     miss_rates: Vec<f32>,
     /// The seats of the latest certificates with independent seats, newest first.
     seat_counts: VecDeque<u16>,
+    /// The latest block with a timely chunk of every shard.
+    complete_height: Height,
 }
 
 impl EndorsementHistory {
     /// Records the certificates of `block`, whose parent is `parent`.
     pub fn record_block(&mut self, parent: &ChainHead, block: &Block) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
+        let silent = self.list_silent();
         for chunk in &block.body.chunks {
             self.record_length(chunk.seat_count);
-            let duties = parent.find_duties(chunk.header.get_execution_height());
-            let committee = duties
-                .and_then(|duties| duties.find_committee(chunk.header.shard, chunk.seat_count));
-            for (index, member) in committee.iter().flat_map(Committee::iter_validators).enumerate()
-            {
-                self.record_member(member, chunk.endorsements.signers.contains(index));
+            let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
+            let Some(duties) = parent.find_duties(height) else { continue };
+            let Some(committee) = duties.find_committee(shard, chunk.seat_count) else { continue };
+            let is_first_delay =
+                chunk.header.delay_blocks > 0 && height <= self.complete_height.saturating_add(2);
+            let first_count =
+                is_first_delay.then(|| count_first_members(duties, shard, &committee, &silent));
+            for (index, member) in committee.iter_validators().enumerate() {
+                let has_signed = chunk.endorsements.signers.contains(index);
+                self.record_member(member, has_signed);
+                if !has_signed && Some(index) < first_count.flatten() {
+                    let miss_rate = &mut self.miss_rates[member.as_index()];
+                    *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
+                }
             }
+        }
+        let timely = block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0);
+        if timely.count() == usize::from(parent.spec().shard_count()) {
+            self.complete_height = block.header.height;
         }
     }
 
@@ -74,6 +94,18 @@ impl EndorsementHistory {
         let miss_rates = (0..).map(ValidatorId).zip(&self.miss_rates);
         miss_rates.filter(|&(_, &rate)| rate > MAX_MISS_RATE).map(|(id, _)| id).collect()
     }
+}
+
+/// Returns how many members of `committee` should have sufficed, unless it is no longer than that.
+fn count_first_members(
+    duties: &Duties,
+    shard: ShardId,
+    committee: &Committee,
+    silent: &BTreeSet<ValidatorId>,
+) -> Option<usize> {
+    let is_counted = |id| duties.is_present(id) && !silent.contains(&id);
+    let size = find_sufficient_size(duties, committee, is_counted)?;
+    (size != committee.size).then(|| duties.draw_committee(shard, size.seat_count).members.len())
 }
 
 #[cfg(test)]

@@ -105,6 +105,16 @@ fn compute_spare_fraction(prefix: &Prefix) -> f64 {
     1.0_f64.min(count_spare_seats(prefix) / sufficient_seats)
 }
 
+/// Returns the shortest prefix of `committee` whose counted members have a quorum and full spares.
+pub(super) fn find_sufficient_size(
+    duties: &Duties,
+    committee: &Committee,
+    is_counted: impl Fn(ValidatorId) -> bool,
+) -> Option<CommitteeSize> {
+    let mut prefixes = committee.iter_prefixes(duties.get_quorum_table(), is_counted);
+    prefixes.find(|prefix| compute_spare_fraction(prefix) >= 1.0).map(|prefix| prefix.size)
+}
+
 /// Returns the prefix of independent seats whose spares, at least `min_spare_seats`, best justify
 /// its copies.
 ///
@@ -137,10 +147,8 @@ fn choose_committee(
         return duties.draw_committee(shard, seat_count);
     }
     let shorten_committee = |longest: Committee| {
-        let prefix = longest
-            .iter_prefixes(duties.get_quorum_table(), is_counted)
-            .find(|prefix| compute_spare_fraction(prefix) >= 1.0)?;
-        Some(duties.draw_committee(shard, prefix.size.seat_count))
+        let size = find_sufficient_size(duties, &longest, is_counted)?;
+        Some(duties.draw_committee(shard, size.seat_count))
     };
     let count_copies =
         |committee: &Committee| committee.iter_validators().filter(|&id| is_counted(id)).count();

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_sim::{Interceptor, Scenario};
-use basalt_types::VoteKind;
+use basalt_sim::{FaultKind, Interceptor, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, VoteKind};
 
 use crate::support::*;
 
@@ -18,6 +18,13 @@ fn delay_endorsements(silent_count: u16, delay_ms: u64) -> Option<Interceptor> {
     })
 }
 
+/// Returns whether the next 8 blocks advance the chain time by exactly 8 s.
+fn is_schedule_kept(simulation: &mut Simulation) -> Result<bool, Violation> {
+    let start_ms = simulation.head().get_next_timestamp_ms();
+    finalize_blocks(simulation, 8)?;
+    Ok(simulation.head().get_next_timestamp_ms() - start_ms == 8000)
+}
+
 #[test]
 fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
     let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, 4) };
@@ -25,20 +32,28 @@ fn silent_members_are_recognized_while_the_others_are_slow() -> TestResult {
     scenario.config.max_lead_ms = 0;
     let mut simulation = start_simulation(scenario)?;
     simulation.set_interceptor(delay_endorsements(12, 350));
-    // Until certificates have shown who is silent, committees grow and their chunks are late.
-    assert!(find_longest_gap(finalize_blocks(&mut simulation, 20)?) <= 1);
+    let blocks = finalize_blocks(&mut simulation, 20)?;
+    assert!(count_chunks(blocks) >= 72, "{} of 80 chunks", count_chunks(blocks));
+    assert!(find_longest_gap(blocks) <= 1);
     assert_eq!(count_chunks(finalize_blocks(&mut simulation, 20)?), 4 * 20);
     Ok(())
 }
 
 #[test]
-fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult {
+fn network_with_early_certificates_makes_up_for_a_pause() -> TestResult {
+    let mut simulation =
+        start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
+    simulation.inject_fault(FaultKind::Pause, (0..7).map(PeerId), 2 * SECOND);
+    assert!(is_schedule_kept(&mut simulation)?);
+    Ok(())
+}
+
+#[test]
+fn only_a_network_with_early_certificates_makes_up_for_a_slow_commit() -> TestResult {
     for (delay_ms, expected) in [(0, true), (450, false)] {
         let mut simulation =
             start_simulation(Scenario { region_count: 1, ..Scenario::new(get_seed(), 7, 2) })?;
-        let (height, start_ms) =
-            (simulation.head().height().next(), simulation.head().get_next_timestamp_ms());
-        // One slow commit loses time. A pause would also make chunks late, which counts as load.
+        let height = simulation.head().height().next();
         simulation.set_interceptor(build_filter(move |_, _, message| {
             Some(Duration::from_millis(match message {
                 Message::AtHeight(_, HeightMessage::Endorsement { .. }) => delay_ms,
@@ -50,9 +65,7 @@ fn only_a_network_with_early_certificates_makes_up_for_lost_time() -> TestResult
                 _ => 0,
             }))
         }));
-        finalize_blocks(&mut simulation, 8)?;
-        let elapsed_ms = simulation.head().get_next_timestamp_ms() - start_ms;
-        assert_eq!(elapsed_ms == 8000, expected, "delay_ms={delay_ms}, elapsed_ms={elapsed_ms}");
+        assert_eq!(is_schedule_kept(&mut simulation)?, expected, "delay_ms={delay_ms}");
     }
     Ok(())
 }
