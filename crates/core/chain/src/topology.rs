@@ -85,6 +85,11 @@ impl Topology {
         self.region_indexes.get(validator.as_index()).copied().unwrap_or(0)
     }
 
+    /// The number of regions that have a validator.
+    pub fn region_count(&self) -> usize {
+        self.regions.len()
+    }
+
     /// A partition of the validators into small groups, each within one region.
     pub fn groups(&self) -> &[Vec<ValidatorId>] {
         &self.groups

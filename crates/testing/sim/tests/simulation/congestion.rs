@@ -33,15 +33,15 @@ fn throttle_shard(simulation: &mut Simulation) {
     }));
 }
 
-/// Requires that the shard never stalls, and carries `min_percent` of the bytes that its link permits.
-/// A relayed payload crosses the link twice, and a late chunk leaves it idle for half of its cycle.
-fn check_throttled_rate(blocks: &[BlockRecord], min_percent: u32) {
+/// Requires `min_chunk_count` chunks with `min_percent` of the bytes that the link permits, and no stall.
+fn check_throttled_rate(blocks: &[BlockRecord], min_chunk_count: usize, min_percent: u32) {
     let chunks = list_chunks(blocks, SHARD);
     let sizes = Vec::from_iter(
         chunks
             .iter()
             .map(|chunk| (chunk.header.height.0, chunk.header.delay_blocks, chunk.witness_bytes)),
     );
+    assert!(chunks.len() >= min_chunk_count, "{sizes:?}");
     let witness_bytes: u32 = chunks.iter().map(|chunk| chunk.witness_bytes).sum();
     assert!(
         witness_bytes >= blocks.len() as u32 * BYTES_PER_SECOND / 100 * min_percent,
@@ -62,7 +62,7 @@ fn throttled_shard_that_is_offered_more_credits_than_it_can_carry_keeps_its_chun
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 30)?;
     let blocks = finalize_blocks(&mut simulation, 30)?;
-    check_throttled_rate(blocks, 25);
+    check_throttled_rate(blocks, 24, 35);
     Ok(())
 }
 
@@ -76,7 +76,7 @@ fn throttled_shard_continues_with_smaller_chunks_and_regains_its_rate() -> TestR
     throttle_shard(&mut simulation);
     finalize_blocks(&mut simulation, 8)?;
     let blocks = finalize_blocks(&mut simulation, 12)?;
-    check_throttled_rate(blocks, 25);
+    check_throttled_rate(blocks, 8, 32);
     let chunks = list_chunks(blocks, SHARD);
     assert!(chunks.iter().all(|chunk| chunk.header.transaction_count > 0));
 
@@ -199,13 +199,19 @@ fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
 #[test]
 fn saturated_ring_of_shards_drains() -> TestResult {
     for uses_payment_ids in [false, true] {
-        check_saturated_ring(20, uses_payment_ids)?;
-        check_saturated_ring(80, uses_payment_ids)?;
+        check_saturated_ring(20, uses_payment_ids, 7, 30)?;
+        check_saturated_ring(80, uses_payment_ids, 9, 200)?;
     }
     Ok(())
 }
 
-fn check_saturated_ring(requests_per_second: u32, uses_payment_ids: bool) -> TestResult {
+/// `min_refusal_percent` is relative to the accepted transactions.
+fn check_saturated_ring(
+    requests_per_second: u32,
+    uses_payment_ids: bool,
+    max_backlog_blocks: usize,
+    min_refusal_percent: u64,
+) -> TestResult {
     let workload =
         Workload { requests_per_second, max_batch_length: 10, recipients: Recipients::NextShard };
     let mut scenario = Scenario { account_count: 400, workload, ..Scenario::new(get_seed(), 6, 4) };
@@ -228,10 +234,15 @@ fn check_saturated_ring(requests_per_second: u32, uses_payment_ids: bool) -> Tes
     // Admission keeps each backlog near its grant, so the excess load appears as refusals.
     for node in simulation.scenario().iter_nodes() {
         for status in &simulation.get_status(node).unwrap().shards {
-            assert!(status.pending_count <= 10 * 8, "over 10 blocks of grants: {status:?}");
+            assert!(status.pending_count <= max_backlog_blocks * 8, "{status:?}");
         }
     }
-    assert!(simulation.counters().get("client.refused") > 0);
+    let [accepted, refused] =
+        ["client.accepted", "client.refused"].map(|name| simulation.counters().get(name));
+    assert!(
+        100 * refused > min_refusal_percent * accepted,
+        "{accepted} accepted, {refused} refused"
+    );
     simulation.run_until_recovered()?;
     assert_eq!(simulation.head().ledger().iter_pending_chunks().count(), 0);
     Ok(())

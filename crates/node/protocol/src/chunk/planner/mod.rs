@@ -20,6 +20,8 @@ use crate::context::{Context, timers::Timers};
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;
+/// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
+const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// A certificate's time counts as at least this multiple of the time of its first third of
 /// endorsements, which must reach the next producer well before that stops waiting.
 const MIN_LOAD_SPREAD: f64 = 1.25;
@@ -94,6 +96,8 @@ pub(super) struct Observation {
     age_blocks: u64,
     /// Whether any chunk of the block is late.
     has_late_chunk: bool,
+    /// Whether the network has one region, and the block has a timely chunk of every other shard.
+    is_network_fast: bool,
     proposal_delay: Option<Duration>,
     certificate_time: Option<CertificateTime>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
@@ -118,7 +122,11 @@ impl Observation {
             });
         let transaction_count: usize =
             body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
+        let other_chunks = body.chunks.iter().filter(|chunk| chunk.header.shard != shard);
+        let timely_count = other_chunks.filter(|chunk| chunk.header.delay_blocks == 0).count();
         Self {
+            is_network_fast: head.topology().region_count() == 1
+                && timely_count + 1 == usize::from(head.spec().shard_count()),
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
@@ -152,6 +160,9 @@ pub(crate) struct Planner {
     operation_budget: f64,
     /// A further limit in operations, after the shard has had no chunk for too long.
     backoff_limit: f64,
+    /// Whether only this shard has been late, in a network without wide-area latency. The two-block
+    /// cycle exists to amortize that latency, so it would only delay this shard and every block.
+    keeps_short_cycle: bool,
     /// The operations of the shard's latest chunks, newest first.
     recent_sizes: VecDeque<usize>,
     operation_bytes: f64,
@@ -172,6 +183,7 @@ impl Planner {
         Self {
             operation_budget: f64::INFINITY,
             backoff_limit: f64::INFINITY,
+            keeps_short_cycle: false,
             recent_sizes: VecDeque::new(),
             operation_bytes: INITIAL_OPERATION_BYTES,
             common_lead_time: Duration::ZERO,
@@ -247,6 +259,8 @@ impl Planner {
         observation: Observation,
         (min_budget, max_budget): (f64, f64),
     ) {
+        self.keeps_short_cycle =
+            observation.is_network_fast && (self.keeps_short_cycle || observation.age_blocks > 0);
         if let Some(size) = observation.operation_count {
             self.recent_sizes.truncate(RECOVERY_MEMORY_CHUNKS - 1);
             self.recent_sizes.push_front(size);
@@ -279,8 +293,12 @@ impl Planner {
         let first_third_time = first_third_at.saturating_sub(time.height_start);
         let [min_latency, max_latency] = [MIN_LOAD_SPREAD, MAX_LOAD_SPREAD]
             .map(|spread| lead_time + first_third_time.mul_f64(spread));
-        let latency = self.latency.clamp(min_latency, max_latency);
-        let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
+        let (window, latency) = if self.keeps_short_cycle {
+            (timers.scale_ms(SHORT_CYCLE_LATENCY_MS), self.latency.min(max_latency))
+        } else {
+            let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
+            (window, self.latency.clamp(min_latency, max_latency))
+        };
         let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
         if let Some(peak_size) = peak_size.filter(|_| observation.is_replacement) {
             // This chunk had only a part of the budget, so its time says little about a full one.

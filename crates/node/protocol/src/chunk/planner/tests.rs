@@ -147,6 +147,18 @@ fn early_replacement_of_a_late_chunk_lowers_the_budget() {
 }
 
 #[test]
+fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_another_is_late() {
+    let build_fast_block =
+        |size, delay_ms| Observation { is_network_fast: true, ..build_block(size, delay_ms) };
+    TestPlanner::new().check_budgets(&[
+        (build_fast_block(1000, 550), MAX_OPERATIONS),
+        (Observation { age_blocks: 1, ..build_fast_block(1000, 700) }, 700),
+        (build_fast_block(700, 525), 560),
+        (build_block(560, 525), 1000),
+    ]);
+}
+
+#[test]
 fn unused_budget_rises_slowly() {
     TestPlanner::new().check_budgets(&[
         (build_block(1000, 2500), 700),
