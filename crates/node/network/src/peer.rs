@@ -26,7 +26,7 @@ use tokio::{
 
 use crate::{
     connection::ConnectionError, dial::DialTarget, network::Mesh, outbound::OutboundQueue,
-    tls::is_rejection, transport::Session,
+    quic::PeerLossBudget, tls::is_rejection, transport::Session,
 };
 
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,6 +61,7 @@ pub(crate) struct Peer {
     /// The stake, or 1 for a peer without any.
     pub weight: AtomicU64,
     pub outbound: Mutex<OutboundQueue>,
+    pub loss_budget: Mutex<PeerLossBudget>,
     pub is_connected: AtomicBool,
     /// Ends the current connection.
     pub eviction: Notify,
@@ -80,6 +81,7 @@ impl Peer {
             region,
             weight: AtomicU64::new(1),
             outbound: Mutex::default(),
+            loss_budget: Mutex::default(),
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
             dial_target: Mutex::default(),

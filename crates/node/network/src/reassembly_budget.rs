@@ -5,13 +5,15 @@
 //! one with the largest product of bytes and time. By bytes alone, many peers that each hold
 //! slightly less than an honest message would have its sender evicted.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use basalt_types::PeerId;
 
 use crate::peer_map::PeerMap;
 
 const MAX_REASSEMBLY_BYTES: usize = 128 << 20;
+/// Added to each age. Peers that fill the budget all at once would otherwise have no cost yet.
+const BASE_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Usage {
@@ -45,16 +47,15 @@ impl ReassemblyBudget {
         if self.total_bytes <= MAX_REASSEMBLY_BYTES {
             return None;
         }
-        let compute_cost =
-            |usage: &Usage| usage.byte_count as u128 * ((now - usage.released_at).as_micros() + 1);
+        let compute_cost = |usage: &Usage| {
+            usage.byte_count as u128 * (now - usage.released_at + BASE_AGE).as_micros()
+        };
         self.usage_by_peer.iter().max_by_key(|(_, usage)| compute_cost(usage)).map(|entry| entry.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -67,6 +68,16 @@ mod tests {
         assert_eq!(budget.find_peer_to_evict(now), Some(PeerId(1)));
         budget.set_usage(PeerId(1), 0, now);
         assert_eq!(budget.find_peer_to_evict(now), None);
+    }
+
+    #[test]
+    fn evicts_no_honest_peer_when_faulty_peers_fill_the_budget_at_once() {
+        let (mut budget, start) = (ReassemblyBudget::default(), Instant::now());
+        (0..=16).for_each(|id| budget.add_peer(PeerId(id)));
+        budget.set_usage(PeerId(0), 1 << 20, start);
+        let now = start + Duration::from_secs(2);
+        (1..=16).for_each(|id| budget.set_usage(PeerId(id), MAX_REASSEMBLY_BYTES / 16, now));
+        assert!(budget.find_peer_to_evict(now).is_some_and(|peer| peer != PeerId(0)));
     }
 
     #[test]

@@ -31,8 +31,10 @@ const UNLIMITED_WINDOW_BYTES: u64 = 1 << 32;
 pub(super) struct Feedback {
     pub has_acknowledgement: bool,
     pub delivered_packets: u64,
+    pub delivered_bytes: u64,
     /// Includes packets that the peer has restored from repair packets.
     pub lost_packets: u64,
+    pub lost_bytes: u64,
     /// Whether a router signalled congestion by ECN.
     pub is_marked: bool,
     /// When the latest lost or marked packet was sent.
@@ -136,6 +138,7 @@ impl Controller for SharedWindow {
     fn on_ack(&mut self, _: Instant, sent_at: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let mut window = self.0.lock();
         window.feedback.delivered_packets += 1;
+        window.feedback.delivered_bytes += bytes;
         if Some(sent_at) > window.reduced_at {
             window.round.delivered_bytes += bytes;
         }
@@ -151,6 +154,7 @@ impl Controller for SharedWindow {
         let window = &mut *self.0.lock();
         window.in_flight_bytes = window.in_flight_bytes.saturating_sub(lost_bytes);
         window.feedback.lost_packets += lost_bytes.div_ceil(window.mtu);
+        window.feedback.lost_bytes += lost_bytes;
         window.feedback.is_marked |= lost_bytes == 0;
         window.feedback.congested_at = Some(sent_at);
         if Some(sent_at) > window.reduced_at {

@@ -101,7 +101,7 @@ impl Link {
         let delay = ACCEPTOR_KEEPALIVE_DELAY * u32::from(self.connection.side().is_server());
         self.attachment = self.events.is_some().then(|| Attachment {
             peer,
-            reader: Reader::new(mesh, peer),
+            reader: Reader::new(mesh, peer, now),
             writers: Priority::ALL.map(Writer::new),
             liveness: Liveness::new(keepalive + delay, now),
             loss_budget: LossBudget::default(),
@@ -140,11 +140,12 @@ impl Link {
         }
         let feedback = self.window.0.lock().take_feedback(now);
         let result = self.handle_events(mesh).and_then(|()| {
-            let Some(Attachment { reader, liveness, loss_budget, .. }) = &mut self.attachment
+            let Some(Attachment { peer, reader, liveness, loss_budget, .. }) = &mut self.attachment
             else {
                 return Ok(());
             };
             loss_budget.record_feedback(&feedback)?;
+            mesh.peers[*peer].loss_budget.lock().record_feedback(&feedback)?;
             if feedback.has_acknowledgement {
                 liveness.record_acknowledgement(now);
                 // The timer of the ping also limits the deferral of a retransmission.
@@ -158,7 +159,13 @@ impl Link {
             if liveness.poll_ping(now)? {
                 self.connection.ping();
             }
-            reader.read_messages(mesh, &mut self.connection, &mut self.unread_streams, &self.waker)
+            reader.read_messages(
+                mesh,
+                &mut self.connection,
+                &mut self.unread_streams,
+                &self.waker,
+                now,
+            )
         });
         if let Err(error) = result {
             self.report_failure(error);

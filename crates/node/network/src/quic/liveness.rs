@@ -16,6 +16,9 @@ const LOSSES_PER_PACKET: u64 = 12;
 const INITIAL_LOSS_BUDGET: u64 = 64;
 /// Several times the largest congestion window.
 const MAX_LOSS_BUDGET: u64 = 8192;
+const MAX_PEER_LOSS_BYTES: u64 = 8 << 20;
+/// What a peer may lose on its next connection after it has exhausted its budget.
+const RECONNECTION_LOSS_BYTES: u64 = 64 << 10;
 
 /// The number of packets that a connection may still lose. Retransmissions wait for the pacer only
 /// briefly, so a peer that reports all data as lost could otherwise cause unlimited traffic.
@@ -38,6 +41,25 @@ impl LossBudget {
         let budget = (self.0 + feedback.delivered_packets).checked_sub(feedback.lost_packets);
         self.0 = MAX_LOSS_BUDGET.min(budget.ok_or(ConnectionError::Lossy)?);
         Ok(())
+    }
+}
+
+/// The bytes that may still be lost on all connections to one peer. Each delivered byte adds one, so
+/// a peer that stays within its [`LossBudget`] cannot multiply its traffic for long.
+pub(crate) struct PeerLossBudget(u64);
+
+impl Default for PeerLossBudget {
+    fn default() -> Self {
+        Self(MAX_PEER_LOSS_BYTES / 2)
+    }
+}
+
+impl PeerLossBudget {
+    /// Fails if the budget is exhausted.
+    pub(super) fn record_feedback(&mut self, feedback: &Feedback) -> Result<(), ConnectionError> {
+        let budget = (self.0 + feedback.delivered_bytes).checked_sub(feedback.lost_bytes);
+        self.0 = budget.map_or(RECONNECTION_LOSS_BYTES, |bytes| bytes.min(MAX_PEER_LOSS_BYTES));
+        budget.map(drop).ok_or(ConnectionError::Lossy)
     }
 }
 

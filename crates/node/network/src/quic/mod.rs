@@ -26,5 +26,6 @@ mod writer;
 
 pub(crate) use driver::Driver;
 pub(crate) use endpoint::{Connection, Incoming, QuicEndpoint};
+pub(crate) use liveness::PeerLossBudget;
 pub(crate) use probe::probe_endpoint;
 pub(crate) use record::RecordError;

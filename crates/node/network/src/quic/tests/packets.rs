@@ -127,6 +127,25 @@ fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
 
 #[test]
 #[should_panic(expected = "node 0 failed: the peer acknowledges pings, but almost no data")]
+fn disconnects_peer_that_reports_most_data_as_lost() {
+    // With under a third of its region's stake, the peer causes only one slowdown.
+    let mut simulation = Simulation::new(1, 4, 2).connect_nodes();
+    simulation.clear_measurements();
+    for part_count in 1..100 {
+        simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+        // The acknowledgement of each short message reveals one more loss of the part.
+        for path_mtu in [200, 200, 200, 200, 1500, 1500] {
+            simulation.path_mtu = path_mtu;
+            simulation.send_message(0, 1, Priority::Consensus, 20);
+            simulation.advance_time(50);
+        }
+        let sent_bytes: usize = simulation.nodes[0].packet_sizes.iter().sum();
+        assert!(sent_bytes < (5 << 20) + 2 * part_count * PART_BYTES, "sent_bytes {sent_bytes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "node 0 failed: the peer acknowledges pings, but almost no data")]
 fn disconnects_peer_that_reports_all_data_as_lost() {
     let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
     simulation.clear_measurements();
