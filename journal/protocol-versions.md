@@ -46,5 +46,6 @@ accepted only its own highest version, so a half-upgraded network would have spl
 epoch requires. The successor is a patched copy of the source, not a Cargo feature, because features unify across a workspace
 and `--all-features` would turn it on everywhere.
 
-On one overloaded machine, 16 validators were upgraded under 500 transfers/s. All 160 blocks kept their 1,000 ms schedule, 3 needed a
-second round, 98.0% of chunks were included, and the credit p99 was 2.6 s.
+On one overloaded machine, 16 validators were upgraded twice under 500 transfers/s, with debug builds. Every block had its scheduled
+timestamp. 3 of 160 and 2 of 246 needed a second round, 98.0% and 98.7% of chunks were included, and the credit p99 was 2.6 s and 2.5 s.
+The second run also synced three empty disks, two of them from the other build.

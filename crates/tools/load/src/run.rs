@@ -41,7 +41,7 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let network = NetworkFile::read(&arguments.network)?;
     let accounts = (network.test_accounts.filter(|accounts| accounts.account_count > 0))
         .context("the network file has no test_accounts, whose keys the load generator needs")?;
-    let spec = ChainSpec::new(network.read_genesis()?)?;
+    let spec = network.read_spec()?;
     let schedule = build_schedule(&arguments, &spec, accounts.account_count)?;
     let (partition, shard_count) = (arguments.partition, spec.shard_count());
     let settings = RunSettings {

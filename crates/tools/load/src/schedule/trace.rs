@@ -40,7 +40,8 @@ pub fn read_trace(
             from,
             to: row.parse_with("to", parse_account)?,
             currency: row.parse_with("currency", |code| {
-                find_currency(code).ok_or("expected a currency code of the genesis")
+                find_currency(code)
+                    .ok_or("expected a currency code of the genesis or of genesis.epochs.json")
             })?,
             amount,
             is_hot: false,
@@ -87,7 +88,12 @@ mod tests {
             ("4,1,2,EUR,1", "offset_ms", "4", "5 to 604800000, in ascending order"),
             ("NaN,1,2,EUR,1", "offset_ms", "NaN", "5 to 604800000, in ascending order"),
             ("5,10,2,EUR,1", "from", "10", "an account below 10"),
-            ("5,1,2,GBP,1", "currency", "GBP", "a currency code of the genesis"),
+            (
+                "5,1,2,GBP,1",
+                "currency",
+                "GBP",
+                "a currency code of the genesis or of genesis.epochs.json",
+            ),
             ("5,1,2,EUR,0", "amount", "0", "at least 1 minor unit"),
             ("5,1,2,EUR,1.5", "amount", "1.5", "an unsigned decimal integer of at most 64 bits"),
         ] {
