@@ -119,6 +119,27 @@ def test_explains_each_stage_of_an_incident(open_page, start_localnet, tmp_path,
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
 
 
+@pytest.mark.parametrize("server_index", [0, 8], ids=["validator", "observer"])
+def test_halt_names_suspended_validators(open_page, start_localnet, tmp_path, server_index):
+    nodes = start_localnet("--block-interval-ms=500", "--observers=1").network["nodes"]
+    page = open_page(nodes[server_index]["api_url"])
+    condition, problems = page.get_by_role("status"), page.get_by_label("Problems")
+    expect(page.locator("#online-stake")).to_have_text("100%")
+
+    share = sum(node["stake"] for node in nodes[:3]) / sum(node["stake"] for node in nodes)
+    try:
+        for node in nodes[3:8]:
+            os.kill(node["pid"], signal.SIGSTOP)
+        expect(condition).to_have_text("Halted")
+        expect(problems).to_contain_text("Validators 3, 4, 5, 6, and 7 in")
+        expect(problems).to_contain_text(f"{round(100 * share, 2):g}% of stake is online")
+        check_layout(page, tmp_path / "suspended")
+    finally:
+        for node in nodes[3:8]:
+            os.kill(node["pid"], signal.SIGCONT)
+    expect(page.locator("#online-stake")).to_have_text("100%")
+
+
 def replace_replicas(body):
     body["shards"][0]["replicas"], body["shards"][1]["replicas"] = [0, 1], [6, 7]
     return body
@@ -132,14 +153,14 @@ def mark_absent_validator(page, validator):
     edit_responses(page, "**/v1/blocks?*", edit_blocks)
 
 
-def test_halt_names_shards_without_replicas_and_doubts_connected_validators(page, tmp_path):
+def test_halt_names_shards_without_replicas_and_doubts_reachable_validators(page, tmp_path):
     mark_absent_validator(page, 3)
     status = {"phase": "stalled", "unreachable_validators": [7]}
     edit_responses(page, "**/v1/status?*", lambda body: body | status)
     edit_responses(page, "**/v1/shards?*", replace_replicas)
     problems = page.get_by_label("Problems")
     expect(problems).to_contain_text("Too few replicas are online for shard 1,")
-    expect(problems).to_contain_text("so some connected validators hang or do not vote")
+    expect(problems).to_contain_text("so some reachable validators do not vote")
     expect(problems).to_contain_text("The last blocks already lacked validator 3.")
     expect(problems).not_to_contain_text("of stake is online")
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")

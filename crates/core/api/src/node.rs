@@ -92,7 +92,8 @@ pub struct NodeStatusResponse {
     pub phase: String,
     /// Number of peers with an open connection.
     pub connected_peer_count: u32,
-    /// The other validators without an open connection to this node.
+    /// The other validators without an open connection to this node and, while it is stalled,
+    /// those that do not answer it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<u16>>)]
     pub unreachable_validators: Option<Vec<ValidatorId>>,

@@ -11,6 +11,8 @@ use futures::future::BoxFuture;
 pub struct NodeHealth {
     /// Whether the node has caught up with the chain.
     pub is_ready: bool,
+    /// Whether the head has stopped advancing.
+    pub is_stalled: bool,
     /// The protocol's description of its activity.
     pub phase: String,
     /// Number of peers with an open connection.

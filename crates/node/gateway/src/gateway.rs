@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};
 use crate::service::BlockCache;
+use crate::validator_probe::ValidatorProbe;
 
 /// The arguments of [`Gateway::start`].
 pub struct GatewaySetup {
@@ -54,6 +55,7 @@ pub struct Gateway {
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
+    pub(crate) validator_probe: Mutex<ValidatorProbe>,
     /// The latest report for each shard and kind of record.
     pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
     pub(crate) chain_head: Mutex<Option<Arc<ChainHead>>>,
@@ -78,6 +80,7 @@ impl Gateway {
             block_cache: BlockCache::new(spec.clone()),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
+            validator_probe: Mutex::default(),
             history: Mutex::default(),
             chain_head: Mutex::default(),
             limits: Limits::new(&metrics),

@@ -17,6 +17,7 @@ mod peer_ranking;
 mod replica;
 mod routing;
 mod service;
+mod validator_probe;
 
 pub use backend::{Backend, NodeHealth};
 pub use gateway::{Gateway, GatewaySetup};

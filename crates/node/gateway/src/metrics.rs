@@ -40,7 +40,7 @@ impl Metrics {
         registry.register("api_peer_queries", help, self.peer_queries.clone());
         let help = "Connections closed to free a resource for another request";
         registry.register("api_evictions", help, self.evictions.clone());
-        let help = "Other validators without an open connection to this node";
+        let help = "Other validators without a connection or, during a halt, an answer";
         registry.register("unreachable_validators", help, self.unreachable_validators.clone());
     }
 

@@ -36,21 +36,21 @@ function listAbsentValidators(blocks) {
   return lists[0].filter((id) => lists.every((list) => list.includes(id)));
 }
 
-// Blocks show what the whole network sees. Without new blocks, only this node's connections remain.
+// Blocks show what the whole network sees. Without new blocks, only this node's own probes remain.
 function listMissingValidators({ node, blocks }, isHalted) {
   return (isHalted ? null : listAbsentValidators(blocks)) ?? node.unreachable_validators;
 }
 
-function describeHalt({ blocks, headAgeMs }, connectedShare) {
+function describeHalt({ blocks, headAgeMs }, reachableShare) {
   const absentValidators = listAbsentValidators(blocks) ?? [];
   const hint = absentValidators.length ? ` The last blocks already lacked ${formatList("validator", absentValidators)}.` : "";
   const halt = blocks.length
     ? `No block has been finalized for ${formatDuration(headAgeMs)}, since height ${formatNumber(blocks.at(-1).height)}.`
     : "No block has been finalized yet.";
   const cause =
-    connectedShare <= QUORUM_SHARE
+    reachableShare <= QUORUM_SHARE
       ? "Too little stake is online."
-      : `${formatShare(connectedShare)} of stake is connected to this node, so some connected validators hang or do not vote.${hint} Open each validator's page to find those that hang.`;
+      : `${formatShare(reachableShare)} of stake is reachable from this node, so some reachable validators do not vote.${hint} Open each validator's page to find them.`;
   return `${halt} ${cause} No payment completes, unless only this node is cut off.`;
 }
 
@@ -128,7 +128,7 @@ export function assessHealth(view) {
   const totalStake = sumValues(validators.map((validator) => validator.stake));
   const getStakeShare = (id) => validators[id].stake / totalStake;
   const presentShare = 1 - sumValues(missingValidators.map(getStakeShare));
-  // A validator that hangs can keep its connection, so a connected quorum says nothing during a halt.
+  // A validator can answer without voting, so a reachable quorum says nothing during a halt.
   const onlineShare = isHalted && presentShare > QUORUM_SHARE ? null : presentShare;
   const stalledShards = shards.filter((shard) => shard.is_stalled);
   const runningShards = shards.filter((shard) => !shard.is_stalled);

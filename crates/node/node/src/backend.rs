@@ -149,6 +149,7 @@ impl Backend for NodeBackend {
         let phase = *self.phase.lock();
         NodeHealth {
             is_ready: phase.is_ready(),
+            is_stalled: phase == Phase::Stalled,
             phase: <&str>::from(phase).into(),
             connected_peer_count: self.network.count_connected_peers() as u32,
         }

@@ -8,7 +8,6 @@ use basalt_api::{
     ErrorCode, NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus, routes,
 };
 use basalt_store::subtract_ranges;
-use basalt_types::ValidatorId;
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult};
@@ -53,7 +52,7 @@ pub(super) fn build_status_page_router() -> Router<Arc<Gateway>> {
     responses((status = 200, description = "Local diagnostics", body = NodeStatusResponse)),
 )]
 pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeStatusResponse> {
-    let NodeHealth { is_ready, phase, connected_peer_count } = gateway.backend.get_health();
+    let NodeHealth { is_ready, phase, connected_peer_count, .. } = gateway.backend.get_health();
     let shards = gateway.replicas.iter_served().map(|replica| {
         let (history_from_height, history_to_height) =
             replica.index.get_latest_range().into_inner();
@@ -73,21 +72,13 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         is_ready,
         phase,
         connected_peer_count,
-        unreachable_validators: Some(list_unreachable_validators(&gateway)),
+        unreachable_validators: Some(gateway.list_unreachable_validators()),
         head_height: gateway.chain.get_head_height(),
         epoch: gateway.spec.get_validator_set(gateway.chain.get_head_height().next()).epoch(),
         first_block_height: gateway.store.blocks().get_first_key(),
         shards: shards.collect(),
         history: list_stored_history(&gateway),
     })
-}
-
-fn list_unreachable_validators(gateway: &Gateway) -> Vec<ValidatorId> {
-    let validators = gateway.spec.get_validator_set(gateway.chain.get_head_height().next());
-    let is_unreachable = |&id: &ValidatorId| {
-        Some(id) != gateway.validator && !gateway.backend.is_peer_connected(id.into())
-    };
-    validators.iter_validators().filter(is_unreachable).collect()
 }
 
 /// Returns the node's reports, and the same for the index of each shard's chunks.
@@ -135,6 +126,6 @@ pub(super) async fn check_readiness(State(gateway): GatewayState) -> ApiResult<&
 )]
 pub(super) async fn get_metrics(State(gateway): GatewayState) -> impl IntoResponse {
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    gateway.metrics.unreachable_validators.set(list_unreachable_validators(&gateway).len() as i64);
+    gateway.metrics.unreachable_validators.set(gateway.list_unreachable_validators().len() as i64);
     ([(CONTENT_TYPE, media_type)], gateway.backend.encode_metrics())
 }

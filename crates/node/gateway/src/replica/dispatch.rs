@@ -24,6 +24,10 @@ pub(crate) fn encode_query<Q: Query>(shard: ShardId, query: &Q) -> Bytes {
     encode(&(QUERY_VERSION, Q::KIND, shard, query)).into()
 }
 
+pub(crate) fn encode_ping() -> Bytes {
+    encode(&(QUERY_VERSION, QueryKind::Ping)).into()
+}
+
 fn decode_query<Q: Query>(request: &[u8]) -> Result<(ShardId, Q), Problem> {
     decode(request).map_err(|error| Problem::new(ErrorCode::MalformedRequest, error))
 }
@@ -67,6 +71,7 @@ impl Gateway {
             QueryKind::PastPaymentSet => self.answer_query::<PastPaymentSetQuery>(request).await,
             QueryKind::SnapshotList => self.answer_query::<SnapshotListQuery>(request).await,
             QueryKind::SnapshotPart => self.answer_query::<SnapshotPartQuery>(request).await,
+            QueryKind::Ping => Ok(encode(&Ok::<(), Problem>(()))),
         }
     }
 

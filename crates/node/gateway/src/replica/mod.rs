@@ -31,7 +31,7 @@ pub(crate) use archive::{
     BlockQuery, BlockReply, ChunkQuery, CreditDetailsQuery, SnapshotListQuery, SnapshotPartQuery,
     read_block,
 };
-pub(crate) use dispatch::encode_query;
+pub(crate) use dispatch::{encode_ping, encode_query};
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 pub(crate) use outcomes::{OutcomesQuery, PaymentOutcomesQuery, ProvedChunk};
 pub(crate) use past_payments::PastPaymentSetQuery;
@@ -68,6 +68,7 @@ pub(crate) enum QueryKind {
     PaymentOutcomes,
     PaymentSet,
     PastPaymentSet,
+    Ping,
 }
 
 /// The nodes that a query goes to.
