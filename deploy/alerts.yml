@@ -100,7 +100,7 @@ groups:
         expr: count by (job) (increase(basalt_chain_time_reports_total[5m]) > 0 or (abs(basalt_block_timestamp_seconds - timestamp(basalt_block_timestamp_seconds)) > 30 and basalt_ready == 1)) > 0
         labels: {severity: critical}
         annotations:
-          summary: "The chain time differs from the clocks. Correct the clocks, or confirm the time if they are right."
+          summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."
       - alert: BasaltVoteLogRolledBack
         expr: basalt_detected_rollbacks_total > 0
         labels: {severity: warning}

@@ -59,8 +59,27 @@ otherwise after a third of the operators confirm. Nobody proposes a step that th
 timeout and the counter of refused steps are deleted. In the simulator, five blocks with the true time are final 9.7 s after the
 restart that ends a halt of 30 minutes or a confirmed one of three weeks.
 
+## Restarts, third attempt
+
+With the second version, operators who only restart their nodes, as the released runbook says, never resumed payments after a long halt.
+A new process therefore confirms its own wall clock once it has waited for 10 minutes, during which that clock stayed within a minute of
+both the monotonic clock and the network time. The claims work as before, and the operator's confirmation still skips the wait.
+
+This is the "longer hold" of the table, chosen with its cost known: **clocks that are wrong together for 10 minutes after two-thirds of stake restart move the chain
+time without bound.** It differs from the first version in four ways.
+
+- Downtimes of up to 30 minutes do not wait at all.
+- The period starts at the first live block, as the alert does, so operators get all of it.
+- A step of the clock restarts the period, so a correction in the last second is not too late.
+- It does not run if over a third of stake has measured that the clocks are wrong, so a rolling restart of less than two-thirds confirms nothing.
+
+In the simulator, a halt of three weeks still holds 588 s after the fifth block, and has ended 20 s later.
+
+Claims travel in the replies to pings, of which a validator sends one a second. At 800 validators, hearing a third of them would have taken over four
+minutes (computed), after a confirmation too. A waiting validator now pings at its initial rate of 64 a second.
+
 ## What remains
 
-Wrong clocks at a restart of a third of stake, faulty stake included, move the chain time by at most 31 minutes. That is about half the default window, so ids with the true
-time still execute. A wrong clock at the genesis, or a confirmation of a wrong time, has no bound. Letting timestamps advance by less than an interval
+Briefly wrong clocks at a restart of a third of stake, faulty stake included, move the chain time by at most 31 minutes. That is about half the default window, so ids with the true
+time still execute. A wrong clock at the genesis, or a confirmation of a wrong time by an operator or by steady clocks, has no bound. Letting timestamps advance by less than an interval
 would remove a lead without a stop. It was left out, because the minimum step also limits the block rate.

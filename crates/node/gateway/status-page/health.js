@@ -19,7 +19,7 @@ const PHASE_PROBLEMS = {
   syncing_blocks: "This node is catching up with the chain, so its figures are old.",
   syncing_state: "This node is downloading the state of its shards.",
   rejoining: "This node does not vote until it has checked its disk against its peers.",
-  resuming: "Payments resume within 25 s, once the chain time has caught up after a halt.",
+  resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",
 };
 

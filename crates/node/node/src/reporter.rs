@@ -135,8 +135,9 @@ fn log_event(event: &Event) {
         Event::ChainTimeDiverged { lead_ms } => {
             warn!(
                 lead_ms,
-                "the chain time differs from the validators' clocks; if they are right and the chain \
-                 is behind, restart with --set protocol.confirmed_unix_seconds=$(date +%s)"
+                "the chain time differs from the validators' clocks; correct wrong clocks now, \
+                 because restarted validators follow them after 10 minutes; to follow right clocks \
+                 at once, restart with --set protocol.confirmed_unix_seconds=$(date +%s)"
             )
         }
         Event::RollbackDetected => warn!("the vote log lacks a signature that this validator made"),

@@ -26,7 +26,8 @@ const MAX_READY_LAG_BLOCKS: u64 = 2;
 /// A responsive peer has replied this recently, and this quickly.
 const MAX_RESPONSIVE_AGE_MS: u32 = 2000;
 const MAX_RESPONSIVE_LATENCY_MS: u32 = 240;
-/// The rate until one rotation after a quorum's clocks have become known.
+/// The rate until one rotation after a quorum's clocks have become known, and while the node
+/// awaits the time claims in the replies.
 const INITIAL_PINGS_PER_INTERVAL: usize = 64;
 /// The clock of a peer that has not replied for this long no longer counts.
 const REPLY_TIMEOUT_MS: u32 = 3000;
@@ -143,7 +144,8 @@ impl Context {
         {
             self.peers.pings.initial_rate_end = self.peers.pings.sent_count + peer_count;
         }
-        let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end;
+        let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end
+            || self.is_awaiting_time_step();
         let ping_count = match (is_initial, std::mem::take(&mut self.peers.pings.has_seen_change)) {
             (true, _) => INITIAL_PINGS_PER_INTERVAL,
             (false, true) => PINGS_PER_INTERVAL,

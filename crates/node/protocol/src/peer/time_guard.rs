@@ -5,9 +5,10 @@
 //! A halt of any length is no step, because both clocks advance during it.
 //!
 //! A new process cannot tell downtime from a wrong clock. It *claims* a bounded downtime after the
-//! head's time, or after a time that its operator has confirmed. A step needs the claims of over a
-//! third of stake, one of which is honest. Until then a new process accepts no transactions, which
-//! would be dated at the halt. See `journal/chain-time.md`.
+//! head's time, or after a confirmed time. Its operator can confirm a time at once, and its wall clock
+//! does so after [`STEADY_CLOCK_DURATION`]. A step needs the claims of over a third of stake, one of
+//! which is honest. Until then a new process accepts no transactions, which would be dated at the
+//! halt. See `journal/chain-time.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,6 +23,9 @@ const VOTER_MARGIN_MS: u64 = 10_000;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
+/// A new process confirms its wall clock once that has agreed with the monotonic clock and the network
+/// time for this long. Operators have this much time to correct wrong clocks.
+const STEADY_CLOCK_DURATION: Duration = Duration::from_secs(600);
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Each origin is the Unix time at which the monotonic clock was zero.
@@ -30,6 +34,8 @@ pub(crate) struct TimeGuard {
     /// The highest accepted time. It never decreases, so that the correction of slow clocks is no step.
     origin_ms: i128,
     confirmed_origin_ms: i128,
+    /// The wall clock's origin, and the start of the period in which it has been steady.
+    steady_clock: Option<(i128, Duration)>,
     /// Whether this process has seen the chain time agree with the network time.
     is_measured: bool,
     /// The origin and `is_measured` of each peer's latest claim since that last happened.
@@ -127,6 +133,23 @@ impl Context {
             self.compute_origin_ms(confirmed_seconds.saturating_mul(1000));
     }
 
+    /// Confirms the wall clock at the end of [`STEADY_CLOCK_DURATION`]. That period starts again when
+    /// the clock steps or differs from `network_time_ms`, and while the node awaits no step.
+    fn confirm_steady_clock(&mut self, network_time_ms: u64) {
+        let own_origin_ms = self.compute_origin_ms(self.timers.unix_ms());
+        let origins_ms = [own_origin_ms, self.compute_origin_ms(network_time_ms)];
+        let is_awaiting = self.is_awaiting_time_step();
+        let guard = &mut self.time_guard;
+        let (origin_ms, started_at) =
+            *guard.steady_clock.get_or_insert((own_origin_ms, self.timers.now()));
+        let is_steady = origins_ms.iter().all(|ms| ms.abs_diff(origin_ms) <= MAX_STEP_MS.into());
+        if !is_awaiting || !is_steady {
+            guard.steady_clock = None;
+        } else if self.timers.has_passed(started_at + STEADY_CLOCK_DURATION) {
+            guard.confirmed_origin_ms = guard.confirmed_origin_ms.max(origin_ms);
+        }
+    }
+
     /// Must follow each new head. `is_live` tells whether the node has seen that block's proposal.
     pub fn observe_chain_time(&mut self, is_live: bool) {
         let chain_time_ms = self.chain.head.get_next_timestamp_ms();
@@ -138,9 +161,12 @@ impl Context {
             self.time_guard.is_measured = true;
             self.time_guard.claims.clear();
         }
+        if !is_live {
+            return;
+        }
+        self.confirm_steady_clock(time_ms);
         let lead_ms = chain_time_ms.wrapping_sub(time_ms) as i64;
-        if is_live
-            && (is_held || lead_ms > MAX_STEP_MS as i64)
+        if (is_held || lead_ms > MAX_STEP_MS as i64)
             && self.timers.has_passed(self.time_guard.next_report_at)
         {
             self.time_guard.next_report_at = self.timers.now() + REPORT_INTERVAL;

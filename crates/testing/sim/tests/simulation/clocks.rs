@@ -184,7 +184,7 @@ fn chain_time_follows_a_halt_that_is_measured_short_or_confirmed() -> TestResult
 }
 
 #[test]
-fn unmeasured_halt_of_weeks_needs_the_confirmation_of_a_third_of_stake() -> TestResult {
+fn confirmation_of_a_third_of_stake_ends_an_unmeasured_halt_of_weeks_at_once() -> TestResult {
     let halt = 21 * 86_400 * SECOND;
     let mut simulation = start_idle_network(halt + 40 * SECOND)?;
     inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), halt);
@@ -201,7 +201,66 @@ fn unmeasured_halt_of_weeks_needs_the_confirmation_of_a_third_of_stake() -> Test
     Ok(())
 }
 
-/// The runbook's way back from the largest step that wrong clocks can cause.
+/// Checks for `minute_count` minutes that `awaiting_count` validators await a step, that all report
+/// it, and that the chain time makes none.
+fn check_hold(simulation: &mut Simulation, minute_count: u64, awaiting_count: usize) -> TestResult {
+    let lead_ms = get_chain_lead_ms(simulation);
+    for _ in 0..minute_count {
+        let report_count = simulation.counters().get("node.chain_time_diverged");
+        simulation.run_for(62 * SECOND)?;
+        assert!(get_chain_lead_ms(simulation).abs_diff(lead_ms) < 5000);
+        assert_eq!(count_awaiting_validators(simulation), awaiting_count);
+        assert!(simulation.counters().get("node.chain_time_diverged") >= report_count + 7);
+    }
+    Ok(())
+}
+
+/// Restarts the first `restart_count` validators after `halt`, and waits for blocks.
+fn restart_validators(
+    simulation: &mut Simulation,
+    restart_count: u16,
+    halt: Duration,
+) -> TestResult {
+    let kind = FaultKind::Outage(Outage::PowerLoss);
+    simulation.inject_fault(kind, (0..restart_count).map(PeerId), halt);
+    simulation.run_for(halt)?;
+    finalize_blocks(simulation, 5).map(drop)
+}
+
+#[test]
+fn steady_clocks_end_an_unmeasured_halt_of_weeks_after_ten_minutes() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    restart_validators(&mut simulation, 7, 21 * 86_400 * SECOND)?;
+    check_hold(&mut simulation, 9, 7)?;
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(count_awaiting_validators(&simulation), 7);
+    simulation.run_for(20 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    assert_eq!(count_awaiting_validators(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn correction_of_wrong_clocks_restarts_the_ten_minutes() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    let (halt, skew) = (21 * 86_400 * SECOND, FaultKind::ClockSkew { offset_ms: 3650 * DAY_MS });
+    inject_everywhere(&mut simulation, skew, halt + 590 * SECOND);
+    restart_validators(&mut simulation, 7, halt)?;
+    check_hold(&mut simulation, 18, 7)?;
+    simulation.run_for(90 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
+fn steady_clocks_confirm_nothing_that_a_third_of_stake_has_measured_to_be_wrong() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    restart_validators(&mut simulation, 4, SECOND)?;
+    check_hold(&mut simulation, 11, 0)
+}
+
+/// The runbook's way back from the largest step that briefly wrong clocks can cause.
 #[test]
 fn stop_removes_the_lead_of_a_restart_with_slightly_wrong_clocks() -> TestResult {
     const OFFSET_MS: i64 = 1_800_000;
