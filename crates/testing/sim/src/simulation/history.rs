@@ -112,7 +112,7 @@ impl Simulation {
                 Some(shard),
                 &|store| {
                     let state =
-                        store.get_shard(shard)?.load_state(&self.chain.spec, height).ok()?;
+                        store.get_shard(shard)?.load_state(self.head().spec(), height).ok()?;
                     Some(state.is_some_and(|state| state.summary().last_chunk.height == height))
                 },
             )
