@@ -27,8 +27,11 @@ const MARGIN_DEVIATIONS: f64 = 1.5;
 /// The last growth adds the equivalent of this many equal members. The margin alone allows a single
 /// one, whose silence would cost the shard three blocks.
 const MIN_LAST_MEMBER_COUNT: f64 = 4.0;
-/// The bounds on the share of the added seats that is expected to fail too.
-const FAILURE_SHARES: (f64, f64) = (0.1, 1.0 / 3.0);
+/// The lowest share of the added seats that is expected to fail too.
+const MIN_FAILURE_SHARE: f64 = 0.1;
+/// The highest, for each growth. A committee that lacks its quorum misses more seats than the network
+/// does, and a third would make the first growth send the witness to the longest prefix.
+const MAX_FAILURE_SHARES: [f64; MAX_GROWTH_COUNT as usize] = [0.2, 1.0 / 3.0];
 
 pub(super) struct Growth {
     /// All validators that have been sent the witness.
@@ -100,7 +103,8 @@ impl Growth {
             shard,
             |id| aggregator.has_endorsed(id),
             |id| is_new(id) && !recipients.uncounted.contains(&id),
-            compute_missing_share().clamp(FAILURE_SHARES.0, FAILURE_SHARES.1),
+            compute_missing_share()
+                .clamp(MIN_FAILURE_SHARE, MAX_FAILURE_SHARES[usize::from(self.step_count)]),
             if self.step_count + 1 == MAX_GROWTH_COUNT { MIN_LAST_MEMBER_COUNT } else { 0.0 },
         );
         let members = Vec::from_iter(committee.iter_validators().filter(|&id| is_new(id)));
