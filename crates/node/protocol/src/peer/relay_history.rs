@@ -5,25 +5,33 @@
 //! suspicion costs only one redundant part for each payload. Faulty relays cannot make a payload fail,
 //! because a member requests the missing parts from the producer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use basalt_types::{Height, ValidatorId};
 
 /// A delivery subtracts 1, so the score of a relay that misses over a third of its parts grows.
 const MISS_SCORE: u8 = 2;
-/// One miss stays below this.
-const SUSPECT_SCORE: u8 = 3;
-/// A relay that has recovered is trusted again after four deliveries.
+/// One miss reaches this, because a member meets each relay only every few blocks.
+const SUSPECT_SCORE: u8 = 2;
+/// A relay that has recovered is trusted again after five deliveries.
 const MAX_SCORE: u8 = 6;
 /// Suspects are many if they exceed the known relays divided by this.
 const MANY_SUSPECTS_DIVISOR: usize = 10;
 /// A producer is restricted for this long after its second wasted payload within this time. One may
 /// be due to a crash.
 const RESTRICTION_BLOCKS: u64 = 600;
+/// The number of parts whose arrival gaps are kept.
+const GAP_SAMPLE_COUNT: usize = 64;
+/// Fewer lost parts among them also occur in a healthy network.
+const MIN_LOST_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct RelayHistory {
     scores: BTreeMap<ValidatorId, u8>,
+    /// For the latest parts of unsuspected relays, the time since the previous part of their payload.
+    /// `None` is a part that never arrived.
+    arrival_gaps: VecDeque<Option<Duration>>,
     /// The height of each producer's latest wasted payload, and whether that was not its first.
     wasted_payloads: BTreeMap<ValidatorId, (Height, bool)>,
 }
@@ -33,6 +41,23 @@ impl RelayHistory {
         let score = self.scores.entry(relay).or_default();
         *score =
             if is_delivered { score.saturating_sub(1) } else { MAX_SCORE.min(*score + MISS_SCORE) };
+    }
+
+    /// Records how long a part of `relay` followed the previous one, or `None` if it never arrived.
+    pub fn record_arrival_gap(&mut self, relay: ValidatorId, gap: Option<Duration>) {
+        if !self.is_suspect(relay) {
+            self.arrival_gaps.truncate(GAP_SAMPLE_COUNT - 1);
+            self.arrival_gaps.push_front(gap);
+        }
+    }
+
+    /// Returns the time without a new part after which a missing one is at least twice as likely to be
+    /// withheld as queued, or `None` if few recent parts were withheld.
+    pub fn estimate_loss_delay(&self) -> Option<Duration> {
+        let mut gaps = Vec::from_iter(self.arrival_gaps.iter().flatten().copied());
+        let lost_count = self.arrival_gaps.len() - gaps.len();
+        gaps.sort_unstable();
+        gaps.into_iter().rev().nth(lost_count / 2).filter(|_| lost_count >= MIN_LOST_COUNT)
     }
 
     pub fn is_suspect(&self, relay: ValidatorId) -> bool {
@@ -88,14 +113,29 @@ mod tests {
     }
 
     #[test]
-    fn relay_is_suspect_while_it_misses_over_a_third_of_its_parts() {
+    fn loss_delay_falls_as_unsuspected_relays_withhold_more_parts() {
+        for (lost_count, is_suspect, expected_ms) in
+            [(3, false, None), (4, false, Some(98)), (20, false, Some(90)), (20, true, None)]
+        {
+            let (mut history, relay) = (RelayHistory::default(), ValidatorId(3));
+            for gap_ms in 1..=100 {
+                history.record_arrival_gap(relay, Some(Duration::from_millis(gap_ms)));
+            }
+            history.record_part(relay, !is_suspect);
+            (0..lost_count).for_each(|_| history.record_arrival_gap(relay, None));
+            assert_eq!(history.estimate_loss_delay(), expected_ms.map(Duration::from_millis));
+        }
+    }
+
+    #[test]
+    fn relay_is_suspect_after_a_miss_and_while_it_misses_over_a_third_of_its_parts() {
         for (samples, expected) in [
-            ("-".to_string(), false),
-            ("--".to_string(), true),
-            ("-++".repeat(20) + "-", false),
-            ("-+".repeat(3), true),
-            ("-".repeat(50) + "+++", true),
-            ("-".repeat(50) + "++++", false),
+            ("-".to_string(), true),
+            ("-+".to_string(), false),
+            ("-++".repeat(20) + "-+", false),
+            ("-+".repeat(2), true),
+            ("-".repeat(50) + "++++", true),
+            ("-".repeat(50) + "+++++", false),
         ] {
             let (mut history, relay) = (RelayHistory::default(), ValidatorId(3));
             samples.chars().for_each(|sample| history.record_part(relay, sample == '+'));

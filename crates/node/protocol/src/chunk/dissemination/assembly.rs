@@ -14,8 +14,10 @@ use crate::{HeightMessage, Manifest, WitnessPart};
 
 /// A payload without a new part for this long has been abandoned, and not overtaken by another chunk.
 const ABANDONED_TIMEOUT_MS: u32 = 1000;
+/// Parts of honest relays often arrive this far apart, whatever the recent ones did.
+const MIN_LOSS_DELAY_MS: u32 = 30;
 
-/// Whom a member asks next. Each later step follows the manifest's repair delay without a new part.
+/// Whom a member asks next. Each later step follows a repair delay without a new part.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RepairStep {
     /// At once, a replacement for each part whose relay is suspected of withholding.
@@ -37,7 +39,10 @@ pub(super) struct Assembly {
     /// The parts that all relays have said are copied at once, and that have not arrived.
     awaited_indexes: Option<BTreeSet<u16>>,
     /// The relays of those that have arrived. A late part counts too, because load delays honest relays.
-    delivering_relays: Vec<ValidatorId>,
+    /// Each has the time since the previous part, unless it was the first.
+    delivering_relays: Vec<(ValidatorId, Option<Duration>)>,
+    /// The time without a new part after which this node expects a missing one to be withheld.
+    loss_delay: Option<Duration>,
     requested_indexes: BTreeSet<u16>,
     repair_step: RepairStep,
     /// The time of the latest new part.
@@ -46,18 +51,15 @@ pub(super) struct Assembly {
     idle_since: Duration,
 }
 
-fn get_repair_delay(manifest: &Manifest) -> Duration {
-    Duration::from_millis(manifest.repair_delay_ms.into())
-}
-
 impl Assembly {
-    /// Returns `None` unless `member` is among `recipients`.
+    /// Returns `None` unless this node is among `recipients`.
     pub fn new(
+        context: &Context,
         height: &ChunkHeight,
         manifest: &Manifest,
         recipients: &[ValidatorId],
-        member: ValidatorId,
     ) -> Option<Self> {
+        let member = context.chain.identity().id;
         let regions = group_by_region(height, manifest.get_producer(height.duties()), recipients);
         let (region_index, _) = regions.into_iter().find(|(_, ids)| ids.contains(&member))?;
         Some(Self {
@@ -66,6 +68,8 @@ impl Assembly {
             standby_indexes: BTreeSet::new(),
             awaited_indexes: None,
             delivering_relays: Vec::new(),
+            loss_delay: (context.peers.relays.estimate_loss_delay())
+                .map(|delay| delay.max(context.timers.scale_ms(MIN_LOSS_DELAY_MS))),
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
             received_at: None,
@@ -106,7 +110,8 @@ impl Assembly {
             let awaited = self.awaited_indexes.get_or_insert_with(|| indexes.collect());
             awaited.retain(|&index| roles.active.contains(index.into()));
             if awaited.remove(&part.index) {
-                self.delivering_relays.push(from);
+                self.delivering_relays
+                    .push((from, self.received_at.map(|time| timers.now() - time)));
             }
         }
         if self.parts.as_mut()?.insert(part.index, part.bytes.clone()).is_none() {
@@ -119,9 +124,16 @@ impl Assembly {
     pub fn report_result(&self, context: &mut Context, height: &ChunkHeight, manifest: &Manifest) {
         let history = &mut context.peers.relays;
         if self.parts.is_none() {
-            self.delivering_relays.iter().for_each(|&relay| history.record_part(relay, true));
+            for &(relay, gap) in &self.delivering_relays {
+                if gap.is_some() {
+                    history.record_arrival_gap(relay, gap);
+                }
+                history.record_part(relay, true);
+            }
             for &index in self.awaited_indexes.iter().flatten() {
-                history.record_part(self.get_relay(height, manifest, index), false);
+                let relay = self.get_relay(height, manifest, index);
+                history.record_arrival_gap(relay, None);
+                history.record_part(relay, false);
             }
             return;
         }
@@ -136,6 +148,19 @@ impl Assembly {
         }
     }
 
+    /// Returns the producer's delay, or a shorter one while relays withhold parts. That applies only to
+    /// standbys, because the members of all regions would flood the producer.
+    fn get_repair_delay(&self, manifest: &Manifest) -> Duration {
+        let delay = Duration::from_millis(manifest.repair_delay_ms.into());
+        let loss_delay = self.loss_delay.filter(|_| self.iter_unused_standbys().next().is_some());
+        loss_delay.map_or(delay, |loss_delay| loss_delay.min(delay))
+    }
+
+    fn iter_unused_standbys(&self) -> impl Iterator<Item = u16> {
+        let indexes = self.standby_indexes.iter().copied();
+        indexes.filter(|index| self.lacks_part(*index) && !self.requested_indexes.contains(index))
+    }
+
     pub fn pull_missing_parts(
         &mut self,
         context: &mut Context,
@@ -147,7 +172,7 @@ impl Assembly {
             && (self.repair_step == RepairStep::Replacements
                 || context
                     .timers
-                    .poll_deadline(self.idle_since + get_repair_delay(manifest))
+                    .poll_deadline(self.idle_since + self.get_repair_delay(manifest))
                     .is_ready())
             && !context.timers.has_passed(height.get_expiry())
         {
@@ -170,9 +195,7 @@ impl Assembly {
         };
         let awaited = Vec::from_iter(self.awaited_indexes.iter().flatten().copied());
         let expected_count = awaited.iter().copied().filter(is_trusted).count();
-        let is_new =
-            |index: &u16| self.lacks_part(*index) && !self.requested_indexes.contains(index);
-        let mut standbys = Vec::from_iter(self.standby_indexes.iter().copied().filter(is_new));
+        let mut standbys = Vec::from_iter(self.iter_unused_standbys());
         let trusted_count = standbys.iter().copied().filter(is_trusted).count();
         let (standby_count, next_step) = match self.repair_step {
             RepairStep::Replacements => {

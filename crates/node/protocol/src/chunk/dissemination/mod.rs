@@ -55,7 +55,7 @@ impl Slot {
         let is_valid = manifest.height == height.height()
             && height.parent.state().check_replication(&chain.spec, manifest.shard).is_ok()
             && part.verify_manifest(&chain.spec, producer);
-        let assembly = Assembly::new(height, &manifest, &recipients, chain.identity().id);
+        let assembly = Assembly::new(context, height, &manifest, &recipients);
         let parts_root = part.parts_root;
         is_valid.then_some(Self { manifest, parts_root, recipients, relay_state: None, assembly })
     }
