@@ -46,7 +46,7 @@ pub struct CreateArguments {
     /// CSV file with the columns account (numbered from 0), public_key, currency and amount (such as 12.50)
     #[arg(long = "balances", value_name = "FILE")]
     balances_path: Option<PathBuf>,
-    /// Ed25519 public key that may open accounts, in hexadecimal
+    /// Public key that may open accounts, as `basalt key generate` prints it
     #[arg(long, value_name = "KEY")]
     registrar_key: String,
     /// Number of shards

@@ -4,6 +4,10 @@
 //! seed since the change. One of them is honest, so nobody could choose the change knowing the seeds
 //! of its epoch. That epoch starts [`ACTIVATION_DELAY_BLOCKS`] later, so that the last revealer
 //! cannot choose between two stake tables for a seed that it knows.
+//!
+//! Every signature in a block is by the set of that block, including the acknowledgements of its
+//! parent. A late chunk never crosses into an epoch. Each epoch derives its committee sizes from
+//! its own stakes, for the fault threshold of the genesis.
 
 use std::{collections::BTreeSet, sync::Arc};
 

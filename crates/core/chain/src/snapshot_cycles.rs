@@ -4,6 +4,12 @@
 //! each slice and sign for it. Once blocks hold a certificate for every slice, the snapshot is
 //! *certified*. Together with the later chunks, which their endorsers keep, it yields the shard's
 //! state at any later height. `journal/shard-recovery.md` derives the constants.
+//!
+//! Slices open in turn. Each time a download's duration passes without a certificate, a slice's
+//! holders grow by half, until they have two-thirds of stake. The next cycle starts after 8 blocks
+//! for each part. A cycle that is still unfinished after its timeout is replaced, and releases
+//! nothing. Replicas that withhold or forge parts get no signature, so the previous snapshot and
+//! all later chunks stay.
 
 use std::{ops::Range, sync::Arc};
 

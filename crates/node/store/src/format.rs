@@ -1,4 +1,21 @@
 //! The header of every file, and checksums.
+//!
+//! Integers are little-endian, and keys and values use the canonical encoding. Checksums are
+//! CRC-32. Every file starts with 16 bytes: an 8-byte magic, the `u32` version and a checksum of
+//! both. The checksums of record headers, indexes and vote sectors also cover the chain id and the
+//! location. The first start of a release raises the version in `chain-id` before any other write,
+//! so older releases exit.
+//!
+//! | File | Magic | After the file header |
+//! |---|---|---|
+//! | `chain-id` | `BSLTCHID` | The chain id and a checksum |
+//! | `NUMBER.log` | `BSLTSEGM` | Records: `u8` key size, `u32` value size, value checksum, key, checksum of these four, value. The last record of a key wins |
+//! | `NUMBER.index` | `BSLTINDX` | For a full segment: `u32` count, each record's key, `u64` offset and `u32` size, then a checksum |
+//! | `HEIGHT.snapshot` | `BSLTSNAP` | Records as in a segment: the shard summary, then the parts. Unless it was downloaded, a list of pages replaces the payment parts. An incomplete file ends in `.download` or `.temporary` |
+//! | `NUMBER.pages` | `BSLTPAGE` | Records as in a segment, with empty keys. Each holds up to 256 records of the payment set |
+//! | `votes` | `BSLTVOTE` | Padding to 4,096 bytes, then two equal slots that are overwritten alternately. Each 512-byte sector has a `u64` sequence number, the `u32` record size, 496 record bytes and a checksum |
+//!
+//! A backup's `store/` has the same layout, but its checkpoints also hold the batches in flight.
 
 /// Version of the data directory, which every new file states. All earlier versions are readable.
 ///

@@ -3,6 +3,11 @@
 //! Each shard has a fixed order of all validators, drawn by stake from the chain id. The first
 //! eligible one becomes the learner. A faulty validator can forfeit its turn, but neither the time of
 //! a repair nor a block's contents can cause a new draw.
+//!
+//! A candidate is online and follows fewer shards than the cap. Those that have neither forfeited
+//! their turn nor departed from the shard are preferred, as are those of a region that has fewer of
+//! its replicas than at the genesis. Faulty validators can therefore share the region label of the
+//! replicas that they hope to succeed.
 
 use basalt_types::{EpochConfig, ShardId, ValidatorId};
 

@@ -7,6 +7,12 @@
 //!
 //! A decision of block `h` takes effect at height `h + 2`, like every other input of the duties.
 //! Committees keep leaving out the genesis replicas, so no move changes a draw or the capture bound.
+//!
+//! An overdue replica departs once the shard has a new chunk, and one block holds the
+//! acknowledgements of its successor and of three other replicas (two, of fewer than 12). A false
+//! readiness therefore only adds a replica that withholds, as a faulty genesis replica can. A shard
+//! without a chunk for a whole sync timeout gains replicas and loses none, unless most shards have
+//! stopped. Past its maximum size, each addition replaces the oldest one.
 
 mod candidates;
 mod shard;

@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/metrics.md` lists them.
+//! Prometheus metrics. `docs/metrics.md` explains the main ones.
 
 mod jobs;
 mod protocol;

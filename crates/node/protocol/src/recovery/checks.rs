@@ -1,5 +1,9 @@
 //! The checks that a node keeps making after its start: for signatures of its own that its vote
 //! record lacks, for a second process with its keys, and for commits that its chain lacks.
+//!
+//! A validator asks all validators first, then a sample until it votes, and then one, plus the
+//! round's collectors if its head is 2 s old. An observer with such a head sends it to all
+//! validators. Each kind of evidence needs a signature that a faulty peer cannot produce.
 
 use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};

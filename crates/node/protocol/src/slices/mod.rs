@@ -3,6 +3,10 @@
 //! The holders of a slice download it and send their signatures to the shard's replicas. Those
 //! aggregate them, and send the certificate to each base proposer until a block includes it. No
 //! height waits for any of this.
+//!
+//! Holders ask replicas of their own region, or its first holder if it has no replica, so a slice
+//! crosses between regions only in that case. In a small network a validator may hold slices of
+//! every shard, which it neither executes nor serves.
 
 mod collector;
 mod download;

@@ -13,15 +13,15 @@ const SHARD: ShardId = ShardId(0);
 /// The delay of an answer that still precedes the timeout of a snapshot part.
 const PART_DELAY: Duration = Duration::from_millis(1300);
 
-/// Lets `rewrite` change what `liars` send to `victim`. It returns the delay, or `None` to drop it.
+/// Lets `rewrite` change what `liars` send to `target`. It returns the delay, or `None` to drop it.
 fn rewrite_answers(
     liars: Vec<PeerId>,
-    victim: PeerId,
+    target: PeerId,
     mut rewrite: impl FnMut(&mut Message) -> Option<Duration> + 'static,
 ) -> Option<Interceptor> {
     Some(Box::new(move |from, to, message| {
         let mut message = message.clone();
-        let is_lie = liars.contains(&from) && to == victim;
+        let is_lie = liars.contains(&from) && to == target;
         let delay = if is_lie { rewrite(&mut message) } else { Some(Duration::ZERO) };
         Vec::from_iter(delay.map(|delay| (delay, message)))
     }))
@@ -70,14 +70,14 @@ fn build_scenario() -> Scenario {
 
 #[test]
 fn neighbors_that_claim_a_far_head_and_serve_single_blocks_do_not_hold_a_sync() -> TestResult {
-    const VICTIM: PeerId = PeerId(0);
+    const TARGET: PeerId = PeerId(0);
     assert_delay_of_crash(2 * SECOND, |is_lying| {
         let mut scenario = Scenario { region_count: 4, stakes: vec![1000; 12], ..build_scenario() };
         scenario.config.archive = true;
         let mut simulation = start_simulation(scenario)?;
         finalize_blocks(&mut simulation, 60)?;
         let liars = vec![PeerId(4), PeerId(8)];
-        simulation.set_interceptor(rewrite_answers(liars, VICTIM, move |message| {
+        simulation.set_interceptor(rewrite_answers(liars, TARGET, move |message| {
             match message {
                 Message::HeadReply(reply) => reply.height = Height(u64::MAX),
                 Message::Head(height) => *height = Height(u64::MAX),
@@ -89,8 +89,8 @@ fn neighbors_that_claim_a_far_head_and_serve_single_blocks_do_not_hold_a_sync() 
             }
             is_lying.then_some(Duration::ZERO)
         }));
-        measure_restart(&mut simulation, VICTIM, |state| {
-            state.get_status(VICTIM).is_some_and(|status| status.height >= Height(60))
+        measure_restart(&mut simulation, TARGET, |state| {
+            state.get_status(TARGET).is_some_and(|status| status.height >= Height(60))
         })
     })
 }
@@ -100,15 +100,15 @@ fn nearest_replica_that_serves_single_records_does_not_hold_a_backfill() -> Test
     assert_delay_of_crash(5 * SECOND, |is_lying| {
         let mut simulation = start_simulation(build_scenario())?;
         finalize_blocks(&mut simulation, 90)?;
-        let (victim, liar) = find_neighbor_replicas(&simulation);
-        simulation.set_interceptor(rewrite_answers(vec![liar], victim, move |message| {
+        let (target, liar) = find_neighbor_replicas(&simulation);
+        simulation.set_interceptor(rewrite_answers(vec![liar], target, move |message| {
             let Message::History { records, .. } = message else { return Some(Duration::ZERO) };
             if let HistoryRecords::Chunks(chunks) = records {
                 *chunks = chunks.pop_last().into_iter().collect();
             }
             is_lying.then_some(Duration::from_millis(900))
         }));
-        measure_restart(&mut simulation, victim, |state| state.is_history_reported_complete(victim))
+        measure_restart(&mut simulation, target, |state| state.is_history_reported_complete(target))
     })
 }
 
@@ -116,7 +116,7 @@ fn nearest_replica_that_serves_single_records_does_not_hold_a_backfill() -> Test
 /// with `PART_DELAY` or not at all. With `has_newer_offer`, the others offer an older snapshot.
 fn measure_download(is_lying: bool, has_newer_offer: bool) -> Result<Duration, Violation> {
     let mut simulation = start_simulation(Scenario { account_count: 600_000, ..build_scenario() })?;
-    let (victim, liar) = find_neighbor_replicas(&simulation);
+    let (target, liar) = find_neighbor_replicas(&simulation);
     let find_snapshot = |state: &Simulation| {
         state.copy_store(liar).get_shard(SHARD).unwrap().snapshots().list_complete().pop()
     };
@@ -128,7 +128,7 @@ fn measure_download(is_lying: bool, has_newer_offer: bool) -> Result<Duration, V
     simulation.set_interceptor(Some(Box::new(move |from, to, message| {
         let (mut message, mut delay) = (message.clone(), Duration::ZERO);
         match &mut message {
-            _ if to != victim => {}
+            _ if to != target => {}
             _ if from == liar && !is_lying => return Vec::new(),
             Message::SnapshotPart { shard: SHARD, .. } if from == liar => {
                 shared_count.update(|count| count + 1);
@@ -141,7 +141,7 @@ fn measure_download(is_lying: bool, has_newer_offer: bool) -> Result<Duration, V
         }
         vec![(delay, message)]
     })));
-    let time = measure_restart(&mut simulation, victim, |state| {
+    let time = measure_restart(&mut simulation, target, |state| {
         state.counters().get("node.snapshot_installed") > 0
     });
     assert_eq!(slow_part_count.get() > 0, is_lying);
@@ -164,10 +164,10 @@ fn nearest_replica_that_serves_single_chunks_does_not_hold_a_replay() -> TestRes
         let mut scenario = build_scenario();
         scenario.config.archive = true;
         let mut simulation = start_simulation(scenario)?;
-        let (victim, liar) = find_neighbor_replicas(&simulation);
-        simulation.inject_fault(ISOLATION, [victim], 70 * SECOND);
+        let (target, liar) = find_neighbor_replicas(&simulation);
+        simulation.inject_fault(ISOLATION, [target], 70 * SECOND);
         simulation.run_for(70 * SECOND)?;
-        simulation.set_interceptor(rewrite_answers(vec![liar], victim, move |message| {
+        simulation.set_interceptor(rewrite_answers(vec![liar], target, move |message| {
             match message {
                 Message::Chunks(chunks) => chunks.truncate(1),
                 Message::ChunkHeaders(headers) => headers.truncate(1),
@@ -176,7 +176,7 @@ fn nearest_replica_that_serves_single_chunks_does_not_hold_a_replay() -> TestRes
             is_lying.then_some(Duration::from_millis(200))
         }));
         let started_at = simulation.now();
-        simulation.run_until(200 * SECOND, |state| is_current(state, victim))?;
+        simulation.run_until(200 * SECOND, |state| is_current(state, target))?;
         Ok(simulation.now() - started_at)
     })
 }
