@@ -7,7 +7,6 @@ use tokio::{
 
 use super::*;
 use crate::{
-    NetworkError,
     frame::{FrameKind, Header},
     listener::EXTRA_PENDING_HANDSHAKES,
 };

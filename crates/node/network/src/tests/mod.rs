@@ -20,7 +20,7 @@ use rstest::rstest;
 use tokio::net::TcpSocket;
 
 use crate::{
-    Network, NetworkConfig, NetworkDriver, Priority,
+    Network, NetworkConfig, NetworkDriver, NetworkError, Priority,
     Transport::{self, Quic, Tcp},
     ValidatorEndpoint,
     network::index_peer_keys,
@@ -114,13 +114,25 @@ struct TestNode {
 }
 
 impl TestNode {
+    /// Waits while the port is in use. A child process that another test is spawning can hold the
+    /// socket with which the port was checked.
     fn start(config: &NetworkConfig) -> Self {
-        let (network, driver) = Network::start(config).unwrap();
-        Self { network, driver }
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        loop {
+            match Network::start(config) {
+                Ok((network, driver)) => return Self { network, driver },
+                Err(NetworkError::Listen { source, .. })
+                    if source.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                Err(error) => panic!("cannot start the node: {error:?}"),
+            }
+        }
     }
 
     /// Starts on the port of a stopped node. Its sockets can outlive `shut_down` briefly, in an aborted
-    /// task or in a child process that another test is spawning.
+    /// task of this runtime.
     async fn restart(config: &NetworkConfig) -> Self {
         let address = config.listen_address.unwrap();
         let is_free = || {
