@@ -96,3 +96,53 @@ protocol's simulator, with slow uplinks at every source and a snapshot of 20 par
 | It grows to 4.5 s with the number of timeouts | over 90 | 40 | 19 |
 | It grows once every source has timed out | over 90 | | 22 |
 | A late part is requested again last | | over 90 | |
+
+## Paced retransmissions
+
+Gentler pacing (6 times the average, at least 12 MB/s, bursts of 60 kB) helped on the reference network but failed both saturated links.
+A trace of each second showed why. quinn resent a dropped record at once, into the same full queue, so the first second sent four times the link's capacity.
+Those losses caused a series of slowdowns, which ended at a third of the capacity and took ten seconds to undo. The defaults had the same fault, and passed by chance.
+
+Each cell has the loss in percent and the payload share, with the link at 100, 90 and 80% of its size above.
+
+| Variant | 8 senders | 20 senders |
+|---|---|---|
+| Defaults | 1.2, 0.82; 2.1, 0.78; 1.5, 0.86 | 3.4, 0.76; 8.7, 0.65; 5.9, 0.62 |
+| Gentle | 1.4, 0.68; 1.5, 0.63; 1.2, 0.69 | 15.6, 0.62; 14.8, 0.55; 6.9, 0.57 |
+| Gentle; no slowdown below 0.85 of the delivery rate | 0.8, 0.86; 1.0, 0.94; 0.9, 0.92 | 11.7, 0.68; 13.6, 0.59; 9.3, 0.63 |
+| Defaults; retransmissions after an overflow wait for the pacer (kept) | 1.0, 0.89; 0.9, 0.89; 1.2, 0.88 | 5.2, 0.78; 3.3, 0.85; 4.9, 0.74 |
+| Gentle; the same | 1.0, 0.90; 1.1, 0.89; 1.0, 0.86 | 3.8, 0.83; 5.1, 0.84; 4.4, 0.81 |
+| That, and the floor at the delivery rate | 0.9, 0.91; 1.1, 0.85; 0.5, 0.91 | 5.2, 0.84; 4.6, 0.84; 5.2, 0.81 |
+
+The floor adds nothing to the last variant and was dropped. quinn has no way to hold back only retransmissions, so the engine takes no packet at all from such a
+connection. Its next record or timer ends the wait, which keeps acknowledgements and votes on time. A bulk transfer of 40 MiB at 1% loss now takes 4.6 s.
+
+## Overflows of the host's own queue
+
+Gentle pacing as a constant also fails four tests of latency on clean paths, and only slow machines need it. A peer's report cannot select it, because that would let
+one peer slow all traffic. A full TUN queue returns no error to the sender, and it frees the send buffer at once. So after a reported loss the node reads the kernel's drop counters, at
+most twice a second, and takes one step to gentler limits if they have grown. Drops on an unrelated interface can cause the same, which costs at most the lowest limits.
+
+| Measurement | Before | After |
+|---|---|---|
+| Simulated: four nodes share 60 MB/s and a queue of 500 packets for 12 s. Drops without and with the counters | 4,986 | 692 |
+| 16 validators on four hosts with 400 Mbit/s and queues of 750 kB, at 4,000/s. Lost packets per validator and second in three alternated runs, with paced retransmissions and other changes in between | 34, 30, 22 | 2.3, 1.7, 1.8 |
+| The same runs: MB of payload per validator and second | 1.87, 1.81, 1.68 | 2.05, 1.95, 1.94 |
+
+The extra bytes are probably parts that arrive after the repair delay and are requested again. With that link a validator made 6.3 and 5.5 such requests a second, and without it 0.2 and 1.6.
+The credit p99 was 1.69, 1.58 and 1.84 s before, and 1.61, 1.57 and 1.55 s after.
+
+The reference network's slow machines also dropped packets in receive buffers. A request of 4 MiB gives 8 MiB of kernel accounting, by calculation about 3,600 packets, and a
+validator with a large stake receives most shards' witnesses at once. The request is now 16 MiB, and a process with `CAP_NET_ADMIN` gets it whatever `net.core.rmem_max` is.
+Others get twice `rmem_max`: 425,984 bytes with the older default. That this incast caused the drops is an inference.
+
+## A second review of peers' inputs
+
+| Input | Finding | Change |
+|---|---|---|
+| False losses | With under a third of its region's stake, a peer causes one slowdown only. It then made the node send each part 9.5 times, indefinitely | A budget for each peer, which only delivered bytes refill. As the only limit, with 900 KiB, it disconnected an honest peer of a saturated link, so it starts at 4 MiB and the connection's limit stays |
+| Repair packets | Two packets of 512 bytes start a decoding of about 250 µs, so 4 MB/s could occupy the network thread (calculated) | Four decodings a second for each connection. A limit for the node would let one peer disable the repairs of all |
+| Incomplete messages | One byte at the end of a stream's window allocates 2 MiB. 16 peers could fill the budget at one instant, when their age was zero, and honest senders were evicted | Each age counts 1 s more |
+| Acknowledgements, ECN marks, flow control, requests, answers to dials, ICMP | Affect only that peer, or stay within a stated limit | None |
+
+Floods of valid packets or handshakes still cost CPU time in proportion to their rate, with no limit for each peer.

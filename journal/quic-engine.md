@@ -46,3 +46,34 @@ CPU times varied by 20% between equal runs, which hid every change below. The fi
 | They wait 100 ms | 13% fewer packets among 24 validators, where replies are far likelier than among 800 | No |
 
 Each sparse message therefore still costs two packets. Only fewer messages can reduce that.
+
+## Packets and wake-ups under load
+
+On the reference network at peak with 0.5% loss, a validator sent 1,312 packets a second. By calculation, 1,175 carried payload, 33 repair data and about 100 only acknowledgements
+or keepalives. Under overload the payload's share is over 90%. So the transport has few packets left to save; the witness bytes decide their number.
+
+On such machines no symbol has more than 6% of the network thread's time. Wake-ups and interrupts take about 13%, `malloc` and `free` 8%, BLS arithmetic for the event loop 6%, copies 5% and AES 4%.
+
+These runs had real validators in network namespaces, joined by TUN devices and a forwarding process, on 6 cores of an overloaded machine. Both variants ran in one network, and then
+again with their hosts exchanged. Figures are per validator and second.
+
+| Change, alone | Effect | Kept |
+|---|---|---|
+| An acknowledgement leaves after the event loop's turn instead of after 10 to 20 ms, once its message is complete | 48 idle validators: 54 and 49 wake-ups instead of 65 and 54, and 14.0 and 13.2 ms instead of 15.0 and 13.4. But 55 and 49 packets instead of 52 and 42, because fewer replies carry one, which should be rarer among 800 | Yes, extended to pings |
+| Keepalive timers are rounded to 1.5 s | Simulated, 20 pings leave in at most 2 batches instead of 20. Not measured on real nodes | Yes |
+| While packets arrive within 1 ms, the socket leaves `epoll` and is read on a timer | 16 validators at 3,000/s: 117 instead of 150 reads, but 35 more `epoll_ctl` calls and 40 more wake-up writes. 42 and 41 ms instead of 39 and 48 | No |
+
+The guess behind the last one, a wake-up for each packet from a tunnel, was wrong: a read already returns about 7 packets.
+
+A longer keepalive interval would save more, but a validator behind a NAT would silently lose its connections. Writing one symbol at a time makes quinn search its send buffer linearly, which
+took 15,000 instructions a packet with 1 MB in flight to another region. That code is 0.6% of the real profile, and was left alone.
+
+## A falling MTU under load
+
+16 validators on eight hosts carried 3,000 transfers/s while the MTU of all interfaces fell from 1500 to 1380, and in a second run that of every other one. No chunk was late or omitted, no round
+was skipped, and the certificates of the next block were as early as usual. The credit p99 was 1.62 and 1.83 s. A TUN device applies its MTU only to what it sends, so no packet was dropped on arrival.
+
+## Tests beside child processes
+
+Two tests failed only while another test spawned a process. Until its `exec`, the child holds a copy of every socket, so a closed connection stays open and a probed port stays in use. This was
+inferred from which tests ran at the same time. Both now wait, and 48 runs of the socket tests, eight at a time on six cores, passed.
