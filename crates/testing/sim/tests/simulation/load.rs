@@ -1,25 +1,34 @@
 //! The scaled reference network, whose hosts are short of CPU time.
 
 use basalt_runtime::STALL_BLOCKS;
-use basalt_sim::{LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
+use basalt_sim::{BlockRecord, LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
+use basalt_types::Height;
 
 use crate::support::*;
 
 const HOST_COUNT: usize = 12;
 const MEASURED_SECONDS: u32 = 12;
 
-fn measure_case(
+fn start_case(
     case: LoadCase,
     rate: f64,
     fixed_seat_count: Option<u16>,
-) -> Result<LoadReport, Violation> {
+) -> Result<LoadGenerator, Violation> {
     let mut scenario = Scenario::from_reference_hosts(get_seed(), HOST_COUNT);
     scenario.config.fixed_seat_count = fixed_seat_count;
     case.limit_links(&mut scenario);
     let mut generator = LoadGenerator::start(scenario, rate)?;
     generator.run_for(4)?;
     case.start_fault(&mut generator, MEASURED_SECONDS * SECOND);
-    let report = generator.run_for(MEASURED_SECONDS)?;
+    Ok(generator)
+}
+
+fn measure_case(
+    case: LoadCase,
+    rate: f64,
+    fixed_seat_count: Option<u16>,
+) -> Result<LoadReport, Violation> {
+    let report = start_case(case, rate, fixed_seat_count)?.run_for(MEASURED_SECONDS)?;
     println!("{case:?} at {rate}/s: {report}");
     Ok(report)
 }
@@ -45,21 +54,42 @@ fn peak_fits_links_of_500_megabits_between_regions() -> TestResult {
     Ok(())
 }
 
+/// Returns a share of the witness bytes of each chunk in `blocks` that was in progress at `height`.
+/// A chunk's bytes are divided among the heights from its execution to its inclusion.
+fn list_byte_shares(blocks: &[BlockRecord], height: Height) -> Vec<u32> {
+    let chunks = blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
+    chunks
+        .filter(|chunk| {
+            (chunk.header.get_execution_height()..=chunk.header.height).contains(&height)
+        })
+        .map(|chunk| chunk.witness_bytes / (1 + u32::from(chunk.header.delay_blocks)))
+        .collect()
+}
+
 #[test]
 fn overload_gives_steady_blocks() -> TestResult {
-    for (case, offered_rate, min_rate) in
-        [(LoadCase::Healthy, 90_000.0, 50_000.0), (LoadCase::SlowHostLinks, 50_000.0, 16_000.0)]
-    {
-        let report = measure_case(case, offered_rate, None)?;
-        assert!(
-            report.transfers_per_second > min_rate
-                && find_longest_gap(&report.blocks) < STALL_BLOCKS as usize
-        );
-        // Late chunks alternate between full and empty blocks.
-        let sizes = Vec::from_iter(report.blocks.chunks_exact(4).map(|records| {
-            let chunks = records.iter().flat_map(|record| &record.finalized.block.body.chunks);
-            chunks.map(|chunk| chunk.witness_bytes).sum::<u32>()
-        }));
+    for (case, offered_rate, min_rate, max_latency) in [
+        (LoadCase::Healthy, 90_000.0, 50_000.0, 14 * SECOND),
+        (LoadCase::SlowHostLinks, 50_000.0, 40_000.0, 10 * SECOND),
+    ] {
+        let mut generator = start_case(case, offered_rate, None)?;
+        let report = generator.run_for(MEASURED_SECONDS)?;
+        println!("{case:?}: {report}");
+        assert!(report.transfers_per_second > min_rate);
+        assert!(report.get_debit_latency(100) < max_latency);
+        assert!(find_longest_gap(&report.blocks) < STALL_BLOCKS as usize);
+
+        // Later blocks include the chunks of the last heights.
+        generator.run_for(3)?;
+        let simulation = &generator.simulation;
+        let heights = report.blocks.iter().map(|record| record.head.height());
+        let shares =
+            Vec::from_iter(heights.map(|height| list_byte_shares(simulation.blocks(), height)));
+        let useful_count: usize = shares.iter().map(Vec::len).sum();
+        let total_count = shares.len() * usize::from(simulation.scenario().shard_count);
+        assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
+        // An overloaded shard has a cycle of two blocks.
+        let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
         assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
     }
     Ok(())

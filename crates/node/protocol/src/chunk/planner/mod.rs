@@ -311,6 +311,10 @@ impl Planner {
             let max_increased = (budget * MAX_BUDGET_FACTOR).max(sizes[sizes.len() / 2] as f64);
             self.operation_budget =
                 (size as f64 * factor).clamp(budget * MIN_INCREASE_FACTOR, max_increased);
+            // Late chunks are growing to two blocks of transactions, and would overshoot an unused budget.
+            if let Some(peak_size) = peak_size.filter(|_| observation.age_blocks > 0) {
+                self.operation_budget = self.operation_budget.min(peak_size * factor);
+            }
             self.backoff_limit *= factor.min(MAX_RECOVERY_FACTOR);
         } else if let Some(peak_size) = peak_size {
             self.operation_budget =

@@ -159,6 +159,12 @@ fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_anothe
 }
 
 #[test]
+fn late_chunk_within_the_target_limits_an_unused_budget_to_its_ratio() {
+    let late = Observation { age_blocks: 1, ..build_block(1000, 800) };
+    TestPlanner::new().check_budgets(&[(late, 1250)]);
+}
+
+#[test]
 fn unused_budget_rises_slowly() {
     TestPlanner::new().check_budgets(&[
         (build_block(1000, 2500), 700),
