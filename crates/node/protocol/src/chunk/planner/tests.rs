@@ -65,6 +65,29 @@ impl TestPlanner {
         }
     }
 
+    /// Sends full chunks through a network whose certificates take `fixed_ms` plus the time of their
+    /// bytes. Requires sizes within a tenth of the capacity, except for the first `settling_count`.
+    #[track_caller]
+    fn check_convergence(&mut self, fixed_ms: usize, bytes_per_ms: usize, settling_count: usize) {
+        let target_ms = f64::from(CERTIFICATE_TARGET_MS) / MIN_LOAD_SPREAD;
+        let capacity = (target_ms as usize - fixed_ms) * bytes_per_ms;
+        let send_chunk = |_| {
+            // The relay allowance limits the first chunk, and the growth of later ones.
+            let latest_size = self.planner.recent_sizes.front().copied();
+            let max_size = latest_size.map_or(1400, |size| 4 * size);
+            let size = max_size.min(self.planner.plan().byte_budget / 300);
+            let delay_ms = (fixed_ms + size * 300 / bytes_per_ms) as u64;
+            let age_blocks = (delay_ms + 400) / 1000;
+            self.observe_block(Observation { age_blocks, ..build_block(size, delay_ms) });
+            size * 300
+        };
+        let sizes = Vec::from_iter((0..30).map(send_chunk));
+        assert!(
+            sizes[settling_count..].iter().all(|size| size.abs_diff(capacity) < capacity / 10),
+            "capacity {capacity}, sizes {sizes:?}"
+        );
+    }
+
     #[track_caller]
     fn check_leads(&mut self, steps: &[(Observation, u64)]) {
         for (index, &(observation, expected_ms)) in steps.iter().enumerate() {
@@ -119,6 +142,23 @@ fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
         (build_block(109, 100), 437),
         (build_block(437, 500), 874),
     ]);
+}
+
+#[test]
+fn budget_reaches_any_capacity_within_a_few_chunks_and_stays_there() {
+    for (fixed_ms, bytes_per_ms, settling_count) in
+        [(10, 2500, 3), (180, 300, 5), (180, 1200, 3), (180, 4000, 3), (300, 1200, 3)]
+    {
+        TestPlanner::new().check_convergence(fixed_ms, bytes_per_ms, settling_count);
+    }
+}
+
+#[test]
+fn budget_follows_a_capacity_that_halves_and_returns() {
+    let mut test = TestPlanner::new();
+    for bytes_per_ms in [2000, 1000, 2000] {
+        test.check_convergence(180, bytes_per_ms, 4);
+    }
 }
 
 #[test]
