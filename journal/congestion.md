@@ -115,7 +115,7 @@ Each cell has the loss in percent and the payload share, with the link at 100, 9
 | That, and the floor at the delivery rate | 0.9, 0.91; 1.1, 0.85; 0.5, 0.91 | 5.2, 0.84; 4.6, 0.84; 5.2, 0.81 |
 
 The floor adds nothing to the last variant and was dropped. quinn has no way to hold back only retransmissions, so the engine takes no packet at all from such a
-connection. Its next record or timer ends the wait, which keeps acknowledgements and votes on time. A bulk transfer of 40 MiB at 1% loss now takes 4.6 s.
+connection. Its next record, timer or received data ends the wait, which keeps acknowledgements and votes on time. A bulk transfer of 40 MiB at 1% loss now takes 4.6 s.
 
 ## Overflows of the host's own queue
 

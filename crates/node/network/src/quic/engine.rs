@@ -53,7 +53,7 @@ struct Entry {
     is_released: bool,
     congested_until: Instant,
     /// Whether the packets that an overflow dropped wait for the pacer. quinn cannot send anything
-    /// ahead of them, so a record or a timer of the connection ends the wait.
+    /// ahead of them, so a record, a timer or data to acknowledge ends the wait.
     defers_retransmission: bool,
 }
 
@@ -443,7 +443,9 @@ impl Engine {
         write(link, &mut output);
         let traffic = output.finish();
         mesh.metrics.quic_sent_packets.inc_by(traffic.packet_count);
-        link.owes_acknowledgement &= traffic.packet_count == 0;
+        if traffic.packet_count > 0 {
+            link.record_transmission();
+        }
         link.uncharged_bytes += traffic.byte_count;
         if let Some((peer, index)) = link.get_peer().zip(group_index)
             && link.uncharged_bytes > 0
@@ -491,13 +493,16 @@ impl Engine {
                 self.get_entry(handle).link.connection.handle_event(reply);
             }
         }
-        if !self.get_entry(handle).defers_retransmission {
+        let entry = self.get_entry(handle);
+        if !entry.defers_retransmission || entry.link.has_unanswered_frames() {
             self.send_pending_packets(mesh, handle, sink, now);
         }
         let started_at = self.started_at;
         let entry = self.get_entry(handle);
         let is_released = entry.is_released;
-        let deadline = entry.link.schedule_next_poll(now).filter(|_| !is_released);
+        // A deferring connection needs its acknowledgement timer, which ends the deferral.
+        let is_due = !entry.defers_retransmission && entry.link.request_early_acknowledgement(now);
+        let deadline = entry.link.get_next_deadline().filter(|_| !is_released && !is_due);
         let deadline = deadline.map(|deadline| round_deadline(deadline, started_at, now));
         entry.is_active = false;
         let old_deadline = std::mem::replace(&mut entry.deadline, deadline);

@@ -58,6 +58,8 @@ pub(super) struct Link {
     unread_streams: Vec<StreamId>,
     /// Whether a packet has arrived since the last one was sent.
     pub owes_acknowledgement: bool,
+    /// The number of received frames with data or pings when the last packet was sent.
+    answered_frame_count: u64,
     /// The deadline of a delayed acknowledgement that the next poll sends instead.
     early_acknowledgement: Option<Instant>,
     /// Sent bytes that are not yet charged to a region, because the peer was unknown.
@@ -79,6 +81,7 @@ impl Link {
             attachment: None,
             unread_streams: Vec::new(),
             owes_acknowledgement: false,
+            answered_frame_count: 0,
             early_acknowledgement: None,
             uncharged_bytes: 0,
         }
@@ -202,25 +205,44 @@ impl Link {
         }
     }
 
-    /// Returns when the connection needs a poll, unless it requests one at once from its waker.
-    pub fn schedule_next_poll(&mut self, now: Instant) -> Option<Instant> {
-        let deadline = self.connection.poll_timeout();
-        // Waiting saves no packet once every message is complete, and costs a wake-up. One poll's
-        // delay lets a prompt reply carry the acknowledgement. With data in flight, the deadline
-        // could be that of a loss.
-        if self.owes_acknowledgement
-            && deadline.is_some_and(|deadline| deadline <= now + MAX_ACKNOWLEDGEMENT_DELAY)
-            && self.attachment.as_ref().is_some_and(|state| state.reader.is_between_messages())
-            && !self.window.0.lock().has_data_in_flight()
-        {
-            self.early_acknowledgement = deadline;
+    pub fn record_transmission(&mut self) {
+        (self.owes_acknowledgement, self.answered_frame_count) = (false, self.count_frames());
+    }
+
+    /// Returns whether data or a ping has arrived since the last packet was sent.
+    pub fn has_unanswered_frames(&self) -> bool {
+        self.count_frames() > self.answered_frame_count
+    }
+
+    fn count_frames(&self) -> u64 {
+        let frames = self.connection.stats().frame_rx;
+        frames.stream + frames.datagram + frames.ping + frames.immediate_ack
+    }
+
+    /// Requests an immediate poll for a delayed acknowledgement, and returns whether it did.
+    ///
+    /// Waiting saves no packet once every message is complete, and costs a wake-up. One poll's delay
+    /// lets a prompt reply carry the acknowledgement.
+    pub fn request_early_acknowledgement(&mut self, now: Instant) -> bool {
+        self.early_acknowledgement = self.connection.poll_timeout().filter(|&deadline| {
+            self.owes_acknowledgement
+                && deadline <= now + MAX_ACKNOWLEDGEMENT_DELAY
+                && self.attachment.as_ref().is_some_and(|state| state.reader.is_between_messages())
+                // With data in flight, the deadline could be that of a loss.
+                && !self.window.0.lock().has_data_in_flight()
+        });
+        if self.early_acknowledgement.is_some() {
             self.waker.wake_by_ref();
-            return None;
         }
+        self.early_acknowledgement.is_some()
+    }
+
+    pub fn get_next_deadline(&mut self) -> Option<Instant> {
         // The peer's acknowledgement may be late by its timer resolution, which is not a loss.
         let slack = if self.owes_acknowledgement { Duration::ZERO } else { 2 * TIMER_RESOLUTION };
+        let deadline = self.connection.poll_timeout().map(|deadline| deadline + slack);
         let ping_at = self.attachment.as_ref().map(|attachment| attachment.liveness.ping_at);
-        deadline.map(|deadline| deadline + slack).into_iter().chain(ping_at).min()
+        deadline.into_iter().chain(ping_at).min()
     }
 
     fn handle_events(&mut self, mesh: &Mesh) -> Result<(), ConnectionError> {

@@ -82,6 +82,25 @@ fn acknowledges_complete_message_without_timer(#[values(false, true)] has_reply:
 }
 
 #[test]
+fn acknowledges_on_time_while_retransmission_waits_for_pacer() {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
+    for index in 0..100 {
+        // Two thirds of the attempts overflow, which lowers the rate to its minimum.
+        simulation.path_mtu = if index % 3 == 2 { 1500 } else { 200 };
+        if index % 6 == 0 {
+            simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
+            simulation.send_message(0, 1, Priority::Transactions, 20);
+        }
+        simulation.advance_time(25);
+        simulation.clear_measurements();
+        simulation.send_message(1, 0, Priority::Consensus, 20);
+        simulation.advance_time(25);
+        assert!(!simulation.nodes[0].packet_sizes.is_empty(), "index {index}");
+    }
+    assert!(simulation.get_metrics(0).quic_slowdowns.get() > 0);
+}
+
+#[test]
 fn stops_sending_messages_to_silent_peer_until_it_answers() {
     let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
     simulation.nodes[1].loss_rate = 1.0;
