@@ -109,3 +109,21 @@ These microbenchmarks were last run on release 0.1.0, on a machine with IFMA:
 | `basalt-protocol` | Parts to endorsement, over the sum of its primitives | 1.25 | 1.19, 1.20, 1.19 |
 | `basalt-runtime` | Witness bytes per transfer | 850 | 775; 839 with signature hints |
 | `basalt-runtime` | State proof against `eth_trie` | 3 times smaller, 20 times faster | 3.25 times; 79, 75 and 90 times |
+
+## The payment proof
+
+The benchmarks above use nonces. With payment ids, a member built the proved part of the payment set from the nodes that a replica keeps: one allocation, atomic
+counts and a scalar hash for each, before and after the insertions. For ids from a backlog that took over half of the validation.
+
+Members and producers now keep those nodes in flat arrays and hash them a level at a time in SIMD lanes. Insertion and pruning are generic over both
+representations. No format changed. The workload is that of [the breakdown](witness.md#what-a-witness-of-the-reference-workload-consists-of), with the two binaries side by side on a busy machine.
+
+| Transfers, creation times | Validation / signatures, before | After | Validation in the last run, ms |
+|---|---|---|---|
+| 390, new | 1.57, 1.56, 1.58 | 1.46, 1.45, 1.49 | 3.4 and 2.6 |
+| 1,200, new | 1.67, 1.64, 1.64 | 1.45, 1.45, 1.46 | 7.2 and 6.3 |
+| 1,200, over 10 s | 2.78, 2.89 | 1.94, 1.74 | 12.9 and 7.4 |
+| 1,200, over 60 s | 3.78, 3.67, 3.86 | 1.98, 1.98, 1.99 | 17.8 and 8.5 |
+
+Four earlier runs at load averages of 60 to 130 showed no gain for 390 new ids, and varied by a factor of two. A build with ids over 60 s fell from 17 to 21 ms to 12 to 15.
+A replica's execution is unchanged. The signature library already merges the terms of a repeated sender, so skew offers no further gain.

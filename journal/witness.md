@@ -73,3 +73,27 @@ Our portable verifier would not change the decision. Public coefficients need 12
 randomizers of that size it does the same curve operations as half-aggregation. It then took 2.7, 2.9
 and 2.9 times as long as the IFMA batch, and 1.6, 1.5 and 1.6 times with hints, which add more bytes
 than half-aggregation saves. Reconsider if the fast library exports its arithmetic.
+
+## What a witness of the reference workload consists of
+
+A throwaway program built chunks of the `witness` benchmark's shard with skewed accounts, payment ids, no references, all credits in the transfer
+witness, and 1,400 s of earlier ids. Figures are bytes per transfer, as medians of 41 chunks.
+
+| Part | 390 transfers | 1,200 transfers | Can an encoding shrink it? |
+|---|---|---|---|
+| Hashes of the state proof | 477 | 366 | No |
+| Signatures | 64 | 64 | By half, for three times the CPU time |
+| Key or authority hash of each leaf | 53 | 48 | No |
+| Details hash and path of each batch | 36 | 12 | Only with other commitments |
+| Other fields of the transactions | 33 | 33 | By about 10, with times and heights as differences (estimated) |
+| Balances | 12 | 11 | No |
+| Credits | 7 | 6 | By about 1 |
+| Payment proof of new ids | 5 | 4 | No |
+| Total | 687 | 546 | |
+
+`xz -9` saves 7.0% and 5.2%. That overstates it, because the benchmark's balances are equal and its batch paths repeat. No encoding reaches 8%, so none was built.
+Each further saving needs another state tree, such as one that keeps active accounts adjacent.
+
+A backlog costs more than any encoding saves. If a chunk's ids are scattered over the last 10 s, its payment proof has 129 bytes per transfer, and over
+60 s it has 216, at either size. A full chunk then holds 19% or 28% fewer of 1,200 transfers. Selecting adjacent creation times among the five heights of a full pool
+would save about 80 of those bytes (estimated). It needs an order that a backdated id cannot exploit, and was not built.
