@@ -35,9 +35,9 @@ use pending::{Output, PendingTransfers, Sequence};
 const MAX_BATCH_TRANSFERS: usize = 1024;
 /// At this limit due transfers wait, and then form larger batches.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 64;
-/// The same for the transfers of those submissions. A replica verifies 32,768 at once, and more would
-/// only wait there until they time out or are refused as `overloaded`.
-const MAX_SUBMITTED_TRANSFERS: usize = 4096;
+/// The same for the transfers of those submissions. It is half of what a replica verifies at once, so
+/// that none is refused as `overloaded`. A quarter of it lets a busy replica's mempool run empty.
+const MAX_SUBMITTED_TRANSFERS: usize = 16_384;
 /// A request times out this long after it became slow.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 /// Each failover doubles the timeout up to this factor, until a status request succeeds. A network
