@@ -1,0 +1,82 @@
+# Limits of fault tests in version 3
+
+Four simulations were loosened after they failed under late inclusion, and others were rewritten by the author of the change that they test.
+A second reader compared each with release 0.2.0 (7925735), and ran the same scenarios on both versions. Figures are ranges over seeds.
+
+## Three regressions
+
+The loosened limits were explained by the two-block cycle. In each case they also hid a fault.
+
+| Scenario | 0.2.0, 5 seeds | Loosened | Fixed |
+|---|---|---|---|
+| Throttled shard with incoming credits: chunks of 30, share of the link | 28; 38-47% | 14-17; 29-35% | 28-30; 38-40% (30 seeds) |
+| Throttled shard: chunks of 12, share of the link | 11-12; 32-51% | 4-7; 27-38% | 10-12; 36-42% (30 seeds) |
+| A quarter of stake is silent: chunks of 80 | 75-79 | 60-65 | 76-77 (8 seeds) |
+| Offered 90,000/s: rate | 42,200-46,600/s | 47,700-81,900/s | 57,000-75,000/s (20 seeds) |
+| Its heights whose chunk was included | 100% | 89-100% | 98-100% |
+
+**The throttled shard.** Witnesses above 64 kB go through relays, and so cross the slow link twice. The two-block cycle aimed above that size. With four regions
+the versions are level (27-34% against 29-46% in the second scenario), because larger chunks amortize the round trips. So only the single late shard of a single
+region now aims at its own block. A target of 600 ms from sending gave 22-25 of 30 chunks, 450 ms gave 25-30, and 420 ms gives 28-30. The cost: such a shard
+no longer tries the larger chunks of the second cycle, which on a real link may carry more. That was not measured.
+
+**Silent members.** Fifteen misses take three blocks with 64 shards, but twelve with four. A first member that misses a grown certificate is now silent at once.
+
+| Applied | Silent quarter | Offered 90,000/s, mean of 8 seeds |
+|---|---|---|
+| Never | 59-67 | 65,500/s |
+| To every late chunk | 76-77 | 62,900/s: slow machines lengthen the committees |
+| To members that rarely missed | 76-77 | 66,000/s |
+| **To the first late chunks after a complete block** | 76-77 | 65,500/s, the same runs block for block |
+
+**Overload.** Budgets stayed at their maximum until a chunk missed the target. Chunks doubled on entering the second cycle, then grew by half again, and whole waves were
+discarded. Each row has 8 to 10 seeds.
+
+| Rule | Mean rate | Lowest share of included heights |
+|---|---|---|
+| None | 68,600/s | 89% |
+| A chunk that is two blocks late has a ratio of at most 0.7 | 67,400/s | 94% |
+| No upper bound on the certificate's time from its first third | 66,900/s | 94% |
+| A target of 1,100 ms | 66,400/s | 95% |
+| **A late chunk limits the budget to the recent size times its ratio** | 68,600/s | 98% |
+| That, with a target of 1,100 ms | 68,100/s | 99% |
+
+The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 seeds; 23,900 against 24,200/s) within their noise.
+
+## Verdicts
+
+| Test | Change since 0.2.0 | Verdict |
+|---|---|---|
+| Both `throttled_shard` tests, `silent_members` | Chunk counts dropped | **Restored.** The later assertions stay, and the share of the link rose from 25 to 35 and 32% |
+| `overload_gives_steady_blocks` | No share of chunks; sizes over four blocks | **Replaced.** A chunk in 97% of blocks excludes the two-block cycle, which carries half as much again. Now 97% of heights must be within an included chunk, from execution to inclusion. For timely chunks that is the old assertion. Sizes are compared per cycle, so over two blocks; single blocks differed by 2.2 times in 1 of 20 seeds. The rates rose from 36,000 and 16,000 to 50,000 and 40,000/s, and latency is bounded at that of 0.2.0 |
+| `saturated_ring` | A bound on the backlog for a share of refusals | **Tightened.** 0.2.0 itself fails the old share in 24 of 60 runs (lowest 33%). The backlog's bound falls from 10 blocks to 7 and 9 (measured: 6.3 and 7.6; 0.2.0: 5.6 and 6.6), and refusals must reach 30 and 200% of acceptances |
+| `only_a_network_with_early_certificates` | A slow commit for a pause | Right: in 6 of 40 seeds the pause ends in an empty block and loses too little time. **The pause is restored** for the network that must catch up |
+| `power_loss` | The control with long committees is judged by late chunks | As strict. The product's own limits are unchanged, and it gains one |
+| `producers_send_before_the_height` | 20 chunks instead of none without a lead | Right: they are late instead of lost. The count is still exact |
+| `small_network_draws`, `chain_includes_every_chunk` | Lengths are read from manifests | As strict. An aggregator may now certify with another draw than the producer chose |
+| `validators_that_blocks_falsely_record` | The precondition covers all but the proposers | Stricter |
+| `replicas_report_an_overdraft` | The stopped model may also differ in credited shards | As strict: the required report is unchanged |
+| `every_credit_lands` | Snapshot parts are not counted | As strict: 0.2.0 requested none |
+| `full_chunks_stay_within_the_size_limit` | 31/32 of the limit instead of 33 bytes below it | As strict: the guard moved there, and a unit test has the exact boundary |
+| Two tests with timestamps a day ahead | The clocks are wrong from the genesis | Stricter: the chain now refuses the step, and the lead is asserted |
+| The check of pruning | Blocks and endorsed chunks may stay until a snapshot is certified | Right for shard recovery. `disk_use_is_bounded_by_retention` is unchanged |
+| `ignores_parts_after_their_expiry` | 2,600 instead of 660 ms | Right, and still exact |
+| QUIC keepalives, one packet per dial | Fewer packets; a real socket | Stricter; as strict |
+| `finds_smaller_mtu_after_failed_probes` | Recovery within 320 instead of 50 s, and 1,353 instead of 1,416 bytes | **Weaker,** because the search is rarer and coarser |
+| Process tests of faults, audits and upgrades | Renames, one more precondition, a second release | As strict |
+| Process tests of payouts | Named payouts replaced the guessing of repeats | As strict: each still compares exact balances |
+
+The limits that were already loosened in 0.2.0:
+
+| Limit | State |
+|---|---|
+| Budgets within a tenth of the capacity after 3 to 5 chunks | Restored for the new planner, with the same networks |
+| Budgets after a recorded power loss, and after an empty block | Their inputs are gone with the old planner. Each successor rule has a test with exact budgets |
+| `run_until_recovered` in the tests of coalitions | Restored |
+| Five drain times of the network benchmark | Restored to 6 s |
+
+## Seed 9397
+
+The history check was right. All replicas of a shard had lost chunks 4 to 188, but its former replicas still had the genesis state. The new replicas alternated between the
+two requests, and asked a former replica at every fourth attempt, so always for the lost chunks. The rotation of sources now has an odd stride for each request.
+Later changes moved the seed's timing, so a scripted test covers it. Without the fix it fails on 8 of 8 seeds.
