@@ -73,6 +73,10 @@ took 15,000 instructions a packet with 1 MB in flight to another region. That co
 16 validators on eight hosts carried 3,000 transfers/s while the MTU of all interfaces fell from 1500 to 1380, and in a second run that of every other one. No chunk was late or omitted, no round
 was skipped, and the certificates of the next block were as early as usual. The credit p99 was 1.62 and 1.83 s. A TUN device applies its MTU only to what it sends, so no packet was dropped on arrival.
 
+A connection whose path is narrower than its route searches again every 300 s instead of 30 s, so it regains a restored MTU later, and its test allows 320 s instead of 50.
+On a simulated idle path of 1,420 bytes, each end sends 86 instead of 367 packets in 20 minutes. With 800 peers that is 57 instead of 245 a second. The coarser step saves no packet
+there; its purpose is that one probe confirms an MTU of 1500.
+
 ## Tests beside child processes
 
 Two tests failed only while another test spawned a process. Until its `exec`, the child holds a copy of every socket, so a closed connection stays open and a probed port stays in use. This was
