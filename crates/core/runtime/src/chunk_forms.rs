@@ -2,6 +2,16 @@
 //!
 //! A chunk keeps its same-block credits exactly if each credited source's chunk of the same
 //! execution height, with the committed `receipts_root`, is in this block or an earlier one.
+//!
+//! The fallback form is an ordinary chunk with its own hash: its body lacks the batches, and its
+//! header has `transfer_root`, the transfer body hash and `credits = 00`. Blocks, pointers, stored
+//! chunks and proofs hold only the chosen form. After a fallback, a block also has the sources and
+//! the two replaced hashes, from which voters restore the endorsed header.
+//!
+//! - Both forms have the same outcomes and `receipts_root`, so no chunk's inclusion or form depends
+//!   on another's form.
+//! - A credit funds no transaction of its own block, and any transaction of the next.
+//! - A source may be credited only if the chunk leaves none of its older batches in the inbox.
 
 use basalt_types::{BlockBody, ChunkHeader, CreditedSources, Hash, Height, IncludedChunk, ShardId};
 

@@ -1,4 +1,15 @@
 //! How many credits a shard may be sent, and how many it must apply.
+//!
+//! `M` is `min_applied_credits`. A header's `credit_demands` has, for each other shard, the
+//! distinct credits of all the producer's candidates, at most `max_batch_credits`. Its own element
+//! is the credit window `W`, at most `M`: 0 counts as 4,096, and other values as at least 64. A
+//! producer declares the window that its byte budget carries. It declares less than 4,096 only
+//! after overdue credits have exceeded that budget, and then half of what it carries, because such
+//! a chunk takes two blocks.
+//!
+//! A version-1 genesis with that version's defaults, 4,096 and 2,048, gets the current defaults
+//! from its switch block on, and any other keeps its own. Version-1 heights have `W = M`, and
+//! neither the rule for age 7 nor the upper limits on mandatory credits and batches.
 
 use basalt_types::{Genesis, Parameters, ProtocolVersion};
 

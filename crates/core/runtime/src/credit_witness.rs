@@ -3,6 +3,18 @@
 //! It has no signatures, and no leaf or hash that the transfer witness has. Its batches are not
 //! certified, and need not be: their proofs yield the roots that the header commits to, and a block
 //! without chunks that have those roots drops the credits.
+//!
+//! ```text
+//! v(batch count) || for each batch, by source:
+//!     v(source) || v(credit count) || the credits, details hash and proof, as in a transfer witness
+//! for each credited leaf that the transfer witness lacks, by index: P(17, authority) || balances
+//! proof of the credited leaves against transfer_root, without the hashes that the transfer witness determines
+//! chunk hash
+//! ```
+//!
+//! `max_witness_bytes` limits both witnesses together. A producer takes the smallest batches first,
+//! and leaves out any that exceeds its grant or the byte budget, names an unknown account or
+//! currency, or could overflow a balance.
 
 use std::sync::Arc;
 

@@ -4,6 +4,21 @@
 //! the grants of the next height are computed, so granting all free space to sources that use it
 //! would alternate between a full inbox and no grants. Demands therefore share at most half of the
 //! inbox. A further quarter is headroom, only for sources whose demand is met.
+//!
+//! A destination grants nothing while it is stalled or has more than `10 * shard_count` batches in
+//! its inbox. A stalled source's demand counts as 0. Otherwise, with
+//! `free = 2W - credits in the inbox` at the parent block:
+//!
+//! - A source's target is its latest demand, raised to
+//!   `max(1, min(W, 4096) / (4 * (shard_count - 1)))` and capped at `max_batch_credits`. `W` is the
+//!   destination's credit window.
+//! - `min(free, W)` is divided among the targets with max-min fairness.
+//! - The rest of `min(free, 3W / 2)` is divided in the same way among the sources whose target is
+//!   met, up to a total of `max_batch_credits` each.
+//!
+//! Indivisible remainders go to consecutive uncapped sources, from position
+//! `parent height % (shard_count - 1)` among the sources. A destination that all shards flood
+//! receives a steady `W` credits per block.
 
 use crate::CreditLimits;
 

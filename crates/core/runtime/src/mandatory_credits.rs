@@ -1,4 +1,22 @@
 //! The leading credits of its inbox that a chunk must apply.
+//!
+//! With `M = min_applied_credits`:
+//!
+//! - The credits of one source apply in order. A chunk may stop after any segment of one batch,
+//!   which its header names as `partial_batch`, with the last credit applied. A transfer is
+//!   credited by the chunk that applies its own credit.
+//! - A chunk must apply every credit of age 7 or more, and all but `M` of those of age 3 or more. A
+//!   shard that does not stall has one chunk at ages 3 to 6 and one at ages 7 to 10, so every
+//!   credit is applied within 10 blocks.
+//! - A batch that has waited through a stall has no deadline. A shard whose links cannot carry its
+//!   inbox in time therefore stalls once, and then drains it at the rate of those links.
+//! - If the oldest batch has age 3 or more, a chunk must apply at least its next segment.
+//! - A chunk may stop before a batch that would take its mandatory credits above
+//!   `M + max_batch_credits / 2`.
+//!
+//! A batch from before version 3 applies whole. At version-2 heights, a chunk must apply the oldest
+//! batches of age 3 or more until they have `M` credits, and every batch of age 7 or more, or only
+//! the oldest while its shard is stalled.
 
 use basalt_types::{ChainSpec, Height, ProtocolVersion, ShardId, iter_inclusion_heights};
 

@@ -1,4 +1,12 @@
 //! Derivation and verification of receipt batches.
+//!
+//! `receipts_root` has one leaf for each destination: `H(6, batch)`, or 32 zero bytes without a
+//! batch. A batch has one credit per account and currency, sorted by both:
+//!
+//! ```text
+//! batch = v(height) || v(source) || v(destination) || list(v(account) || v(currency) || v(amount))
+//!         || H(7, list(transaction hash of each transfer, in execution order))
+//! ```
 
 use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
 use basalt_types::{

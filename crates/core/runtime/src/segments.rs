@@ -2,6 +2,9 @@
 //!
 //! From version 3 on, a batch with more than [`SEGMENT_CREDITS`] credits commits to a trie of its
 //! segments. A witness can then prove any run of them without the others.
+//!
+//! The leaf of such a batch is `H(50, height || source || destination || u32 credit count || root
+//! of the H(51, list(credits)) of each segment || details hash)`.
 
 use std::{io, ops::Range};
 

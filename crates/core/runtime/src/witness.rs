@@ -4,6 +4,35 @@
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
 //! that no other rule constrains, such as the demands. Each chunk has exactly one valid witness,
 //! apart from an optional prefix of signature hints, whose values cannot change the verdict.
+//!
+//! The notation is that of `docs/ledger.md`:
+//!
+//! ```text
+//! optionally: ff || v(hint count) || (x of R || x of the key) for each transaction
+//! 01 || v(height) || v(shard) || v(demand) for each shard
+//! v(batch count) || for each batch, in inbox order:
+//!     v(index in the inbox) || (v(leaf index) || v(currency) || v(amount)) for each credit
+//!     || details hash || proof to the source's receipts_root
+//!   or, for a part of a divisible batch:
+//!     v(inbox length + index) || v(first segment) || v(credit count) || the part's credits
+//!     || details hash || proof to the source's receipts_root || proof of the part's segments
+//! v(transaction count) || each signed transaction
+//! if the payment set may be pruned: 01 to prune it, or 00
+//! proof of the payment ids against the previous payment set
+//! for each touched leaf, by index: (authority of a sender, otherwise P(17, authority)) || balances
+//! proof of the touched leaves against the previous state_root
+//! chunk hash
+//! ```
+//!
+//! The touched leaves are the credited accounts, the senders, the existing same-shard recipients,
+//! and the last leaf if the chunk has an opening. The validator derives their indexes, the credit
+//! count of each whole batch, the outcomes and the header. A missing, surplus or altered byte after
+//! the hints makes the witness invalid, as does a size above `max_witness_bytes`.
+//! `validate_witness_limit` checks for a genesis that the mandatory credits always fit.
+//!
+//! A signature hint is two 32-byte little-endian coordinates. It saves a validator without AVX-512
+//! IFMA two square roots for each signature. A wrong or absent hint is ignored, but more hints than
+//! transactions make the witness invalid.
 
 use std::{cmp::Ordering, convert::identity, io};
 

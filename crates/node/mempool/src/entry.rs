@@ -1,4 +1,9 @@
 //! Pool entries and their cost classes.
+//!
+//! For fairness, the mempool charges a sender 36 bytes for each doubling of the payment records
+//! that are at least as new as its payment id. The sender's further ids with that creation time,
+//! such as those of a payout, pay only for the records between them. Toward the size of a chunk or
+//! a backlog, an id counts only with the part of its path that a full chunk does not share.
 
 use std::sync::Arc;
 

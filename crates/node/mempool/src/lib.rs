@@ -4,7 +4,7 @@
 //! holds no lock: [`check_transactions`], [`Mempool::screen_batch`], the verification methods of
 //! [`CheckedBatch`], and [`Mempool::insert`].
 //! The pool refuses work that it cannot serve within a few heights. A refusal precedes the debit,
-//! so the client may submit the same bytes again. `docs/mempool.md` lists the limits.
+//! so the client may submit the same bytes again.
 
 mod admission;
 mod backlog;

@@ -4,6 +4,10 @@
 //! Otherwise it is refused, and its retries enter once a cutoff has passed the height of its first
 //! refusal. The cutoff advances as the backlog drains. Replicas have nearly the same backlog, so
 //! their cutoffs advance together without a message.
+//!
+//! The limits for retries and forwarded transactions count no forwarding replica above the
+//! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
+//! only one height of a full backlog.
 
 use basalt_runtime::TransactionError;
 use basalt_types::{Height, ShardId};

@@ -2,6 +2,14 @@
 //!
 //! A proof lists, in preorder, each node that the search for a key visits, and the hash of each
 //! other child of those nodes. The keys determine that shape, so they have exactly one valid proof.
+//!
+//! A witness proves the keys of its transactions and, if it prunes, the bound's time followed by
+//! zeros. Their searches may reach at most 2,560 largest subtrees of up to 256 records, or 1,024 in
+//! version 2. No chunk therefore makes its producer or a replica read more pages than that.
+//!
+//! A path has at most 192 branches, or 8.6 kB. Creation times within an hour contribute about 23.
+//! Beyond the depth that the number of ids with one time explains, each further branch doubles the
+//! hashes that an adversary must try.
 
 use std::io::{self, Read};
 

@@ -1,4 +1,12 @@
 //! When a payment id may execute, and how a chunk changes the payment set.
+//!
+//! Pruning runs in two steps, so that the absence of an expired id stays provable for a while. Once
+//! `unpruned_chunk_count` has reached `4 * max_expiry_blocks` (512), a chunk may prune. It removes
+//! the records before `next_pruned_before_ms`, which becomes `pruned_before_ms`. The oldest
+//! creation time that can still execute becomes the next bound, and the count restarts at 0. An
+//! expired id thus stays for at least 512 chunks, and normally for at most 1,026. A halt or a stall
+//! adds no chunks, and so does not shorten that time. A producer prunes as soon as it may, unless
+//! that proof would exceed `max_witness_bytes`.
 
 use basalt_types::{ChainSpec, Hash, Outcome, PaymentId, PaymentSetSummary, ProtocolVersion};
 

@@ -3,6 +3,12 @@
 //! Each producer sends every other one an offer as soon as its transactions are executed. The
 //! offers are not certified, so a faulty source can cost a destination its same-block credits, and
 //! the time until the cutoff, but never its chunk.
+//!
+//! A producer continues once every expected source has made its offer, and at the latest at the
+//! cutoff, or at the start of the height if the shard's last chunk was late or omitted. A chunk
+//! that is already full takes no credits. If a credited source's chunk is included later than its
+//! destination's, all credits of that destination wait for its next chunk. Producers therefore skip
+//! the offers of a shard that the last block lacks or includes later than their own.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::{sync::Arc, time::Duration};

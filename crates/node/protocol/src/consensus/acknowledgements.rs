@@ -1,4 +1,7 @@
 //! The acknowledgements of the parent block, and the readiness of learners, that a proposer puts into its block.
+//!
+//! A block that cannot wait for the late ones marks all acknowledgements as late. Proposers ignore
+//! the requests of stalling validators to be marked as late if no timely quorum would remain.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -2,6 +2,13 @@
 //!
 //! Relays only save the proposer's bandwidth. A voter whose relays fail requests the proposal from
 //! the proposer before its round times out, so faulty validators cannot end an honest round.
+//!
+//! | Message | Usual path | If that fails |
+//! |---|---|---|
+//! | Proposal | The group's fastest member forwards it, to the largest stakes first | A backup, drawn by stake and unknown to that relay, forwards it after 25 ms without a copy. The proposer chooses new relays after 400 ms. A voter requests it 180 ms after it is due |
+//! | Prevote certificate | Each collector sends it to the other collectors and its region, to the largest stakes first | The proposer covers the other regions, and another collector the proposer's: at once if the region's collector has not just answered a ping, and otherwise after 200 ms |
+//! | Commit certificate | The same, to the next chunk producers first | The same, always at once |
+//! | Timeout certificate | The same as for prevotes | About 32 voters pass it to the next proposer, whose proposal contains it |
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -4,6 +4,14 @@
 //! that it cannot propose, or whose latency far exceeds that of the fastest other. Latencies exclude
 //! the distance to the peer's region. The comparison is relative, so a slow network or a partitioned
 //! voter skips nobody. Recorded absences only make it ping further proposers.
+//!
+//! | A voter skips a proposer that | Unless |
+//! |---|---|
+//! | Has been silent for 1 s longer than the fastest other takes to answer | No other proposer answers |
+//! | Answers that it does not vote yet, or that its head is over two blocks behind | The voter is slow itself |
+//! | Answers 240 ms later than the fastest other, or that it is slow: it stalls, its writes take over 300 ms, or it fetched three blocks at once in the last 4 s and may still be reconnecting | The voter is slow itself, or the seed bias level has reached 40, because each skip costs a reveal |
+//!
+//! Skipping takes a quorum, so a minority cannot cause it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

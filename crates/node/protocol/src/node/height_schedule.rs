@@ -3,6 +3,12 @@
 //! Heights start on schedule, but within about one block interval whatever the clocks say. A node
 //! that has been paused learns from a block's certificate times that its peers are ahead of the
 //! schedule. A proposer can falsify those, so they must outweigh the blocks that were on schedule.
+//!
+//! | The chain is behind its schedule, and | It makes up |
+//! |---|---|
+//! | Certificates are early | Up to 2 s, by starting each height as soon as its parent is final |
+//! | Most are late or take over 400 ms | Nothing, because chunks need the time between heights for their lead |
+//! | Most shards had no timely chunk in the parent block, and it or this block has a late one | Up to 200 ms, by which the proposer closes its block sooner. The interval then holds although witnesses slow the votes |
 
 use std::time::Duration;
 

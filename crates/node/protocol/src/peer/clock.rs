@@ -2,6 +2,10 @@
 //!
 //! Network time is the stake-weighted median of the validators' wall clocks. It decides when heights
 //! start and which timestamps are proposed and prevoted. No safety rule reads it.
+//!
+//! While the known clocks hold less than a quorum of stake, the local clock takes the missing
+//! weight. Under a third of stake therefore cannot move the result outside the range of the honest
+//! clocks. A route with unequal one-way delays biases its sample by half the difference.
 
 use crate::context::Context;
 

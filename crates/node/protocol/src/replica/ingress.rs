@@ -3,6 +3,9 @@
 //! The replica that accepts a transaction sends it to the next two producers. If the first of
 //! those chunks lacks it, the replica sends it to all replicas once, and then to each further pair
 //! of producers until it is executed or expires.
+//!
+//! A replica forwards each transaction with the key that verified it, and is banned if the
+//! signature is invalid under that key.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, task::Poll, time::Duration};

@@ -7,6 +7,9 @@
 //!
 //! If a corrupt payment page prevents writing a snapshot, the replica downloads that snapshot from
 //! the others and rebuilds its state from it. It keeps applying chunks meanwhile.
+//!
+//! A replica whose next chunk needs a corrupt page syncs from a snapshot. At a restart it checks
+//! every page, and uses an older snapshot of its own if it has one.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
