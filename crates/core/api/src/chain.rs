@@ -245,7 +245,7 @@ pub struct ShardOverview {
     /// Height of the latest included chunk, or 0.
     #[schema(value_type = u64)]
     pub last_chunk_height: Height,
-    /// Number of receipt batches that the shard has yet to apply.
+    /// Number of credit batches that the shard has yet to apply.
     pub inbox_batch_count: u32,
     /// Number of credits in those batches.
     pub inbox_credit_count: u32,

@@ -10,7 +10,7 @@ use basalt_types::{
 use crate::ChainState;
 
 /// A validator is online if the chain holds its acknowledgement of one of this many latest blocks.
-const MAX_SILENT_BLOCKS: u64 = 32;
+const ONLINE_WINDOW_BLOCKS: u64 = 32;
 /// One step moves at most one part in this many of the stake.
 const STEP_DIVISOR: u64 = 10;
 /// A new protocol version needs the approval of this many replicas of each shard that has as many.
@@ -164,7 +164,7 @@ impl ChainState {
     /// Returns whether the chain holds a recent acknowledgement by `validator`.
     pub fn is_online(&self, validator: ValidatorId) -> bool {
         let height = self.get_acknowledged_height(validator);
-        height > Height(0) && self.height().count_blocks_since(height) <= MAX_SILENT_BLOCKS
+        height > Height(0) && self.height().count_blocks_since(height) <= ONLINE_WINDOW_BLOCKS
     }
 
     fn check_online_stake(

@@ -1,4 +1,4 @@
-//! Derivation and verification of receipt batches.
+//! Derivation and verification of credit batches.
 //!
 //! `receipts_root` has one leaf for each destination: `H(6, batch)`, or 32 zero bytes without a
 //! batch. A batch has one credit per account and currency, sorted by both:

@@ -56,7 +56,7 @@ pub struct ChunkHeader {
     pub transaction_count: u32,
     /// Merkle root of [`Outcome::compute_leaf_hash`] for each transaction.
     pub outcomes_root: Hash,
-    /// Merkle root of the outgoing receipt batches, indexed by destination.
+    /// Merkle root of the outgoing credit batches, indexed by destination.
     pub receipts_root: Hash,
     /// Number of credits sent to each destination.
     pub credit_counts: Vec<u16>,
@@ -199,7 +199,7 @@ impl ChunkHeader {
 /// Everything that a replica needs to re-execute a chunk on the full state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkBody {
-    /// The applied receipt batches, in inbox order. See [`Chunk::split_incoming`].
+    /// The applied credit batches, in inbox order. See [`Chunk::split_incoming`].
     pub incoming: Vec<ReceiptBatch>,
     /// Transactions in execution order.
     pub transactions: Vec<SignedTransaction>,

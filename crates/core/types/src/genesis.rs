@@ -44,7 +44,7 @@ pub struct Parameters {
     pub max_witness_bytes: u32,
     /// Number of overdue credits that a chunk must apply. An inbox holds twice this number.
     pub min_applied_credits: u32,
-    /// Maximum number of credits in one receipt batch.
+    /// Maximum number of credits in one credit batch.
     pub max_batch_credits: u16,
     /// Absent exactly in a version-1 genesis. See [`Self::get_payment_id_window_ms`].
     #[borsh(serialize_with = "write_if_present")]

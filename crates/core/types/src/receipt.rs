@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AccountId, Amount, CurrencyId, Hash, Height, ShardId, Transaction};
 
-/// Identifies a receipt batch.
+/// Identifies a credit batch.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

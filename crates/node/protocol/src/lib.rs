@@ -38,7 +38,7 @@ pub use peer::message::{
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
-    HaltCause, Objection, ProcessId, SILENT_BLOCK_COUNT, SafetyMessage, VotingState,
+    HaltCause, NON_VOTING_BLOCK_COUNT, Objection, ProcessId, SafetyMessage, VotingState,
 };
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
 pub use sync::departure::HistoryCopy;

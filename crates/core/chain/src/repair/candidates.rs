@@ -16,7 +16,7 @@ use crate::draw::{Purpose, generate_fractions, scale_fraction};
 
 /// A candidate has acknowledged one of this many latest blocks. Its recorded presence would not do,
 /// because two faulty proposers in a row can make it absent.
-const MAX_SILENT_BLOCKS: u64 = 32;
+const ONLINE_WINDOW_BLOCKS: u64 = 32;
 
 /// The validators that can take a further shard.
 pub(super) struct Candidates<'a> {
@@ -31,9 +31,9 @@ impl<'a> Candidates<'a> {
         let validators = input.upcoming;
         let genesis_counts = input.spec.genesis().validators.iter().map(|one| one.shards.len());
         let max_shard_count = (genesis_counts.max().unwrap_or(0) + 1).min(shards.len() - 1);
-        let max_silent_blocks =
-            MAX_SILENT_BLOCKS.min(input.spec.parameters().get_repair_after_blocks());
-        let is_running = |&height| input.count_blocks_since(height) <= max_silent_blocks;
+        let window_blocks =
+            ONLINE_WINDOW_BLOCKS.min(input.spec.parameters().get_repair_after_blocks());
+        let is_running = |&height| input.count_blocks_since(height) <= window_blocks;
         let mut free_counts = Vec::from_iter(
             (input.acknowledged_heights.iter())
                 .map(|height| if is_running(height) { max_shard_count } else { 0 }),

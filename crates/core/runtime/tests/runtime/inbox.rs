@@ -1,4 +1,4 @@
-//! Receipt batches, inbox order and the header-level rules.
+//! Credit batches, inbox order and the header-level rules.
 
 use std::sync::Arc;
 

@@ -25,7 +25,7 @@ pub(crate) type Wait = Option<(WaitStage, Instant)>;
 type ChunkKey = (ShardId, Height);
 type CreditSteps = Arc<[(Height, CreditKey)]>;
 
-/// Converts executions into statuses as of one block, with one search for each receipt batch.
+/// Converts executions into statuses as of one block, with one search for each credit batch.
 pub(super) struct StatusBuilder<'a> {
     gateway: &'a Arc<Gateway>,
     view: &'a BlockView,

@@ -1,4 +1,4 @@
-//! The exchange of receipt batches between the chunk producers of one height.
+//! The exchange of credit batches between the chunk producers of one height.
 //!
 //! Each producer sends every other one an offer as soon as its transactions are executed. The
 //! offers are not certified, so a faulty source can cost a destination its same-block credits, and

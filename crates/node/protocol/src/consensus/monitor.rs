@@ -7,7 +7,7 @@
 //!
 //! | A voter skips a proposer that | Unless |
 //! |---|---|
-//! | Has been silent for 1 s longer than the fastest other takes to answer | No other proposer answers |
+//! | Has not answered for 1 s longer than the fastest other takes to answer | No other proposer answers |
 //! | Answers that it does not vote yet, or that its head is over two blocks behind | The voter is slow itself |
 //! | Answers 240 ms later than the fastest other, or that it is slow: it stalls, its writes take over 300 ms, or it fetched three blocks at once in the last 4 s and may still be reconnecting | The voter is slow itself, or the seed bias level has reached 40, because each skip costs a reveal |
 //!
@@ -38,7 +38,7 @@ const SLOW_MARGIN_MS: u32 = 240;
 /// A longer round trip counts as latency, so that a slow validator gains little from its own label.
 const MAX_DISTANCE: Duration = Duration::from_millis(160);
 /// Replaces [`SLOW_MARGIN_MS`] while seed reveals are scarce.
-const SILENT_MARGIN_MS: u32 = 1000;
+const UNREACHABLE_MARGIN_MS: u32 = 1000;
 /// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
 const MAX_SPARE_BIAS_LEVEL: u16 = 40;
 
@@ -84,7 +84,7 @@ impl ProposerMonitor {
         let margin_ms = if !is_slow && can_spare_reveal(&context.chain) {
             SLOW_MARGIN_MS
         } else {
-            SILENT_MARGIN_MS
+            UNREACHABLE_MARGIN_MS
         };
         let max_latency = min_latency.unwrap_or_default() + context.timers.scale_ms(margin_ms);
         self.monitored.ping_proposers(context, &self.proposers, max_latency, false);

@@ -102,7 +102,7 @@ pub enum OmissionCause {
     ProducerRecovering,
     /// The producer had not applied the shard's previous chunk.
     ProducerBehind,
-    /// The producer lacked a receipt batch that the chunk had to apply.
+    /// The producer lacked a credit batch that the chunk had to apply.
     MissingReceipts,
     /// The producer's state or a certified batch did not permit a valid chunk.
     BuildFailed,

@@ -193,7 +193,7 @@ pub enum Message {
         shard: ShardId,
         transactions: Vec<(SignedTransaction, basalt_types::PublicKey)>,
     },
-    /// Receipt batches for a shard that the recipient stores.
+    /// Credit batches for a shard that the recipient stores.
     Receipts(Vec<ReceiptDelivery>),
     /// Chunks of a shard that the recipient stores.
     Chunks(Vec<Arc<Chunk>>),

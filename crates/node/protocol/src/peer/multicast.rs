@@ -22,7 +22,7 @@ const MAX_AGE_BLOCKS: u64 = 2;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum MulticastContent {
-    /// A producer's chunk, with the receipt batches that it applies.
+    /// A producer's chunk, with the credit batches that it applies.
     Chunk { chunk: Arc<Chunk>, receipts: Vec<ReceiptDelivery> },
     /// As in [`Message::Transactions`].
     Transactions(Vec<(SignedTransaction, PublicKey)>),

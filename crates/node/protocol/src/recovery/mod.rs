@@ -1,7 +1,7 @@
 //! When a started node may vote.
 //!
 //! A node cannot tell an old disk from a current one. It therefore asks a quorum of voting
-//! validators for their heads and stays silent through every height at which it could have voted
+//! validators for their heads and abstains through every height at which it could have voted
 //! before. If that quorum cannot form without it, a node with an intact vote log resumes from
 //! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
 //! that neither reveals counts as faulty stake. It may have signed in the round that its peers have
@@ -34,11 +34,11 @@ use crate::{
 };
 
 /// Number of heights above the head reported by a quorum at which a started node does not vote.
-pub const SILENT_BLOCK_COUNT: u64 = 2;
+pub const NON_VOTING_BLOCK_COUNT: u64 = 2;
 /// Time without a new block before resuming, if replies show that no quorum can be voting. It
 /// lets further replies and blocks reveal a rollback.
 const PROVEN_HALT_MS: u32 = 1000;
-/// The same if silent validators leave that open.
+/// The same if unreachable validators leave that open.
 const SUSPECTED_HALT_MS: u32 = 3000;
 /// Time from its start before a node may resume, because an observer may hold the only newer blocks.
 /// Whatever the block interval, it needs up to 6.5 s to replace a connection to a killed process.
@@ -47,7 +47,7 @@ const SUSPECTED_HALT_MS: u32 = 3000;
 const OBSERVER_RECONNECT_MS: u32 = 7000;
 /// Number of blocks above the reported heads after which a node resumes although the chain
 /// advances. Faulty validators could otherwise exclude it for ever by reporting a false head.
-const MAX_SILENT_BLOCKS: u64 = 8;
+const MAX_NON_VOTING_BLOCKS: u64 = 8;
 
 /// A node's ability to vote, in ascending order.
 #[derive(
@@ -293,11 +293,11 @@ impl Recovery {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
         let head_height = context.chain.head.height();
-        let silent_block_count =
-            if self.voting_state == VotingState::Observing { 0 } else { SILENT_BLOCK_COUNT };
+        let non_voting_block_count =
+            if self.voting_state == VotingState::Observing { 0 } else { NON_VOTING_BLOCK_COUNT };
         if probe
             .find_voting_height(&context.chain)
-            .is_some_and(|height| height.saturating_add(silent_block_count) <= head_height)
+            .is_some_and(|height| height.saturating_add(non_voting_block_count) <= head_height)
         {
             return self.finish_recovery(&context.chain);
         }
@@ -311,7 +311,7 @@ impl Recovery {
             context.chain.height_start = context.timers.now();
         }
         let Some(reported_height) = probe.find_resumable_height(&context.chain) else { return };
-        if head_height.count_blocks_since(reported_height) >= MAX_SILENT_BLOCKS {
+        if head_height.count_blocks_since(reported_height) >= MAX_NON_VOTING_BLOCKS {
             return self.finish_recovery(&context.chain);
         }
         self.halt = self.halt.filter(|&(height, _)| height == head_height);

@@ -1,4 +1,4 @@
-//! The receipt batches of a shard's inbox, and those that its chunks apply within their height.
+//! The credit batches of a shard's inbox, and those that its chunks apply within their height.
 
 use std::{collections::BTreeMap, sync::Arc};
 

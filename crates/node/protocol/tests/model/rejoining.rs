@@ -4,7 +4,7 @@
 //! and reports head 0. Two honest validators may lose their disks at any time, and each reply to a
 //! head query is sampled at a separate moment.
 
-use basalt_protocol::SILENT_BLOCK_COUNT;
+use basalt_protocol::NON_VOTING_BLOCK_COUNT;
 use stateright::{Checker, Model, Property};
 
 const HONEST_COUNT: usize = 3;
@@ -35,7 +35,7 @@ enum Step {
 }
 
 struct Rejoining {
-    silent_block_count: u64,
+    non_voting_block_count: u64,
 }
 
 impl Model for Rejoining {
@@ -88,7 +88,8 @@ impl Model for Rejoining {
             }
             Step::Rejoin => {
                 let heads: Vec<_> = validator.replies.take()?.into_iter().flatten().collect();
-                if heads.len() < 2 || validator.head < heads.iter().max()? + self.silent_block_count
+                if heads.len() < 2
+                    || validator.head < heads.iter().max()? + self.non_voting_block_count
                 {
                     return None;
                 }
@@ -112,7 +113,7 @@ impl Model for Rejoining {
 
 #[test]
 fn never_votes_twice_at_a_height_after_losing_its_disk() {
-    let checker = Rejoining { silent_block_count: SILENT_BLOCK_COUNT }
+    let checker = Rejoining { non_voting_block_count: NON_VOTING_BLOCK_COUNT }
         .checker()
         .threads(4)
         .spawn_dfs()
@@ -122,8 +123,8 @@ fn never_votes_twice_at_a_height_after_losing_its_disk() {
 }
 
 #[test]
-fn votes_twice_if_it_stays_silent_for_one_block_less() {
-    let checker = Rejoining { silent_block_count: SILENT_BLOCK_COUNT - 1 }.checker();
+fn votes_twice_if_it_abstains_for_one_block_less() {
+    let checker = Rejoining { non_voting_block_count: NON_VOTING_BLOCK_COUNT - 1 }.checker();
     let checker = checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
     assert!(checker.discovery("single vote").is_some());
 }
