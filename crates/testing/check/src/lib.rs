@@ -2,6 +2,28 @@
 //!
 //! The crate shares no code with the node. It reads histories and the JSON API, and replays the
 //! chunks in its own ledger model. It verifies no hashes or signatures; `basalt audit` does.
+//!
+//! - P1: A reported outcome never changes, and is on the chain at its heights. Reported blocks and
+//!   every reachable node's head are on one hash-linked chain.
+//! - P2: Seeds and bias levels follow from the reveals, and each chunk's seats from its seed. Its
+//!   signers hold a quorum above two-thirds, and all quorums seen at one level together meet the
+//!   capture bound. A version-1 block shows only its sizes. Signatures are left to `basalt audit`.
+//! - P3: Each credit batch equals the debits of an included chunk, and balances plus credits in
+//!   flight are constant. A transfer is declined for funds exactly if the model lacks them; credits
+//!   from the same block's other chunks apply after it.
+//! - P4: Each payment id, nonce and credit applies once, and each credit within 10 blocks of its
+//!   debit. After a stall, older credits or its own apply at least every 10 blocks.
+//! - P5: Each balance and status equals the model at its height. That height is at least
+//!   `min_height`; without one, at least that of every earlier reply to any client; through the
+//!   SDK, to that client.
+//! - P6: No transfer executes after its expiry, with other fields than submitted, or although it
+//!   was `rejected`, `expired`, only `not_accepted` or never submitted.
+//! - Payment ids: An id executes only within its window, and is `expired` only after it. A repeat
+//!   and a look-up have the outcome of the id's first transaction, and a conflict has other terms
+//!   than that one. An id that was `pending` is unused through that height, and an `expired` one
+//!   for ever.
+//! - Listings: The concatenated pages or connections equal the model's entries, in order and with
+//!   their balances.
 
 mod certificates;
 mod chain;

@@ -1,4 +1,4 @@
-//! Follows every receipt batch from its debit to its credit, independently of the inboxes.
+//! Follows every credit batch from its debit to its credit, independently of the inboxes.
 
 use std::collections::BTreeMap;
 

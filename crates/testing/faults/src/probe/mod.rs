@@ -2,6 +2,19 @@
 //! reads that change node at every request, statements and event streams.
 //!
 //! They open their own accounts, so they can run beside load generators and other probes.
+//!
+//! - 8 `sdk`: Transfers, some declined, and verified reads, with the SDK's retries and failover.
+//! - 4 `conflict`: Pairs of transfers with one payment id or nonce and equal or different terms,
+//!   which expire within 5 blocks. Ids at the end of their window, repeats with new expiries,
+//!   status requests and proved look-ups.
+//! - 12 `reader`: Balances with `min_height`, without it, and at past heights.
+//! - 2 `past`: Balances of the probe's and the genesis accounts at past heights.
+//! - 3 `statement`: Small pages in both orders.
+//! - 3 `events`: A shard's or an account's stream, cut and resumed within heights.
+//!
+//! Except for the SDK, each request goes to a random node. The history adds the operations
+//! `payments`, `statement` and `events`, whose requests hold the query. An `events` response has
+//! one connection's `events` and last `height`. `node` is `null` for an SDK call.
 
 mod conflicts;
 mod history;
