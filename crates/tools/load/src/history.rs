@@ -1,4 +1,31 @@
 //! The history file: one JSON line for every request and every reply.
+//!
+//! ```json
+//! {"type":"request","time_us":1799373000000000,"client":"0/shard-1","node":5,"request_id":88,"operation":"status","min_height":12,"ids":["0000…"]}
+//! {"type":"reply","time_us":1799373000000700,"client":"0/shard-1","node":5,"request_id":88,"operation":"status","response":{"height":12,"statuses":[{"state":"credited","debit_height":11,"credit_height":12}]}}
+//! ```
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `time_us` | Unix time at startup plus monotonic time. Lines are only approximately in this order |
+//! | `client` | The partition index, a slash, and `shard-N`, `reader`, `model` (opening and closing balances) or `monitor`. A client's requests overlap |
+//! | `node` | Index in `nodes` of `network.json` |
+//! | `request_id` | Pairs a reply with its request. Unique within one file |
+//! | `min_height` | In requests: the parameter, or `null` |
+//! | `response`, `problem`, `error` | A reply has exactly one: the answer, the API's problem details, or the text of a failure without a valid answer. After `error`, including `cancelled`, the request may have taken effect |
+//!
+//! | `operation` | Request fields | `response` |
+//! |---|---|---|
+//! | `submit` | `transfers`, each with `id`, `from`, `to`, `currency`, `amount`, `payment_id`, `expiry_height` | `results` in request order, each with `id`, a status and, if refused, `error`; `height` if present |
+//! | `status` | `ids` | `height`, and `statuses` in request order |
+//! | `account` | `account` | The API's account, with `height`, `balances` and the used nonces |
+//! | `head` | | `height`, `hash` |
+//! | `block` | `height` | `height`, `hash`, `parent_hash`, `included_shards` |
+//! | `node_status` | | The API's node status. Its heights are diagnostics and may be stale |
+//!
+//! A status has `state` and, where they apply, `debit_height`, `credit_height`, `timestamp_ms` and
+//! `decline_reason`. Values have the API's JSON form: amounts and nonces are strings, and accounts
+//! look like `BP95-1`.
 
 use std::{
     fs::File,

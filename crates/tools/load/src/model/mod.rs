@@ -3,6 +3,22 @@
 //! The model replays the reported outcomes on the opening balances, height by height. The client
 //! knows neither the order inside a chunk nor the outcome of an unfinished transfer, so the model
 //! reports a mismatch only if no order and no outcome explains the answers.
+//!
+//! Each of these is a mismatch:
+//!
+//! - A closing balance differs from the opening balance plus the reported outcomes. Unfinished
+//!   transfers that may have executed widen the expected value to a range.
+//! - A checked account is overdrawn at some height, or is declined although it had the funds in
+//!   every order of that height's transfers. A credit from another shard funds transfers only above
+//!   its debit's height.
+//! - A credit precedes its debit, a same-shard credit is not at its debit's height, a reported
+//!   debit changes, or an existing recipient is declined as unknown.
+//! - A transfer gets a non-retryable refusal other than `expired` or `payment_expired`.
+//! - A read answers below a height that the client had seen before it sent the request.
+//!
+//! One partition does not see the credits of the others. It therefore skips the overdraft check and
+//! leaves the closing balances to `basalt report merge`, which compares them once it has all
+//! partitions.
 
 mod check;
 mod sample;

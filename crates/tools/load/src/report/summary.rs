@@ -1,4 +1,30 @@
 //! The figures of a report, computed from its [`RunRecord`], and their text form.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `scheduled`, `credited`, `declined`, `unfinished` | Numbers of transfers |
+//! | `retryable_refusals` | Refused attempts. One transfer can have several |
+//! | `finalized_per_second`, `credited_per_second` | Credited and declined, or only credited, transfers, divided by the longer of the schedule and the time from the first to the last such result |
+//! | `debit_ms`, `credit_ms` | `p50`, `p99`, `p999` and `max`, by nearest rank |
+//! | `hot`, `unrelated`, `shards` | The fields above for each class and each source shard. A shard also has `received_per_second` |
+//! | `worst_shard_credit_p99_ms` | Highest p99 of a source shard |
+//! | `worst_10s_credit_p99_ms` | Highest p99 of the consecutive 10 s windows of the schedule |
+//! | `same_block_credit_rate` | Share of debits whose credit is in the same block. |
+//! | `max_credit_delay_blocks` | Most blocks between a debit and its credit, including credits that were still missing at the end |
+//! | `late_chunk_rate` | The share of included chunks that missed their own block |
+//! | `chunk_inclusion_rate`, `max_consecutive_omitted_chunks` | Over all shards and all blocks from the start until the last result |
+//! | `incomplete_block_rate` | Share of those blocks that omit any chunk. An unexpected omission delays most credits of its block |
+//! | `mean_block_interval_ms` | From the timestamps of those blocks |
+//! | `witness_bytes_per_transfer`, `max_witness_bytes` | From the witness sizes and transaction counts in those blocks |
+//! | `certified_after_ms`, `last_certificate_ms`, `seat_counts` | Percentiles and a `histogram` of `(upper bound, count)` for each included chunk's certificate, each block's last certificate, and committee sizes |
+//! | `reads_with_min_height`, `reads_without_min_height` | `scheduled`, `unfinished` and `latency_ms` |
+//! | `submit_delay_ms`, `failovers` | The generator's own delay before the first submission, and its changes of replica after a failure |
+//! | `timeline` | Arrays indexed by second. `scheduled`, `unfinished`, `credit_p50_ms` and `credit_p99_ms` use the scheduled time; `finalized` and `retryable_refusals` the time of the reply |
+//! | `check` | What was checked, and the first 20 mismatches |
+//! | `run` | The raw data for `basalt report merge` |
+//!
+//! Percentiles are rounded up to 1 ms, or to 10 ms for shards and windows and 50 ms in the
+//! timeline. Above 5.12 s that step quadruples with each doubling of the latency. `max` is exact.
 
 use std::fmt;
 
