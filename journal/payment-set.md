@@ -74,6 +74,34 @@ One release-build run each, on a busy machine, after a halt of 60 s:
 The rows without credits sent every transfer to one account. The price is that scattered ids cost a producer about 110 ms for each megabyte of witness, in
 place of 17. Serving the oldest creation time first would restore the shared paths, but lets anyone gain priority with a backdated id.
 
+## Backlogs when the CPU is the limit
+
+Eight validators with 2 shards and 400,000 accounts ran on two cores, set with `taskset`. Under overload they finalized 13,500 to 14,200 transfers/s.
+Five were stopped for 60 s during skewed load. The time runs from their continuation until the generator had about three seconds of load pending.
+For *scattered* retries, a throwaway patch gave each transfer a random backoff. The generator's own retries keep the ids of a batch together.
+
+| Code | Retries | Transfers/s | Ids before the halt | Seconds, for each run |
+|---|---|---|---|---|
+| Before | Together | 6,800 to 7,000 | 1.4 million, a full window of 200 s | 58; about 125, and 3,823 expired |
+| Before | Together | 7,000 | Few | 95 |
+| After, 4,096 in flight | Together | 6,500 to 6,800 | A full window | 75, 104 |
+| After, 4,096 in flight | Together | 7,000 | Few | 73 |
+| After, 16,384 in flight | Together | 6,800 | A full window of 180 s; few | 81; 78 |
+| After, 4,096 in flight | Scattered | 6,800 | A full window of 180 s; few | 65; 97 |
+| The same, with about 1.5 of the 2 cores | Scattered | 6,500 to 7,000 | A full window, twice; few | Not drained in 125 s |
+
+Other work shared the cores, at load averages of 50 to 180, and that explains more of the spread than the code does. While two of the last row's runs failed,
+a network on the neighboring cores finalized only 9,400 transfers/s under overload, so their load was about 70% of the capacity. Scattered retries were not run on the earlier code.
+
+The costs of a backlog:
+
+1. Scattered ids more than doubled the time of a validation. [Flat arrays](witness-cpu.md#the-payment-proof) halved it again.
+2. The generator had up to 65,000 transfers in flight to one replica, which refused 3.6 million attempts of one run as `overloaded`. Each failover discarded the statuses
+   that had arrived, so it sent 690,000 transfers again that were executed or expired. It now limits the former and keeps the latter. A limit of 4,096 let the mempool run empty.
+3. When the available CPU time varies, the planner returns to chunks of 4 MB that miss their deadline. In one failed run, about 60 of the 608 built chunks were never included. This is unchanged.
+
+A wrong guess was that page reads at admission dominate. The whole search of the payment set took under 4% of the CPU time, and the remaining profile is flat.
+
 ## Pruning
 
 A sliding bound would need the timestamps of the last 512 blocks in the chain state. Two bounds and a counter in the
