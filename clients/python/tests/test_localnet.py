@@ -4,6 +4,7 @@ import multiprocessing
 import time
 from dataclasses import replace
 from itertools import takewhile
+from uuid import UUID
 
 import pytest
 
@@ -158,6 +159,20 @@ def test_retried_opening_opens_one_account(client, localnet):
         generated = client.prepare_attempt(registrar, key, opening)
         assert client.genesis.select_registrar(generated.payment_id) == registrar
     assert len({receipt.opened_account for receipt in client.submit_attempts(attempts)}) == 1
+
+
+def test_opening_that_another_registrar_sent_before_the_upgrade_is_not_repeated(localnet):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    with Client.from_network_file(localnet.network_file) as client:
+        genesis, opening = client.genesis, OpenAccount(key.public_key)
+        payment_id = UUID(bytes=client.generate_payment_id().bytes[:14] + bytes(2))
+        sender, expiry_height = genesis.get_registrar_account(1), client.choose_expiry_height()
+        transaction = Transaction(sender, 0, expiry_height, opening, payment_id)
+        attempt = transaction.sign(genesis.chain_id, genesis.currency_codes, key, 1)
+        expected = client.submit_attempt(attempt).opened_account
+        object.__setattr__(genesis, "version", 2)
+        retry = client.prepare_opening(key, key.public_key, payment_id=payment_id)
+        assert client.submit_attempt(retry).opened_account == expected
 
 
 def test_proves_unopened_account_and_decline(client, derive_sender):

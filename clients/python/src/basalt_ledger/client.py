@@ -283,6 +283,9 @@ class Client:
         """
         bare_id = parse_payment_id(str(payment_id).partition(".")[0])
         sender, opening = self.genesis.select_registrar(bare_id), OpenAccount(public_key)
+        if self.genesis.version < 3:
+            # The SDK of release 0.2.0 may have used the id with another registrar account.
+            sender = self._find_registrar(bare_id)
         supplied_id = parse_payment_id(payment_id, sender)
         return self._sign_operation(
             sender, registrar_key, opening, DEFAULT_EXPIRY_BLOCKS, supplied_id

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
+    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Sender,
     client::build_call_options,
     outcomes::OpenAttempts,
     submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
@@ -71,22 +71,21 @@ impl Client {
         journal: &mut impl BatchJournal,
     ) -> Result<Vec<Receipt>, ClientError> {
         let (mut unsigned, mut attempts) = (VecDeque::new(), Vec::new());
+        let mut opening_ids = Vec::new();
         for (index, entry) in entries.iter().enumerate() {
             self.validate_operation(sender.account(), entry.get_operation())?;
             match entry {
                 BatchEntry::New(_) => unsigned.push_back((index, None)),
                 BatchEntry::Payment(payment_id, operation) => {
-                    let expected = self.select_sender(sender.account(), *payment_id, operation);
-                    if expected != sender.account() {
-                        let cause =
-                            format!("an opening with id {payment_id} must come from {expected}");
-                        return Err(Rejection::InvalidOperation(cause).into());
+                    if matches!(operation, Operation::OpenAccount { .. }) {
+                        opening_ids.push(*payment_id);
                     }
                     unsigned.push_back((index, Some(*payment_id)))
                 }
                 BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
             }
         }
+        self.check_opening_ids(sender.account(), &opening_ids).await?;
         unsigned.make_contiguous().sort_by_cached_key(|&(_, id)| compute_sort_key(sender, id));
         let run = BatchRun {
             client: self,

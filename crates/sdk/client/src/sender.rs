@@ -72,6 +72,10 @@ fn pin_opening_id(mut payment_id: PaymentId, shard: ShardId) -> PaymentId {
     payment_id
 }
 
+fn find_executed(statuses: &[PaymentStatus]) -> Option<usize> {
+    statuses.iter().position(|status| matches!(status, PaymentStatus::Executed(_)))
+}
+
 impl Client {
     /// Returns the proved account of `sender` after checking that the sender's key controls it.
     pub async fn get_sender_account(
@@ -109,8 +113,9 @@ impl Client {
         let from = sender.account;
         self.validate_operation(from, &operation)?;
         apply_deadline(self.options.read_timeout, async {
-            let from = self.select_sender(from, payment_id, &operation);
-            if matches!(operation, Operation::OpenAccount { .. })
+            let is_opening = matches!(operation, Operation::OpenAccount { .. });
+            let from = if is_opening { select_registrar(&self.spec, payment_id) } else { from };
+            if is_opening
                 && let Some(registrar) = self.find_used_registrar(from, payment_id).await?
             {
                 return Ok(self.build_attempt(registrar, payment_id, operation));
@@ -148,8 +153,38 @@ impl Client {
         let mut keys = Vec::from_iter(registrars.map(|from| PaymentKey { from, payment_id }));
         keys.sort_by_key(|key| key.from != from);
         let statuses = self.fetch_payment_group(&keys).await?;
-        let index = statuses.iter().position(|status| matches!(status, PaymentStatus::Executed(_)));
-        Ok(index.map(|index| keys[index].from))
+        Ok(find_executed(&statuses).map(|index| keys[index].from))
+    }
+
+    /// Refuses an id that selects a registrar account other than `from`, or that another has used.
+    pub(crate) async fn check_opening_ids(
+        &self,
+        from: AccountId,
+        payment_ids: &[PaymentId],
+    ) -> Result<(), ClientError> {
+        let reject = |cause| Err(Rejection::InvalidOperation(cause).into());
+        for &id in payment_ids {
+            let expected = select_registrar(&self.spec, id);
+            if expected != from {
+                return reject(format!("an opening with id {id} must come from {expected}"));
+            }
+        }
+        if payment_ids.is_empty() {
+            return Ok(());
+        }
+        self.get_head_height().await?;
+        for shard in self.spec.iter_shards().filter(|&shard| shard != self.spec.get_shard(from)) {
+            let registrar = self.spec.get_registrar_account(shard);
+            let statuses = self.fetch_payments(registrar, payment_ids).await?;
+            if let Some(index) = find_executed(&statuses) {
+                let id = payment_ids[index];
+                return reject(format!(
+                    "registrar account {registrar} has used id {id}; execute_payment returns its \
+                     outcome"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Self::check_creation_time`], but also refuses an id from a fast local clock. Only a
@@ -229,19 +264,6 @@ impl Client {
         match operation {
             Operation::OpenAccount { .. } => pin_opening_id(payment_id, self.spec.get_shard(from)),
             _ => payment_id,
-        }
-    }
-
-    /// Returns `from`, or for an opening the registrar account that `payment_id` selects.
-    pub(crate) fn select_sender(
-        &self,
-        from: AccountId,
-        payment_id: PaymentId,
-        operation: &Operation,
-    ) -> AccountId {
-        match operation {
-            Operation::OpenAccount { .. } => select_registrar(&self.spec, payment_id),
-            _ => from,
         }
     }
 

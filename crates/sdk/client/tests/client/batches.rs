@@ -7,8 +7,8 @@ use basalt_types::{AccountId, PaymentId};
 
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, create_sender};
 
-struct MockJournal {
-    is_full: bool,
+pub struct MockJournal {
+    pub is_full: bool,
 }
 
 impl BatchJournal for MockJournal {

@@ -4,6 +4,7 @@ mod batches;
 mod epochs;
 mod mock_chain;
 mod mock_node;
+mod openings;
 mod reads;
 mod same_block;
 mod stored_attempts;

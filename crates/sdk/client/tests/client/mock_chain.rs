@@ -247,12 +247,17 @@ impl MockChain {
             proof.credits.extend(credit);
             payments.push(PaymentStatus { id: Some(id), status, operation });
         }
-        let (shard_id, shard) =
-            (self.ledger.spec().get_shard(keys[0].from), self.prove_shard_of(keys[0].from));
-        let pairs = Vec::from_iter(keys.iter().map(|key| (key.from, key.payment_id)));
-        let records =
-            self.ledger.states[shard_id.as_index()].payments().prove_records(&pairs).unwrap();
-        proof.absences.push(AbsenceProof { shard_id, shard, records });
+        let mut pairs_by_shard = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            let pairs = pairs_by_shard.entry(self.ledger.spec().get_shard(key.from)).or_default();
+            pairs.push((key.from, key.payment_id));
+        }
+        for (shard_id, pairs) in pairs_by_shard {
+            let records =
+                self.ledger.states[shard_id.as_index()].payments().prove_records(&pairs).unwrap();
+            let shard = self.prove_shard_of(pairs[0].0);
+            proof.absences.push(AbsenceProof { shard_id, shard, records });
+        }
         PaymentStatusResponse { height: self.height(), payments, proof: Some(proof) }
     }
 
