@@ -158,6 +158,10 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     write_rows(705, ["123", "ene-27"])
     check_run(0, "'123' credited with the reference", "--payout-id=january")
     check_run(1, "must be at most", "--payout-id=march@height-1000000")
+    for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary"]:
+        check_run(1, "without invisible characters", f"--payout-id={name}")
+    for name in ["january@height-", "january@HEIGHT-5"]:
+        check_run(1, "@height only at the end", f"--payout-id={name}")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8

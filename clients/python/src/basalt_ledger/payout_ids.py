@@ -18,6 +18,7 @@ from .transactions import Transfer, parse_account_id
 MAX_ROW_COUNT = (1 << 24) - 1
 MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
+HEIGHT_SUFFIX = re.compile(r"@height-\+?([0-9]+)$")
 DERIVED_NAME_PREFIX = "unnamed-"
 """Starts the name under which a payout of an earlier release continues."""
 
@@ -64,9 +65,15 @@ class Lock(NamedTuple):
 
 def parse_payout_id(text: str) -> str:
     name = unicodedata.normalize("NFC", text)
-    has_controls = any(unicodedata.category(character) == "Cc" for character in name)
-    if has_controls or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
-        expected = f"1 to {MAX_NAME_BYTES} bytes without control characters or surrounding spaces"
+    categories = {unicodedata.category(character) for character in name if character != " "}
+    has_invisible = not categories.isdisjoint(("Cc", "Cf", "Zl", "Zp", "Zs"))
+    if has_invisible or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
+        expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
+        raise ValueError(f"payout_id is {text!r}, expected {expected}")
+    if name.lower().count("@height") != bool(HEIGHT_SUFFIX.search(name)):
+        expected = (
+            "@height only at the end, in lower case and with a number, as in bonus@height-500"
+        )
         raise ValueError(f"payout_id is {text!r}, expected {expected}")
     return name
 
@@ -84,7 +91,7 @@ class PayoutIds:
         self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
         phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
         self._phase_ms = phase % self._window_ms
-        suffix = re.search(r"@height-\+?([0-9]+)$", payout_id)
+        suffix = HEIGHT_SUFFIX.search(payout_id)
         self.start_height = int(suffix[1]) if suffix else 0
         """No run sends earlier, so the payout has no payment below this height."""
         self._keys = [

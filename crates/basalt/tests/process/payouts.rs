@@ -205,7 +205,7 @@ async fn simultaneous_copies_pay_each_row_once() {
 }
 
 #[derive(Clone, Copy)]
-enum Fault {
+pub enum Fault {
     /// The node has pruned height 1 and all past transactions.
     Pruned,
     /// The node claims that every statement is empty.
@@ -215,16 +215,19 @@ enum Fault {
 }
 
 /// Returns the URL of a proxy for `node_url` that has `fault`.
-async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
+pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
     let (node_url, client) = (node_url.to_owned(), basalt_client::build_http_client().unwrap());
     let router = Router::new().fallback(move |parts: Parts, body: Bytes| async move {
         let path = parts.uri.path();
         let is_statement = path.ends_with("/statement");
-        let mut parameters = parts.uri.query().unwrap_or_default().split('&');
-        let starts_later =
-            parameters.any(|text| text.starts_with("from_height=") && text != "from_height=1");
+        let query = parts.uri.query().unwrap_or_default();
+        let starts_later = query
+            .split('&')
+            .any(|text| text.starts_with("from_height=") && text != "from_height=1");
         let is_old = (is_statement && !starts_later) || path.starts_with("/v1/transactions/0");
-        if matches!(fault, Fault::Pruned) && is_old {
+        let is_pruned = matches!(fault, Fault::Pruned) && is_old;
+        let is_newest_page = query.contains("order=descending") && !query.contains("cursor=");
+        if is_pruned && !is_newest_page {
             let mut problem = Problem::new(ErrorCode::NotRetained, "mock");
             problem.missing_heights =
                 Some(Box::new(HeightRange { first: Height(1), last: Height(1) }));
@@ -235,9 +238,13 @@ async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         }
         let request = client.request(parts.method, format!("{node_url}{}", parts.uri));
         let response = request.headers(parts.headers).body(body).send().await.unwrap();
-        if matches!(fault, Fault::OmitsEntries) && is_statement {
+        if is_pruned || (matches!(fault, Fault::OmitsEntries) && is_statement) {
             let mut page: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
-            page["entries"] = json!([]);
+            if is_pruned {
+                page["next_cursor"] = json!("2-0");
+            } else {
+                page["entries"] = json!([]);
+            }
             return Json(page).into_response();
         }
         (response.status(), response.bytes().await.unwrap()).into_response()
@@ -301,6 +308,12 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     assert_failure(workspace, &format!("{new_payout}000"), "--payout-id must be at most");
     assert_eq!(run_payout(workspace, &new_payout), [1, 0]);
     assert_eq!(run_payout(workspace, &format!("{new_payout} --journal lost")), [0, 1]);
+    let later_height = network.ledger.wait_for_blocks(1).await;
+    for name in [format!("b@height-{later_height}"), format!("B@height-{height}"), "b".into()] {
+        let retry = format!("payout new.csv --from 0 --payout-id {name}");
+        assert_failure(workspace, &retry, "only in case or height");
+    }
+    assert_eq!(network.ledger.get_balance_changes([3]).await, [100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

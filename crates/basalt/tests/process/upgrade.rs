@@ -6,8 +6,9 @@ use basalt_client::build_http_client;
 use basalt_types::{AccountId, Height, PaymentId, ProtocolVersion};
 use serde_json::Value;
 
-use crate::harness::{
-    ChainFollower, Ledger, Process, Reservation, Workspace, wait_for_value, wait_until,
+use crate::{
+    harness::{ChainFollower, Ledger, Process, Reservation, Workspace, wait_for_value, wait_until},
+    payouts::{Fault, start_faulty_node},
 };
 
 /// The files of one release.
@@ -251,7 +252,11 @@ impl RecordedNetwork {
         let height = self.ledger.wait_for_blocks(2).await;
         let with_height = format!("{}@height-{height}", write_payout("may"));
         self.workspace.assert_failure(&with_height, "an earlier release may have paid");
-        self.workspace.run_command(&write_payout("june"));
+        let pruned_url = start_faulty_node(self.ledger.nodes[0].api_url(), Fault::Pruned).await;
+        let on_pruned_node = format!("{with_height} --node {pruned_url}");
+        self.workspace.assert_failure(&on_pruned_node, "an earlier release may have paid");
+        write_payout("june");
+        self.workspace.run_command(&on_pruned_node);
     }
 
     fn check_audit_and_backup(&self, min_height: Height, transaction_count: usize) {
@@ -318,7 +323,7 @@ async fn version_1_network_killed_with_a_lock_continues_under_version_3() {
     network.check_upgraded_network(nodes, height, balances, COMMON_TRANSACTION_COUNT + 3).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn version_2_network_killed_under_load_continues_under_version_3() {
     let network = RecordedNetwork::extract(VERSION_2).await;
     let nodes = HOMES.map(|home| network.start_node(home));

@@ -1,6 +1,6 @@
 //! Errors of [`crate::Client`], classified by what they imply for a payment.
 
-use basalt_api::{Disposition, ErrorCode};
+use basalt_api::{Disposition, ErrorCode, HeightRange};
 use basalt_types::{
     AccountId, DeclineReason, Height, Operation, PaymentId, PublicKey, TransactionId,
 };
@@ -73,6 +73,13 @@ impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         let Self::Unavailable { last_error, .. } = self else { return None };
         last_error.get_code()
+    }
+
+    /// Returns the heights whose history a failed read needed, and no node had.
+    pub fn get_missing_heights(&self) -> Option<HeightRange> {
+        let Self::Unavailable { last_error, .. } = self else { return None };
+        let NodeError::Problem(problem) = &**last_error else { return None };
+        problem.missing_heights.as_deref().copied()
     }
 
     /// Classifies the error. Repeating the operation is safe unless this is `Unknown`.

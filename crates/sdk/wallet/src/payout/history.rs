@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::ensure;
 use basalt_api::{Direction, StatementEntry, StatementQuery};
-use basalt_client::{Attempt, Receipt};
+use basalt_client::{Attempt, ClientError, Receipt};
 use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
 
 use super::input::Payment;
@@ -20,12 +20,14 @@ pub struct Debit {
 }
 
 /// Returns the debits of `sender` from `from_height` through `to_height` that satisfy `predicate`.
+/// With `stops_at_gap`, heights that no node retains end the list instead of failing it.
 ///
 /// An omitted debit would be paid again, so the replicas of the sender's shard must agree.
 pub async fn list_debits(
     wallet: &Wallet,
     sender: AccountId,
     [from_height, to_height]: [Height; 2],
+    stops_at_gap: bool,
     predicate: impl Fn(&StatementEntry) -> bool,
 ) -> anyhow::Result<Vec<Debit>> {
     if from_height > to_height {
@@ -33,10 +35,14 @@ pub async fn list_debits(
     }
     let (from_height, to_height) = (Some(from_height), Some(to_height));
     let period = StatementQuery { from_height, to_height, ..Default::default() };
+    let ignore_gap = |error: anyhow::Error| {
+        let is_gap = error.downcast_ref().and_then(ClientError::get_missing_heights).is_some();
+        if stops_at_gap && is_gap { Ok(None) } else { Err(error) }
+    };
     let debits = wallet.client.confirm_statement(sender, async |source| {
         let mut pages = StatementPages::new(source, sender, period);
         let (mut seen_ids, mut debits) = (HashSet::new(), Vec::new());
-        while let Some(page) = pages.fetch_page(usize::MAX).await? {
+        while let Some(page) = pages.fetch_page(usize::MAX).await.or_else(ignore_gap)? {
             for entry in page.entries.into_iter().filter(&predicate) {
                 let StatementEntry { id, payment_id, height, counterparty: to, amount, .. } = entry;
                 if entry.direction == Direction::Debit && seen_ids.insert(id) {

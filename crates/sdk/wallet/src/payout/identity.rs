@@ -1,9 +1,10 @@
 //! Decides which payout a run belongs to: the named one, or else the journal's latest.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use basalt_types::AccountId;
 
 use super::{
+    ids::are_name_variants,
     journal::{Header, JOURNAL_VERSION, Journal, Record},
     legacy::migrate_payout,
 };
@@ -37,6 +38,14 @@ pub async fn select_payout(
         "it has no payout to continue; nothing was sent. Name the payout with --payout-id, such \
          as --payout-id salaries-2027-01, and use that name in every rerun",
     )?;
+    // A script that inserts the current height would otherwise pay again with every retry.
+    let mut names = records.iter().filter_map(|record| record.get_header()?.payout_id.as_deref());
+    if let Some(other) = names.find(|other| are_name_variants(name, other)) {
+        bail!(
+            "its payout {other:?} differs from {name:?} only in case or height; nothing was sent. \
+             To continue that payout, pass exactly its name. A new payout needs other words"
+        );
+    }
     let mut is_selected = false;
     for record in records {
         if let Some(header) = record.get_header() {

@@ -209,20 +209,20 @@ impl PayoutRun<'_> {
             !known_ids.contains(&entry.id)
                 && (is_own(entry.payment_id) || legacy_filter.is_match(entry))
         };
-        let list_debits = |first| history::list_debits(wallet, sender, [first, height], is_new);
-        // The start height does not bound the payments of earlier releases, unless they are pruned.
-        let first_height = if legacy_filter.is_empty() { from_height } else { unchecked_height };
-        let listing = match list_debits(first_height).await {
-            Err(_) if first_height < from_height => list_debits(from_height).await,
-            listing => listing,
-        };
-        let debits = listing.with_context(|| {
+        let listing = history::list_debits(wallet, sender, [from_height, height], false, is_new);
+        let mut debits = listing.await.with_context(|| {
             format!(
                 "the ledger cannot show what payout {name:?} has paid. Pass its latest journal as \
                  --journal, or name only archives with --node. The statement from height \
                  {from_height} is unavailable"
             )
         })?;
+        // The start height does not bound the payments of earlier releases.
+        if !legacy_filter.is_empty() {
+            let heights = [unchecked_height, from_height.saturating_sub(1)];
+            let listing = history::list_debits(wallet, sender, heights, true, is_new).await;
+            debits.extend(listing.context("the payments of earlier releases are unavailable")?);
+        }
         if let Some(debit) = debits.iter().find(|debit| !is_own(debit.payment_id)) {
             bail!(
                 "transfer {} of {} equals an unpaid row, and an earlier release may have paid that \
