@@ -75,7 +75,7 @@ height in the future. So the bound is a fact about that name, and another height
 A finished payout of 0.2.0 under a new name equals next month's payroll, and was paid again. Its ids have the sender's phase, so
 its debits are recognizable without guessing from time. A named payout now refuses rows that equal one, and a reference of their own
 resolves that. Ignoring references would refuse every fixed salary for ever. So a copy with converted references, under a name and
-without its journal, still counts as new, and so does one whose name has a height if the statement is pruned.
+without its journal, still counts as new, and so does one whose payments are pruned.
 
 ## The journal keeps only proved payments
 

@@ -90,3 +90,36 @@ upgrades and wiped replicas.
 |---|---|
 | `11,12,5` under `to,amount,id` pays 12.00 | The other reading needs both a missing id and a single decimal, and ids of one digit are common. [Fixed later](payout-names.md#second-readings-by-kind) |
 | A payout that was killed, and whose open attempts are pruned, cannot continue without an archive | No node can show which rows are paid |
+
+## Third trial
+
+A third model used only the manual, and read the source afterward. It had three networks of 4 validators and 2 shards: one each from
+the released binaries of 0.1.0 and 0.2.0, which it upgraded by the changelog, and a new one with an id window of 20 s. Verdicts are
+model-labelled, each trial ran once, and payments were checked by balances.
+
+| Trial | Result | Fix |
+|---|---|---|
+| A retry whose script inserts the current height into `NAME@height-N`, beside its journal | All 6,000 rows paid again, exit 0 | The wallet refuses a name that differs from one in the journal only in height or case |
+| The same name with a zero-width space, or with `@height-` and no number | Paid again, exit 0 | Both programs refuse invisible characters and a malformed height |
+| A retained payment of 0.2.0 under a name with a height, after heights 1 to 1,024 were pruned | The wallet's dry run would send it again. Python refused. As 0.2.0 pruned after a day, the wallet's check was off on any real chain, and any other error also turned it off | The wallet reads the heights below the name's down to the first gap, and fails on any other error |
+| `prepare_opening` with the id of an opening that the SDK of 0.2.0 had sent | For 1 of 4 ids, "too old, and was never used". Within the window it would open a second account, and by the source so would Rust's `execute_batch` | Both look the id up under every registrar account. `prepare_opening` does so only on a chain that an earlier release started, because it costs a request for each opening |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Upgraded payouts | From each release: finished ones with and without a name, journal and references, and three of 30,000 rows that were killed with 0 to 18,432 paid. One ran from two copies of its journal at once. Each recipient got exactly 30,000. The journal of each release's Python example |
+| Other upgraded data | Sent and unsent stored attempts of both Python SDKs. Four openings of the 0.2.0 wallet, repeated with their ids. A saved receipt of 0.2.0. Both backups verified, were extended and verified again. An audit from the genesis of 0.1.0 |
+| Kills and concurrency | 30,000 equal rows, three kills with a deleted journal, then two wallets and the Python example at once, the last with shuffled rows and other references: paid once. A UTF-16 copy with semicolons and decimal commas: nothing sent |
+| Files | 40 files with units, signs, split amounts, totals and quotes: each was refused or read as its header says. Ids without their zeros, and a removed `id` column: refused |
+| Ids | Three concurrent workers with `--use-successor`, for transfers 2 and 200 windows old and for an opening: once each. Another sender, and upper-case, cut and empty check digits |
+| Keys | 40 key files of 0.2.0, of which 2 needed the prefix. None of their public keys passed as a secret, nor did four forms of a new one |
+| Statements | 10 malformed, reversed, future and past periods |
+| Backups | Every file above 3 kB truncated: repaired. Another chain, and a lost manifest with a lost shard: refused. The old binaries changed no file of a new backup, and only `node.pid` of an upgraded home |
+| Clocks | Wallets from 3 hours behind to 3 years ahead. All validators restarted 2 hours ahead: the chain time did not move |
+
+| Left as it is | Reason |
+|---|---|
+| A payout of an earlier release, without its journal, under a name and with converted references, is paid again (reproduced for both releases) | It equals next month's payroll. The upgrade step finishes it with its journal, and the manual now says what to do without one |
+| A name with another height pays again where there is no journal, and so always in the Python example | The ledger could show that only if the ids carried the name without its height, and only while those payments are retained |
+| Openings over plain HTTP from two registrar accounts open two accounts | Refusing that would be a new validity rule, which stored attempts of 0.2.0 break. No money moves, and both accounts have the owner's key |
+| One in 16 old key files needs a prefix for `key show` and `--new-key` | It is a refusal that names the remedy, and the file still signs |
+| `localnet` under a clock that is 2 hours ahead moves the chain time | It confirms the machine's clock, as documented. `basalt node` does not |
