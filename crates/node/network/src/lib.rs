@@ -7,6 +7,22 @@
 //! - Large messages are fragmented, so a message of higher priority overtakes them.
 //! - An idle TCP connection has no timer and no I/O buffer besides that of rustls. The kernel detects
 //!   silent peers.
+//!
+//! What a faulty peer can do, and its limit:
+//!
+//! - Report overflows: Only peers that reported an overflow themselves are slowed.
+//! - Misreport its loss: The region's loss rate weighs peers by stake and counts at most 8% for
+//!   each. Peers with about half of a region's stake can stop its repair packets.
+//! - Report data as lost: It is disconnected once its packets have been lost 12 times on average,
+//!   or once its lost bytes exceed its delivered ones by 4 to 8 MiB, over all its connections.
+//! - Send repair packets instead of data: Each connection may run the decoder 4 times a second.
+//! - Leave messages incomplete: Above 128 MiB in total, the peer with the largest product of bytes
+//!   and age plus 1 s is disconnected. About 100 peers together can make that an honest sender of
+//!   sync data, which reconnects at once.
+//! - Stop reading: Above 96 MiB of one priority, the backlogs that are largest for their stake are
+//!   discarded.
+//! - Flood with requests: Each peer has a reserved share of the request memory. Responses never
+//!   precede consensus messages or witnesses.
 
 mod config;
 mod connection;

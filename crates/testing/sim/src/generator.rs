@@ -2,6 +2,32 @@
 //!
 //! Each seed enables a random subset of the faults and behaviors. With all of them in every run,
 //! the frequent ones would prevent the states that the rare ones need.
+//!
+//! - Network: 4-13 or 33-40 validators with equal or uneven stake, 2-4 shards, 0-2 observers, 1-4
+//!   regions with round trips up to 160 ms.
+//! - Machine: an uplink and a downlink with priority queues, production's threads on 4 cores, a
+//!   cost per job, disk latency.
+//! - Settings: retention from 8 blocks, snapshot interval from 3 blocks, archives, relayed or
+//!   direct witnesses, small inboxes, payment id windows from 3 s, replica repair after 4 to 16
+//!   blocks in 40% of seeds.
+//! - Workload: transfers in three currencies, declines, openings, key rotations, new and old
+//!   payment ids and their repeats with other expiries or terms, conflicting and unordered nonces,
+//!   resubmissions, read barriers.
+//! - Process faults: kill, pause, power loss that drops or tears unsynced writes (also within a
+//!   job), a second process with the same keys, slow CPU, clock jumps of up to a day.
+//! - Disk faults: corrupt, old, empty, full, slow.
+//! - Link faults: one-way and two-way partitions, loss, duplication, reordering, low bandwidth.
+//! - Late chunks: in 40% of seeds, endorsements and certificates take up to 2.5 s longer during the
+//!   other faults; mostly with grants of 1 or 2 credits, often with expiries of 4 or 8 blocks, and
+//!   in 30% of those after a switch from version 1 or 2 at height 1. The `late.*` counters show
+//!   what coincided with late chunks.
+//! - Changes: in 25% of seeds, a replacement of a validator, or a new region and a higher stake,
+//!   often after a key rotation; the other faults are spread over them. `--only-changes` selects
+//!   these seeds.
+//! - Fault scope: one node, several, a shard's replicas, a region or all, for 0.1 s to longer than
+//!   every retention window.
+//! - Adversary: in 40% of seeds, up to just under a third of stake with a random subset of its
+//!   behaviors.
 
 use std::num::NonZeroU64;
 use std::time::Duration;

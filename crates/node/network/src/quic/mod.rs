@@ -2,6 +2,24 @@
 //!
 //! One task drives all connections through the [`engine::Engine`], which has no socket or clock of
 //! its own. See `journal/quic-engine.md`.
+//!
+//! Each mechanism and its scope:
+//!
+//! - Pacing (node): 240 kB leave at once, and the rest at 12 times the node's average rate, at
+//!   least 20 MB/s. Consensus messages do not wait for other traffic.
+//! - Host overflow (node): If packets are lost and Linux counts new transmit drops on the host, the
+//!   limits fall to 60 kB, 6 times and 12 MB/s, and next to 4 times and 8 MB/s. Each minute without
+//!   that undoes one step.
+//! - Slowdown (the congested peers of a region): A run of lost packets or an ECN mark makes a peer
+//!   congested for 60 s. A further one lowers the rate that those peers share by 30%, which takes 5
+//!   s to recover. A host counts again only after a third of the region's stake has.
+//! - Retransmission (connection): A run of lost packets is resent at the pacing rate, ahead of
+//!   witnesses, and within 1 s. Single packets are resent at once.
+//! - Congestion window (connection): Limits sustained transfers to between 64 KiB and 2 MiB in
+//!   flight, and shrinks above 3% loss. Each higher priority gets one more window.
+//! - Repair packets (between regions, except sync data): Reed-Solomon packets replace lost ones
+//!   without a round trip. A 42-packet witness part gets 2, or 4 at 0.5% loss. Above 4% loss there
+//!   are none. QUIC still retransmits.
 
 mod congestion;
 mod driver;

@@ -2,6 +2,23 @@
 //!
 //! Each runs the production node. The adversary rewrites, withholds and forges their messages with
 //! their keys, and reads the finalized chain and every message sent to them.
+//!
+//! Their behaviors, by role:
+//!
+//! - Chunk producer: mint, overdraw, forge a signature, repeat a payment id, replay or skip credit
+//!   batches, conflicting chunks, certificates released one or two blocks late; incomplete, padded
+//!   or differently split witnesses through relays.
+//! - Source of same-block credits: offers without a chunk, under a false root, or of invented,
+//!   invalid and overflowing credits; corrupt or withheld offers.
+//! - Endorser, relay: endorse every forgery, invalid signature shares, corrupt or withheld parts,
+//!   bodies and credit batches.
+//! - Proposer, collector: short or forged certificates, forged earlier prevotes, equivocation,
+//!   selective delivery, false absence records, false times.
+//! - Coalition: empty or early blocks, a search for false absences that keep the proposer role,
+//!   withheld reveals and chunks, withheld proposals and votes and early timeouts in honest rounds.
+//! - Server: false or withheld blocks, checkpoints, headers and snapshots, false snapshot offers,
+//!   false head replies.
+//! - Any: mutated messages, silence.
 
 mod blocks;
 mod certificates;

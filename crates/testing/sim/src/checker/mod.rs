@@ -1,4 +1,25 @@
 //! The safety checks, which run at every finalized block and every change of a replica's state.
+//!
+//! - P1: All nodes finalize one chain, across restarts. Each commit has more than two-thirds of
+//!   stake. A finalized chunk of an honest producer has reached an honest endorser's disk, and an
+//!   endorsed chunk survives power loss.
+//! - P2: Each included chunk has valid endorsements from more than two-thirds of its seats, and
+//!   from so many that a capture is within the bound at that seed bias level. In a committee
+//!   without replacement, the endorsers hold over a third of all stake.
+//! - P3: Balances plus credits in flight equal each supply. Every signature, expiry and outcome
+//!   matches the model.
+//! - P4: Each nonce, payment id and credit batch applies once. An id executes only in its window,
+//!   and is not pruned early. A same-block credit matches debits of that block, and funds none of
+//!   its transactions. A credit lands within 10 blocks unless its shard stalls, and an inbox keeps
+//!   its bound. Stored credit details equal the debits.
+//! - P5: A replica's state has the root of its height, which never decreases. A read barrier is at
+//!   least every height finalized before the request.
+//! - P6: Every account of every honest replica equals the model. A transaction never executes after
+//!   a replica's state has shown it as expired, its nonce as used or its payment id as never used.
+//! - Signing: No honest validator sends two votes or proposals for one round and step. In generated
+//!   scenarios, signatures lost with an old disk are exempt, as faulty stake.
+//! - Accusations: No honest node bans an honest peer, reports a rollback of an intact disk, or
+//!   halts without a duplicate.
 
 mod capture_risk;
 mod claims;

@@ -1,4 +1,19 @@
 //! The checks of progress after the last fault has ended.
+//!
+//! After the last fault ends:
+//!
+//! - From 10 s on, blocks are on schedule: 5 within 5.5 s (5.6 s for a block that waited for a
+//!   missing chunk) and 10 within 11 s. In a quarter of the seeds, up to a third of stake stays
+//!   stopped during this check.
+//! - Byzantine validators never stop. Their seeds need 10 blocks within 11 s, plus 3 s for each
+//!   round that they propose before a height's first honest proposer.
+//! - Within a further 30 s, every shard includes chunks; every honest node is current, has its
+//!   duties and its credit details, and has pruned its logs (an archive, only its endorsed chunks);
+//!   every inbox is empty; every request is answered; and every accepted transaction is executed,
+//!   unless it expired, lost its nonce, payment id or key, or its node restarted.
+//! - By then, each honest node's disk also has every block, chunk and credit detail of its
+//!   retention window, and the state at its start, if any honest validator has them. Corrupt
+//!   records count as missing.
 
 use std::time::Duration;
 
