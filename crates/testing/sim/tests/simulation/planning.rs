@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Workload};
-use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId};
+use basalt_protocol::{HeightMessage, Message, ShardStatus};
+use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Violation, Workload};
+use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId, ShardId};
 
 use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
 
 /// Requires every chunk of 5 blocks, and that all their witnesses go to draws without replacement.
 fn check_draws_without_replacement(simulation: &mut Simulation) -> TestResult {
@@ -87,4 +90,123 @@ fn loss_of_a_region_leaves_budgets_that_hold_the_load() -> TestResult {
         }
     }
     simulation.run_until_recovered()
+}
+
+/// Returns a network of two shards that each have about 250 transfers in a block.
+fn start_busy_network(max_chunk_bytes: usize) -> Result<Simulation, Violation> {
+    let workload =
+        Workload { requests_per_second: 50, max_batch_length: 20, recipients: Recipients::Uniform };
+    let mut scenario = Scenario { workload, ..Scenario::new(get_seed(), 8, 2) };
+    scenario.config.max_chunk_bytes = max_chunk_bytes;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 8)?;
+    Ok(simulation)
+}
+
+/// Returns the status of [`SHARD`] on its first replica, once that has the head.
+fn wait_for_status(simulation: &mut Simulation) -> Result<ShardStatus, Violation> {
+    let (node, height) = (list_replicas(simulation, SHARD)[0], simulation.head().height());
+    simulation.run_until(SECOND, |state| state.get_status(node).unwrap().height >= height)?;
+    let shards = &simulation.get_status(node).unwrap().shards;
+    Ok(shards.iter().find(|status| status.shard == SHARD).unwrap().clone())
+}
+
+/// Delays the witnesses of [`SHARD`] at the next unbuilt heights by `delays_ms`, where `None` drops
+/// one. Returns the witness bytes of the last one's chunk, once a block includes it.
+fn delay_next_chunks(
+    simulation: &mut Simulation,
+    delays_ms: &'static [Option<u64>],
+) -> Result<usize, Violation> {
+    let first_height = simulation.head().following_duties().height();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
+        let index = manifest.and_then(|manifest| manifest.height.0.checked_sub(first_height.0));
+        let delay_ms = index.and_then(|index| delays_ms.get(index as usize));
+        delay_ms.unwrap_or(&Some(0)).map(Duration::from_millis)
+    }));
+    let last_height = first_height.saturating_add(delays_ms.len() as u64 - 1);
+    loop {
+        if let Some(chunk) = list_chunks(finalize_blocks(simulation, 1)?, SHARD).pop()
+            && chunk.header.get_execution_height() >= last_height
+        {
+            assert_eq!(chunk.header.get_execution_height(), last_height);
+            return Ok(chunk.witness_bytes as usize);
+        }
+    }
+}
+
+#[test]
+fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult {
+    let mut simulation = start_busy_network(400_000)?;
+    delay_next_chunks(&mut simulation, &[Some(1150)])?;
+    let chunks = list_chunks(get_latest_blocks(&simulation, 6), SHARD);
+    let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
+    let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
+    println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
+    assert!((peak_bytes / 2..peak_bytes * 5 / 4).contains(&byte_budget));
+    Ok(())
+}
+
+#[test]
+fn slow_replacement_of_an_announced_chunk_has_half_of_the_budget_and_lowers_it() -> TestResult {
+    const MAX_BYTES: usize = 16_000;
+    let mut simulation = start_busy_network(MAX_BYTES)?;
+    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(450)])?;
+    let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
+    println!("byte_budget {byte_budget}, witness_bytes {witness_bytes}");
+    assert!((MAX_BYTES / 4..=MAX_BYTES / 2).contains(&witness_bytes));
+    assert!(byte_budget < MAX_BYTES * 19 / 20);
+    Ok(())
+}
+
+#[test]
+fn proposers_that_omit_timely_chunks_do_not_lower_the_budget() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 32, 2))?;
+    simulation.set_interceptor(build_filter(|_, _, message| match message {
+        Message::AtHeight(_, HeightMessage::CertifiedChunk(chunk)) => {
+            (chunk.header.shard != SHARD).then_some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    simulation.run_until(60 * SECOND, |state| state.head().ledger().is_stalled(SHARD))?;
+    let max_bytes = simulation.scenario().config.max_chunk_bytes;
+    assert_eq!(wait_for_status(&mut simulation)?.byte_budget, max_bytes);
+    Ok(())
+}
+
+#[test]
+fn hot_shard_gets_the_lead_that_its_witnesses_need() -> TestResult {
+    let recipients = Recipients::Shard(SHARD);
+    let workload = Workload { requests_per_second: 50, max_batch_length: 4, recipients };
+    let mut simulation = start_simulation(Scenario {
+        workload,
+        region_count: 1,
+        ..Scenario::new(get_seed(), 4, 16)
+    })?;
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        Some(
+            SECOND * 55 / 100
+                * find_manifest(message).is_some_and(|sent| sent.shard == SHARD).into(),
+        )
+    }));
+    finalize_blocks(&mut simulation, 10)?;
+    let mut lead_times = Vec::new();
+    for _ in 0..11 {
+        finalize_blocks(&mut simulation, 1)?;
+        lead_times.push(wait_for_status(&mut simulation)?.lead_time);
+    }
+    println!("lead_times {lead_times:?}");
+    lead_times.sort();
+    // The common lead is at most 200 ms.
+    assert!(lead_times[5] > SECOND / 4);
+    Ok(())
+}
+
+#[test]
+fn only_late_shard_of_several_regions_keeps_its_large_chunks() -> TestResult {
+    const MAX_BYTES: usize = 16_000;
+    let mut simulation = start_busy_network(MAX_BYTES)?;
+    delay_next_chunks(&mut simulation, &[Some(700)])?;
+    assert_eq!(wait_for_status(&mut simulation)?.byte_budget, MAX_BYTES);
+    Ok(())
 }
