@@ -62,7 +62,7 @@ The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 se
 | The check of pruning | Blocks and endorsed chunks may stay until a snapshot is certified | Right for shard recovery. `disk_use_is_bounded_by_retention` is unchanged |
 | `ignores_parts_after_their_expiry` | 2,600 instead of 660 ms | Right, and still exact |
 | QUIC keepalives, one packet per dial | Fewer packets; a real socket | Stricter; as strict |
-| `finds_smaller_mtu_after_failed_probes` | Recovery within 320 instead of 50 s, and 1,353 instead of 1,416 bytes | **Weaker,** because the search is rarer and coarser |
+| `finds_smaller_mtu_after_failed_probes` | Recovery within 320 instead of 50 s, and 1,353 instead of 1,416 bytes | **Weaker,** and kept: the search is rarer and coarser by design, which saves three quarters of an idle node's packets on such a path (`quic-engine.md`) |
 | Process tests of faults, audits and upgrades | Renames, one more precondition, a second release | As strict |
 | Process tests of payouts | Named payouts replaced the guessing of repeats | As strict: each still compares exact balances |
 
@@ -75,8 +75,24 @@ The limits that were already loosened in 0.2.0:
 | `run_until_recovered` in the tests of coalitions | Restored |
 | Five drain times of the network benchmark | Restored to 6 s |
 
+## Deleting the planner's rules
+
+Each rule, bound and input of the planner was disabled in turn, in one build that selects the mutation by an environment variable.
+
+| Mutations | Survived | Tests added for |
+|---|---|---|
+| 43 rules and bounds, against the unit tests | 8, and one that was first run with its new test | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio; the bounds of the hot lead, the repair delay and the short cycle's latency |
+| 8 inputs, against the simulations of planning, throttling, late chunks and overload | 6 | The mean size behind a hot shard; the count of regions; timely certificates; replacements and their half budget; the bytes of an operation |
+
+All 51 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
+
 ## Seed 9397
 
 The history check was right. All replicas of a shard had lost chunks 4 to 188, but its former replicas still had the genesis state. The new replicas alternated between the
 two requests, and asked a former replica at every fourth attempt, so always for the lost chunks. The rotation of sources now has an odd stride for each request.
 Later changes moved the seed's timing, so a scripted test covers it. Without the fix it fails on 8 of 8 seeds.
+
+## The time of CI
+
+Of 1,485 s, the process tests took 360 and the Python tests 420, both mostly waiting for blocks, while 311 s of simulations ran alone. These now overlap on 16 or more cores,
+with the simulations at the lowest priority. `cargo nextest` was not used: it runs each test in its own process, which defeats the limit on concurrent networks, and a laptop may lack it.

@@ -145,6 +145,37 @@ fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
 }
 
 #[test]
+fn omission_of_a_timely_certificate_does_not_lower_the_budget() {
+    let omission = Observation { has_timely_certificate: true, ..build_omission(3) };
+    TestPlanner::new()
+        .check_budgets(&[(build_block(1000, 300), MAX_OPERATIONS), (omission, MAX_OPERATIONS)]);
+}
+
+#[test]
+fn decrease_during_a_backoff_starts_from_its_limit() {
+    let replacement = Observation { is_replacement: true, ..build_block(400, 300) };
+    for last_step in [(build_block(500, 1250), 400), (replacement, 350)] {
+        TestPlanner::new().check_budgets(&[
+            (build_block(1000, 300), MAX_OPERATIONS),
+            (build_omission(3), 1000),
+            (build_omission(4), 500),
+            last_step,
+        ]);
+    }
+}
+
+#[test]
+fn ratio_includes_the_lead_with_which_the_chunk_was_sent() {
+    // Only the newer of the two heights has a lead, of 500 ms.
+    for (age_blocks, expected) in [(0, 875), (1, 833)] {
+        TestPlanner::with_idle_time().check_budgets(&[
+            (Observation { has_late_chunk: true, ..build_block(10, 0) }, MAX_OPERATIONS),
+            (Observation { age_blocks, ..build_block(1000, 1200) }, expected),
+        ]);
+    }
+}
+
+#[test]
 fn budget_reaches_any_capacity_within_a_few_chunks_and_stays_there() {
     for (fixed_ms, bytes_per_ms, settling_count) in
         [(10, 2500, 3), (180, 300, 5), (180, 1200, 3), (180, 4000, 3), (300, 1200, 3)]
@@ -223,6 +254,9 @@ fn certificate_long_after_the_first_third_does_not_lower_the_budget() {
     };
     TestPlanner::new()
         .check_budgets(&[(build_grown_block(781), MAX_OPERATIONS), (build_grown_block(977), 800)]);
+    let short_cycle =
+        Observation { is_network_fast: true, age_blocks: 1, ..build_grown_block(250) };
+    TestPlanner::new().check_budgets(&[(short_cycle, 1050)]);
 }
 
 #[test]
@@ -258,14 +292,29 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
 }
 
 #[test]
+fn hot_lead_is_between_the_common_lead_and_the_maximum() {
+    for (delay_ms, has_late_chunk) in [(0, true), (2000, false)] {
+        let block =
+            Observation { mean_operation_count: 0, has_late_chunk, ..build_block(100, delay_ms) };
+        TestPlanner::with_idle_time().check_leads(&[(block, 500)]);
+    }
+}
+
+#[test]
+fn few_operations_in_an_idle_network_are_not_hot() {
+    let block = Observation { mean_operation_count: 0, ..build_block(MIN_SAMPLE_OPERATIONS, 500) };
+    TestPlanner::with_idle_time().check_leads(&[(block, 0)]);
+}
+
+#[test]
 fn lead_leaves_time_to_apply_the_parent_chunk_and_to_build() {
     let block = Observation { has_late_chunk: true, ..build_block(3332, 0) };
     TestPlanner { idle_ms: 300, ..TestPlanner::new() }.check_leads(&[(block, 220)]);
 }
 
 #[test]
-fn repair_delay_grows_with_the_queueing_time() {
-    let delays = [240, 540]
+fn repair_delay_grows_with_the_queueing_time_up_to_a_bound() {
+    let delays = [240, 540, 2500]
         .map(|delay_ms| TestPlanner::new().observe_block(build_block(10, delay_ms)).repair_delay);
-    assert_eq!(delays, [30, 130].map(Duration::from_millis));
+    assert_eq!(delays.map(|delay| delay.as_millis()), [30, 130, 446]);
 }
