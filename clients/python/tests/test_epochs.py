@@ -69,6 +69,22 @@ def test_verifies_a_receipt_of_an_ended_epoch_by_its_descendants(vectors, genesi
             assert verifier.verify_receipt(json.dumps(case["receipt"])).state == "credited"
 
 
+def test_verifies_a_receipt_of_an_earlier_release_while_a_third_of_stake_has_signed_it(
+    vectors, epochs
+):
+    for case in epochs["plain_receipts"]:
+        verifier = ProofVerifier(Genesis(vectors["genesis"], epochs["proofs"][: case["epoch"]]))
+        receipt = case["receipt"]
+        if case["error"]:
+            with pytest.raises(ProofError, match=case["error"]):
+                verifier.verify_receipt(json.dumps(receipt))
+        else:
+            assert verifier.verify_receipt(json.dumps(receipt)).state == "credited"
+        # A node's response can have links, so it needs them.
+        with pytest.raises(ProofError, match="retired keys"):
+            verifier.verify_status(receipt)
+
+
 def test_learns_an_epoch_between_calls_and_saves_it(
     vectors, epochs, start_mock_node, create_client, tmp_path
 ):
@@ -132,7 +148,7 @@ def test_exports_a_receipt_with_its_epochs_and_descendants(
     response = get_response(case := epochs["receipts"][index])
     client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))
     text = client.export_receipt(response["id"])
-    assert json.loads(text)["descendants"] == case["receipt"]["descendants"]
+    assert json.loads(text) == case["receipt"]
     for proofs in ([], epochs["proofs"]):
         receipt = ProofVerifier(Genesis(vectors["genesis"], proofs)).verify_receipt(text)
         assert receipt.id == response["id"]

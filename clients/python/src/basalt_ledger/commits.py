@@ -158,6 +158,18 @@ class CommitVerifier:
             self._linked_hashes[compute_skip_height(descendant.height)] = descendant.skip_hash
         return descendant
 
+    def _link_legacy_header(self, proof: Json) -> None:
+        """Link a header that precedes version 3, if over a third of the latest stake has signed it.
+
+        This is only for receipts that earlier releases saved, which have no descendants and whose
+        history may be deleted. It shows an honest precommit, which is weaker than finality.
+        """
+        header, has_honest_signer = self._verify_cached_commit(
+            bytes.fromhex(proof["header"]), bytes.fromhex(proof["commit"])
+        )
+        if header.version < 3 and has_honest_signer:
+            self._linked_hashes.setdefault(header.height, header.block_hash)
+
     def find_next_link(self, height: int) -> int:
         """Return the lowest linked height from `height` on, or else one of the latest epoch."""
         linked_heights = (linked for linked in self._linked_hashes if linked >= height)

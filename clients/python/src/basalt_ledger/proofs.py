@@ -98,16 +98,23 @@ class ProofVerifier(HeaderVerifier):
         try:
             document = json.loads(text)
             verifier = self
-            if "epoch_proofs" in document:
-                # A receipt must not teach this verifier an epoch.
+            if "epoch_proofs" in document or self.epoch_proofs:
+                # A receipt must not teach this verifier an epoch or a link.
                 verifier = self.copy_verifier()
-                for proof in document["epoch_proofs"]:
-                    verifier.add_epoch(proof)
+            for proof in document.get("epoch_proofs", ()):
+                verifier.add_epoch(proof)
+            if not document.get("descendants"):
+                for side in {"debit", "credit"}.intersection(document["proof"]):
+                    verifier._link_legacy_header(document["proof"][side]["shard"])
             for descendant in document.get("descendants", ()):
                 verifier.verify_descendant(*split_finalized_header(descendant))
-            receipt = verifier.verify_transaction(document["id"], document["proof"])
+            return verifier.verify_status(document)
         except SHAPE_ERRORS as error:
             raise ProofError(f"the receipt is malformed or has no proof: {error}") from error
+
+    def verify_status(self, document: Json) -> Receipt:
+        """Return the proved terms and outcome of a node's response, which must state no others."""
+        receipt = self.verify_transaction(document["id"], document["proof"])
         proved_fields = {
             **vars(receipt),
             "id": document["id"],

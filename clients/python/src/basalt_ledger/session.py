@@ -1,7 +1,6 @@
 """Verified reads with monotonic heights. A session belongs to one process and its event loop."""
 
 import asyncio
-import json
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
@@ -203,7 +202,7 @@ class Session:
                 raise NodeError("the credit is not final", is_temporary=True)
             for key in ("epoch_proofs", "descendants"):
                 response.pop(key, None)
-            return self.verifier.verify_receipt(json.dumps(response)), response
+            return self.verifier.verify_status(response), response
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
 

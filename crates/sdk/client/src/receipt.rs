@@ -66,7 +66,9 @@ pub enum ReceiptError {
     Unproved(ProofError),
     #[error("the receipt has an invalid epoch proof: {0}")]
     Epoch(#[from] EpochError),
-    #[error("{0}; export the receipt again from the network")]
+    #[error(
+        "{0}; export the receipt again from the network, or trust those keys and verify with a genesis that has no epochs file"
+    )]
     RetiredKeys(ProofError),
     #[error("the receipt has no proof; save a response to a request with proof=true")]
     MissingProof,
@@ -129,6 +131,11 @@ pub fn verify_receipt(spec: Arc<ChainSpec>, text: &str) -> Result<Receipt, Recei
     let spec = spec.clone_through_epoch(u32::MAX);
     epoch_proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof.0).map(drop))?;
     let proofs = ProofVerifier::new(spec.into());
+    if descendants.is_empty() {
+        for chunk in proof.credit.iter().chain([&proof.debit]) {
+            proofs.link_legacy_header(&chunk.shard.header.0, &chunk.shard.commit.0);
+        }
+    }
     let result = (descendants.iter().try_for_each(|one| proofs.verify_descendant(&one.0)))
         .and_then(|()| proofs.verify_transaction(&saved.id, &saved));
     result.map_err(|error| match error {

@@ -7,14 +7,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basalt_types::{BlockHeader, Commit, FinalizedHeader, Hash, Height, ValidatorSet};
+use basalt_types::{
+    BlockHeader, Commit, FinalizedHeader, Hash, Height, ProtocolVersion, ValidatorSet,
+};
 
 use super::{ProofError, ProofVerifier, check_field};
 
 /// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
 const MAX_CACHED_HEADERS: usize = 1024;
-/// Number of linked hashes at which a verifier forgets them.
+/// Number of linked hashes at which a verifier forgets most of them.
 const MAX_LINKED_HASHES: usize = 65_536;
+/// It keeps those of multiples of this height, so that an ascending reader follows each link only twice.
+const KEPT_LINK_INTERVAL: u64 = 4096;
 
 /// Each key starts with the epoch that was the latest one, because a later one invalidates it.
 #[derive(Debug, Default)]
@@ -55,7 +59,7 @@ impl ProofVerifier {
         }
         let linked_hashes = &mut self.headers.lock().linked_hashes;
         if linked_hashes.len() >= MAX_LINKED_HASHES {
-            linked_hashes.clear();
+            linked_hashes.retain(|&(_, height), _| height.0.is_multiple_of(KEPT_LINK_INTERVAL));
         }
         linked_hashes.insert((latest.epoch(), height.saturating_sub(1)), header.parent_hash);
         if header.skip_hash != Hash::default() {
@@ -63,6 +67,20 @@ impl ProofVerifier {
             linked_hashes.insert((latest.epoch(), skip_height), header.skip_hash);
         }
         Ok(())
+    }
+
+    /// Links `header` if it precedes version 3 and over a third of the latest stake has signed it.
+    /// This is only for receipts that earlier releases saved, which have no descendants and whose
+    /// history may be deleted. It shows an honest precommit, which is weaker than finality.
+    pub fn link_legacy_header(&self, header: &BlockHeader, commit: &Commit) {
+        let latest = self.spec.get_latest_validators();
+        if header.version < ProtocolVersion::V3
+            && self.has_current_signers(header.height, commit, &latest)
+            && self.spec.verify_commit(header, commit).is_ok()
+        {
+            let linked_hashes = &mut self.headers.lock().linked_hashes;
+            linked_hashes.entry((latest.epoch(), header.height)).or_insert(header.compute_hash());
+        }
     }
 
     /// Returns the hash of the final block at `height`, which it links: from the successor if that

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_api::testing::{derive_later_keys, sign_commit};
-use basalt_api::{Encoded, ProofVerifier, TransactionState, limits};
+use basalt_api::{Encoded, ProofVerifier, TransactionResponse, TransactionState, limits};
 use basalt_client::{Client, ClientOptions, SavedReceipt, verify_receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
 use basalt_types::*;
@@ -218,6 +218,39 @@ fn list_receipt_cases(receipts: &[SavedReceipt]) -> Vec<(SavedReceipt, Option<&'
     cases
 }
 
+/// Returns `receipt` as a release saved it whose headers have `version`: without descendants.
+fn convert_to_plain_receipt(
+    chain: &MockChain,
+    receipt: &SavedReceipt,
+    version: ProtocolVersion,
+) -> TransactionResponse {
+    let mut response = receipt.response.clone();
+    let proof = response.proof.as_mut().unwrap();
+    for chunk in proof.credit.iter_mut().chain([&mut proof.debit]) {
+        chunk.shard.header.0.version = version;
+        chunk.shard.commit.0 = sign_commit(chain.ledger.spec(), &chunk.shard.header.0, 3);
+    }
+    response
+}
+
+/// Returns receipts of epoch 0, each with the verifier's latest epoch and a part of the error. Two of
+/// the three signers are current in epoch 1, and one is in epoch 2.
+fn list_plain_receipt_cases(
+    chain: &MockChain,
+    receipt: &SavedReceipt,
+) -> [(TransactionResponse, u32, Option<&'static str>); 4] {
+    let retired = Some("retired keys could have forged it");
+    [
+        (ProtocolVersion::V1, 1, None),
+        (ProtocolVersion::V2, 1, None),
+        (ProtocolVersion::V2, 2, retired),
+        (ProtocolVersion::V3, 1, retired),
+    ]
+    .map(|(version, epoch, error)| {
+        (convert_to_plain_receipt(chain, receipt, version), epoch, error)
+    })
+}
+
 pub fn build_epoch_vectors() -> Value {
     let (chain, receipts) = build_changed_chain();
     let cases = list_header_cases(&chain).into_iter().map(|(finalized, error)| {
@@ -231,6 +264,8 @@ pub fn build_epoch_vectors() -> Value {
     let receipt_cases = list_receipt_cases(&receipts).into_iter();
     let receipt_cases =
         receipt_cases.map(|(receipt, error)| json!({"receipt": receipt, "error": error}));
+    let plain_cases = list_plain_receipt_cases(&chain, &receipts[0])
+        .map(|(receipt, epoch, error)| json!({"receipt": receipt, "epoch": epoch, "error": error}));
     let blocks = chain.heights.iter().map(|at| at.block.to_finalized_header());
     let blocks =
         blocks.map(|one| json!({"header": Encoded(one.header), "commit": Encoded(one.commit)}));
@@ -240,6 +275,7 @@ pub fn build_epoch_vectors() -> Value {
         "headers": Vec::from_iter(cases),
         "blocks": Vec::from_iter(blocks),
         "receipts": Vec::from_iter(receipt_cases),
+        "plain_receipts": plain_cases,
         "fork": {"proofs": list_proofs(&fork), "head": fork.get_head()},
     })
 }
@@ -265,6 +301,15 @@ fn verifies_a_receipt_of_an_ended_epoch_by_its_descendants() {
     for (receipt, expected) in list_receipt_cases(&receipts) {
         let text = serde_json::to_string(&receipt).unwrap();
         assert_error(verify_receipt(chain.ledger.spec().clone(), &text), expected);
+    }
+}
+
+#[test]
+fn verifies_a_receipt_of_an_earlier_release_while_a_third_of_stake_has_signed_it() {
+    let (chain, receipts) = build_changed_chain();
+    for (receipt, epoch, expected) in list_plain_receipt_cases(&chain, &receipts[0]) {
+        let spec = Arc::new(chain.ledger.spec().clone_through_epoch(epoch));
+        assert_error(verify_receipt(spec, &serde_json::to_string(&receipt).unwrap()), expected);
     }
 }
 
