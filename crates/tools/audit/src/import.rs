@@ -3,18 +3,20 @@
 //! Every record is authenticated before it is written. Intact records stay, so repeating a copy is
 //! safe, and repairs corrupt ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::{ShardState, derive_deliveries};
 use basalt_store::{ShardStore, Store};
 use basalt_types::encoding::encode;
 use basalt_types::{ChainSpec, CreditDetails, Height, ShardId};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::backup::Base;
 use crate::download::{download_base, download_state};
-use crate::history::{Source, get_shard_store, put_missing, sync_history};
+use crate::history::{
+    HeightRecord, Source, count_buffered_heights, get_shard_store, put_missing, sync_history,
+};
 use crate::tasks::{count_cores, run_blocking};
 use crate::{NodePool, Result};
 
@@ -71,6 +73,25 @@ impl HistoryCopy<'_> {
         writes.buffer_unordered(count_cores()).try_collect().await
     }
 
+    /// Yields each group of heights only once its last block is linked, because a block that retired
+    /// keys have forged fails only at its successor, and would by then have replaced the node's own.
+    fn stream_final_records(
+        &self,
+        base: &Base,
+        last_height: Height,
+    ) -> impl Stream<Item = Result<HeightRecord>> {
+        let records =
+            self.source.stream_history(base.head.clone(), last_height, self.source_shards);
+        let groups = records.try_chunks(count_buffered_heights(self.source_shards.len()));
+        let verify_group = move |group: Vec<HeightRecord>| async move {
+            if let (Source::Network(pool), Some(last)) = (&self.source, group.last()) {
+                pool.verify_final_head(&last.head).await?;
+            }
+            Ok(stream::iter(group).map(Ok))
+        };
+        groups.map_err(|error| error.1).and_then(verify_group).try_flatten()
+    }
+
     async fn copy_records(&self, base: &Base, last_height: Height) -> Result<()> {
         let (store, spec) = (self.store, base.head.spec());
         // A node opens only with the proof of every epoch through its head.
@@ -85,8 +106,7 @@ impl HistoryCopy<'_> {
         let deliveries = base.in_flight.iter().map(|batch| batch.delivery());
         let mut in_flight: BTreeMap<_, _> =
             deliveries.map(|delivery| (delivery.id, delivery.transfers.clone())).collect();
-        let mut records =
-            self.source.stream_history(base.head.clone(), last_height, self.source_shards);
+        let mut records = pin!(self.stream_final_records(base, last_height));
         while let Some(record) = records.try_next().await? {
             let height = record.head.height();
             record.write(store)?;
