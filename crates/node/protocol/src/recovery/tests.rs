@@ -401,11 +401,18 @@ fn ignores_an_objection_by_a_revoked_key() {
 
 #[test]
 fn ignores_conflicts_of_old_epochs_while_behind() {
-    for (latest_epoch, expected) in [(0, true), (1, false), (2, false)] {
+    for (latest_epoch, epoch) in [(0, 0), (1, 0), (1, 1), (2, 0), (2, 1), (2, 2)] {
         let mut fixture = Fixture::start_process(0, true);
         (0..latest_epoch).for_each(|index| fixture.learn_rotation(ValidatorId(9 + index)));
-        let heads = [0, 1].map(|timestamp_ms| fixture.certify_header(5, timestamp_ms, 3));
+        let heads = [0, 1].map(|timestamp_ms| {
+            let header = fixture.certify_header(100 * u64::from(epoch) + 5, timestamp_ms, 3).header;
+            fixture.sign_commit(BlockHeader { epoch: epoch.into(), ..header }, 3)
+        });
         fixture.receive_message(SafetyMessage::Conflict(heads.into()));
-        assert_eq!(fixture.recovery.is_halted, expected, "latest_epoch {latest_epoch}");
+        assert_eq!(
+            fixture.recovery.is_halted,
+            epoch == latest_epoch,
+            "epoch {epoch} of {latest_epoch}"
+        );
     }
 }

@@ -116,6 +116,31 @@ fn correction_of_slow_clocks_is_no_step() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn restart_with_briefly_wrong_clocks_does_not_move_the_chain_time() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    let first_height = simulation.head().height();
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), SECOND);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 7_200_000 }, 14 * SECOND);
+    simulation.run_for(14 * SECOND)?;
+    assert!(simulation.head().height().count_blocks_since(first_height) >= 4);
+    simulation.run_for(20 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
+fn restarted_validators_accept_the_step_of_those_that_measured_the_halt() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    let kind = FaultKind::Outage(Outage::PowerLoss);
+    simulation.inject_fault(kind, (0..3).map(PeerId), 120 * SECOND);
+    simulation.run_for(120 * SECOND)?;
+    let records = finalize_blocks(&mut simulation, 10)?;
+    assert!(records[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
 /// Returns an idle network whose operators confirm the time only from `time_confirmation_start` on.
 fn start_idle_network(time_confirmation_start: Duration) -> Result<Simulation, Violation> {
     let mut scenario = Scenario { time_confirmation_start, ..Scenario::new(get_seed(), 7, 2) };
