@@ -9,6 +9,9 @@
 //! | Its word | Builds [`EVIDENCE_TIMEOUT_MS`] into its height | Builds |
 //! | Verified endorsements of a third of a committee | Builds nothing | Builds [`CERTIFICATE_TIMEOUT_MS`] into its height |
 //! | A verified certificate | Offers it to the proposers | The same |
+//!
+//! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
+//! that the next producer never saw would hold the shard for two blocks.
 
 use std::time::Duration;
 
@@ -110,6 +113,9 @@ impl Progress {
         shard: ShardId,
     ) -> Decision {
         let is_predecessor = height.height().next() == context.chain.height();
+        if !is_predecessor && !context.chain.is_loaded() {
+            return Decision::Compete;
+        }
         let has_evidence = self.evidence.is_some();
         let evidence =
             self.evidence.as_mut().filter(|evidence| is_predecessor || evidence.is_certificate);

@@ -257,12 +257,8 @@ fn compute_max_bytes(head: &basalt_chain::ChainHead, has_change: bool) -> usize 
 /// the timely chunks of many shards does, because it would otherwise make timely chunks late.
 fn get_loaded_lag(context: &Context) -> Duration {
     let chain = &context.chain;
-    let is_loaded = chain.recent_blocks.back().is_some_and(|recent| {
-        let chunks = recent.finalized.block.body.chunks.iter();
-        2 * chunks.filter(|chunk| chunk.header.delay_blocks == 0).count()
-            < chain.spec.shard_count().into()
-    });
-    (chain.get_endorsement_deadline() - chain.height_start) / LOADED_LAG_DIVISOR * is_loaded.into()
+    (chain.get_endorsement_deadline() - chain.height_start) / LOADED_LAG_DIVISOR
+        * chain.is_loaded().into()
 }
 
 /// Returns how far the timestamp of a block with `chunks` may precede the current time.

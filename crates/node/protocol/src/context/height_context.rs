@@ -148,6 +148,15 @@ impl HeightContext {
             + Duration::from_millis(self.spec.parameters().endorsement_timeout_ms.into())
     }
 
+    /// Returns whether most shards have no timely chunk in the head's block.
+    pub fn is_loaded(&self) -> bool {
+        self.recent_blocks.back().is_some_and(|recent| {
+            let chunks = recent.finalized.block.body.chunks.iter();
+            2 * chunks.filter(|chunk| chunk.header.delay_blocks == 0).count()
+                < self.spec.shard_count().into()
+        })
+    }
+
     /// Returns whether the next block may include a chunk of `shard` with `execution_height`.
     pub fn is_includable(&self, shard: ShardId, execution_height: Height) -> bool {
         self.head.find_duties(execution_height).is_some()

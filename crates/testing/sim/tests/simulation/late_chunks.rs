@@ -86,14 +86,15 @@ fn next_producer_cannot_replace_a_late_chunk() -> TestResult {
     Ok(())
 }
 
+/// They lack the chunks of all shards, because producers wait a second time only in a loaded network.
 #[test]
 fn chunk_that_two_proposers_lack_is_included_by_the_third() -> TestResult {
-    let mut simulation = start_network()?;
+    // Among fewer validators, the proposers aggregate half of the chunks themselves too often.
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 64, SHARD_COUNT))?;
+    finalize_blocks(&mut simulation, 5)?;
     let height = get_unbuilt_height(&simulation);
     simulation.set_interceptor(build_filter(move |_, _, message| match message {
-        Message::AtHeight(block_height, HeightMessage::CertifiedChunk(chunk))
-            if chunk.header.shard == SHARD =>
-        {
+        Message::AtHeight(block_height, HeightMessage::CertifiedChunk(_)) => {
             (!(height..=height.next()).contains(block_height)).then_some(Duration::ZERO)
         }
         _ => Some(Duration::ZERO),
@@ -120,6 +121,8 @@ enum Deception {
     Certificate,
     /// It shows that to the proposer of the last block that may include it, and to nobody else.
     WithheldCertificate,
+    /// It shows that to the replicas too, except to the producer of the next height.
+    SelectiveCertificate,
 }
 
 /// Changes the messages about the chunk of [`SHARD`] with `duties`. Its aggregators are faulty, unless one
@@ -128,7 +131,8 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
     use Deception::*;
     let (height, mut aggregators) =
         (duties.height(), Vec::from(duties.get_aggregators(SHARD).map(PeerId::from)));
-    aggregators.retain(|&id| id != duties.predict_chunk_producer(SHARD, height.next()).into());
+    let next_producer = PeerId::from(duties.predict_chunk_producer(SHARD, height.next()));
+    aggregators.retain(|&id| id != next_producer);
     let mut endorsement_counts = BTreeMap::<PeerId, u32>::new();
     Some(Box::new(move |from, to, message| {
         let (mut message, mut delay) = (message.clone(), Duration::ZERO);
@@ -147,7 +151,8 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
                 if (chunk.header.height, chunk.header.shard) == (height, SHARD)
                     && aggregators.contains(&from) =>
             {
-                is_dropped = deception != WithheldCertificate || *block_height <= height.next();
+                is_dropped = !matches!(deception, WithheldCertificate | SelectiveCertificate)
+                    || *block_height <= height.next();
             }
             Message::AtHeight(chunk_height, HeightMessage::ChunkProgress { shard, evidence })
                 if (*chunk_height, *shard) == (height, SHARD) =>
@@ -159,7 +164,9 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
                         .iter_signers(&chunk.endorsements.signers)
                         .map(|member| member.seat_count)
                         .sum();
-                    is_dropped = seat_count >= committee.size.quorum && deception != Certificate;
+                    let shows_certificate = deception == Certificate
+                        || (deception == SelectiveCertificate && to != next_producer);
+                    is_dropped = seat_count >= committee.size.quorum && !shows_certificate;
                     chunk.endorsements.signature.0[0] ^= 2 * u8::from(deception == FalseEvidence);
                 }
             }
@@ -178,6 +185,7 @@ fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() 
         (Deception::Evidence, [None, None, Some(2), Some(3)]),
         (Deception::Certificate, [None, Some(0), Some(2), Some(3)]),
         (Deception::WithheldCertificate, [None, None, Some(2), Some(3)]),
+        (Deception::SelectiveCertificate, [None, None, Some(2), Some(3)]),
     ] {
         let mut scenario =
             Scenario { region_count: 1, ..Scenario::new(get_seed(), 48, SHARD_COUNT) };
