@@ -11,7 +11,7 @@
 //! | A verified certificate | Offers it to the proposers | The same |
 //!
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
-//! that the next producer never saw would hold the shard for two blocks.
+//! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 
 use std::time::Duration;
 
