@@ -52,6 +52,9 @@ const MAX_SLOW_PERIOD: Duration = Duration::from_millis(750);
 const HEAD_WAIT: Duration = Duration::from_secs(5);
 /// Pause before polling a suspended replica, which limits the request rate if all are down.
 const SUSPENDED_POLL_DELAY: Duration = Duration::from_millis(50);
+/// Pause before submitting after a failover. Replicas that fail together are suspended within this
+/// time, and trying each would use up the immediate attempts of the pending transfers.
+const FAILOVER_DELAY: Duration = Duration::from_millis(25);
 
 struct Submission {
     node: usize,
@@ -315,6 +318,7 @@ impl ShardTask {
             self.context.results.lock().record.measurements.failovers += 1;
             self.timeout_factor = (2 * self.timeout_factor).min(MAX_TIMEOUT_FACTOR);
             self.pending.handle_failover(self.context.get_offset());
+            self.next_batch_offset = self.context.get_offset() + FAILOVER_DELAY;
             if !self.context.nodes.is_suspended(self.node) {
                 self.cancellation.notify_waiters();
             }
