@@ -26,8 +26,6 @@ use crate::context::Context;
 
 /// The share of the endorsement timeout after which a producer waits for no further offer.
 const CUTOFF_TIMEOUT_SHARE: f64 = 0.3;
-/// A timely shard applies batches of its own height only while this share of the shards is timely.
-const MIN_TIMELY_SHARE: f64 = 0.875;
 /// An offer to another region is repeated after this time, in other packets and on another stream.
 /// Otherwise one lost packet among the thousands of a height would delay the block until the cutoff.
 const REPEAT_DELAY_MS: u32 = 5;
@@ -251,15 +249,6 @@ impl BatchExchange {
                 .send_at_height(replicas, HeightMessage::BrokenOffers { shard: self.shard, roots });
         }
     }
-}
-
-/// Returns whether the chunk of `shard` is likely to reach a block before one of its sources. It
-/// would then wait for offers and carry their credits, only to fall back.
-pub(super) fn expects_fallback(height: &ChunkHeight, shard: ShardId) -> bool {
-    let (parent, is_timely) = (&height.parent, |shard| find_delay(height, shard) == Some(0));
-    let running = parent.spec().iter_shards().filter(|&shard| !parent.ledger().is_stalled(shard));
-    let min_count = (MIN_TIMELY_SHARE * running.clone().count() as f64) as usize;
-    is_timely(shard) && running.filter(|&source| is_timely(source)).count() < min_count
 }
 
 /// Returns how many blocks late the parent block includes a chunk of `shard`, if it includes one.

@@ -8,7 +8,7 @@ use basalt_runtime::{
 };
 use basalt_types::ShardId;
 
-use super::batch_exchange::{build_offers, expects_fallback};
+use super::batch_exchange::build_offers;
 use super::dissemination::{RelayAllowance, choose_layout};
 use super::{BuildInput, ChunkHeight, ChunkJobResult, ChunkSource};
 use super::{planner::Plan, recipients::Recipients};
@@ -26,7 +26,6 @@ pub(super) struct ChunkSetup {
     pub recipients: Recipients,
     pub plan: Plan,
     pub is_backup: bool,
-    expects_fallback: bool,
     shard: ShardId,
     /// The relays before this index have carried a payload with transfers.
     next_relay_index: u16,
@@ -138,7 +137,7 @@ impl ChunkSetup {
             offers = build_offers(&self.context.spec, &self.identity.network_key, &built);
         }
         let awaits_credits = has_exchange
-            && !self.expects_fallback
+            && !self.plan.defers_credits
             && has_credit_budget(payload.bytes.len(), byte_budget);
         let mut parts = Vec::new();
         if !awaits_credits || payload.bytes.len() >= self.config.min_pipelined_bytes {
@@ -203,7 +202,6 @@ pub(super) fn start_transfer_build(
         recipients,
         plan,
         is_backup,
-        expects_fallback: expects_fallback(height, shard),
         shard,
         next_relay_index: 0,
         view,

@@ -60,6 +60,13 @@ const HOT_FACTOR: usize = 3;
 /// It sends early enough for a certificate at this time after the start of its height.
 const HOT_TARGET_MS: u32 = 300;
 
+/// Same-block credits are suspended by a block that has timely chunks of less than this share of
+/// the running shards. They would only fall back, and waiting for them makes more chunks late.
+const MIN_TIMELY_SHARE: f64 = 0.875;
+/// They continue or resume after a certificate within this time, which leaves room for the exchange
+/// of batches and for one chunk with the credits of two blocks.
+const MAX_RESUMING_LATENCY_MS: u32 = 400;
+
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
 /// The part of a certificate's latency that is not spent in queues.
@@ -75,6 +82,8 @@ pub(crate) struct Plan {
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
     pub(super) repair_delay: Duration,
+    /// Whether the chunk leaves the credits of its own height to the inbox.
+    pub(super) defers_credits: bool,
 }
 
 /// When a certificate arrived, and when the height of its chunk started.
@@ -96,6 +105,8 @@ pub(super) struct Observation {
     age_blocks: u64,
     /// Whether any chunk of the block is late.
     has_late_chunk: bool,
+    /// Whether the block's timely chunks are fewer than [`MIN_TIMELY_SHARE`] of the running shards.
+    is_congested: bool,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
     proposal_delay: Option<Duration>,
@@ -122,11 +133,15 @@ impl Observation {
             });
         let transaction_count: usize =
             body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
-        let other_chunks = body.chunks.iter().filter(|chunk| chunk.header.shard != shard);
-        let timely_count = other_chunks.filter(|chunk| chunk.header.delay_blocks == 0).count();
+        let timely_chunks = body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0);
+        let other_count = timely_chunks.clone().filter(|chunk| chunk.header.shard != shard).count();
+        let running_count =
+            head.spec().iter_shards().filter(|&shard| !head.ledger().is_stalled(shard)).count();
         Self {
             is_network_fast: head.topology().region_count() == 1
-                && timely_count + 1 == usize::from(head.spec().shard_count()),
+                && other_count + 1 == usize::from(head.spec().shard_count()),
+            is_congested: timely_chunks.count()
+                < (MIN_TIMELY_SHARE * running_count as f64) as usize,
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
@@ -250,6 +265,8 @@ impl Planner {
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
                 + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
+            defers_credits: (observation.is_congested || self.plan.defers_credits)
+                && self.latency > timers.scale_ms(MAX_RESUMING_LATENCY_MS),
         };
     }
 

@@ -318,3 +318,21 @@ fn repair_delay_grows_with_the_queueing_time_up_to_a_bound() {
         .map(|delay_ms| TestPlanner::new().observe_block(build_block(10, delay_ms)).repair_delay);
     assert_eq!(delays.map(|delay| delay.as_millis()), [30, 130, 446]);
 }
+
+#[test]
+fn defers_credits_from_a_congested_block_until_a_certificate_is_early() {
+    let build_congested =
+        |delay_ms| Observation { is_congested: true, ..build_block(10, delay_ms) };
+    let mut planner = TestPlanner::new();
+    let steps = [
+        (build_block(10, 590), false),
+        (build_congested(400), false),
+        (build_congested(401), true),
+        (build_block(10, 401), true),
+        (build_block(10, 400), false),
+        (build_block(10, 590), false),
+    ];
+    for (index, (observation, expected)) in steps.into_iter().enumerate() {
+        assert_eq!(planner.observe_block(observation).defers_credits, expected, "step {index}");
+    }
+}
