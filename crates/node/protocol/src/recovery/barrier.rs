@@ -1,7 +1,7 @@
 //! Finds, without trusting a clock, a height at or above every height finalized before a read.
 //!
 //! The node queries a quorum, once for all waiting reads, which takes one round trip. In a large
-//! network validators can afford that only rarely, so they also use their acknowledgements, which take
+//! network validators cannot afford that, so they use their acknowledgements, which take
 //! 1 to 2 blocks. A validator signs that of block `h` after the read arrived. Once block `h + 1` is final
 //! and contains that signature, it cannot have existed at the arrival, so `h` suffices.
 
@@ -119,6 +119,8 @@ impl ReadBarrier {
         let interval_ms = match context.chain.validator_id() {
             None => 0,
             Some(_) if needs_probe => optional_interval_ms.min(VALIDATOR_PROBE_INTERVAL_MS),
+            // Rarer probes would load every validator and hasten hardly any read.
+            Some(_) if optional_interval_ms > VALIDATOR_PROBE_INTERVAL_MS => return,
             Some(_) => optional_interval_ms,
         };
         let interval_ms = interval_ms.max(MIN_PROBE_INTERVAL_MS);
