@@ -25,6 +25,10 @@ const MAX_EXTRA_TURNS: usize = 256;
 /// Time between the starts of outbound QUIC handshakes. A limit on concurrent handshakes would let
 /// peers that stall theirs delay all others.
 const HANDSHAKE_SPACING: Duration = Duration::from_millis(5);
+/// The same after `START_PERIOD`. When a region returns, every node shakes hands with each of its
+/// nodes, and at the higher rate that delays all chunks for seconds.
+const RECONNECTION_SPACING: Duration = Duration::from_millis(25);
+const START_PERIOD: Duration = Duration::from_secs(30);
 const HANDSHAKE_BURST_COUNT: u32 = 32;
 /// Both ends notice the end of a partition at once, so the secondary lets the primary dial first.
 const SECONDARY_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
@@ -69,7 +73,9 @@ impl Throttle {
 /// The limits that all dials of a node share.
 pub(crate) struct DialLimits {
     retries_by_region: Vec<Throttle>,
-    handshakes: Throttle,
+    started_at: Instant,
+    start_handshakes: Throttle,
+    later_handshakes: Throttle,
 }
 
 impl DialLimits {
@@ -77,8 +83,16 @@ impl DialLimits {
         let create_throttle = |_| Throttle::new(RETRY_SPACING, RETRY_BURST_COUNT);
         Self {
             retries_by_region: (0..region_count).map(create_throttle).collect(),
-            handshakes: Throttle::new(HANDSHAKE_SPACING, HANDSHAKE_BURST_COUNT),
+            started_at: Instant::now(),
+            start_handshakes: Throttle::new(HANDSHAKE_SPACING, HANDSHAKE_BURST_COUNT),
+            later_handshakes: Throttle::new(RECONNECTION_SPACING, HANDSHAKE_BURST_COUNT),
         }
+    }
+
+    async fn wait_for_handshake_turn(&self) {
+        let is_starting = self.started_at.elapsed() < START_PERIOD;
+        let throttle = if is_starting { &self.start_handshakes } else { &self.later_handshakes };
+        throttle.wait_for_turn().await;
     }
 }
 
@@ -119,7 +133,7 @@ impl DialTarget {
             if is_retry && !self.is_primary {
                 sleep(SECONDARY_HANDSHAKE_DELAY).await;
             }
-            mesh.dial_limits.handshakes.wait_for_turn().await;
+            mesh.dial_limits.wait_for_handshake_turn().await;
         }
         reached.connect().await
     }
@@ -168,6 +182,19 @@ mod tests {
             times_ms.push(start.elapsed().as_millis());
         }
         assert_eq!(times_ms, [0, 0, 0, 200, 400]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spaces_handshakes_more_widely_after_the_start_period() {
+        let limits = DialLimits::new(1);
+        for expected_ms in [50, 250] {
+            let start = Instant::now();
+            for _ in 0..HANDSHAKE_BURST_COUNT + 10 {
+                limits.wait_for_handshake_turn().await;
+            }
+            assert_eq!(start.elapsed().as_millis(), expected_ms);
+            sleep(START_PERIOD).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]
