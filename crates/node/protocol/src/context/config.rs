@@ -75,7 +75,7 @@ impl Default for ProtocolConfig {
             max_lead_ms: 500,
             same_block_credits: true,
             min_pipelined_bytes: 64 << 10,
-            part_bytes: 120_000,
+            part_bytes: 60_000,
             spare_part_percent: 0,
             standby_part_percent: 40,
             max_upload_bytes: 1 << 20,
