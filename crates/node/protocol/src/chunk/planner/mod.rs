@@ -60,12 +60,12 @@ const HOT_FACTOR: usize = 3;
 /// It sends early enough for a certificate at this time after the start of its height.
 const HOT_TARGET_MS: u32 = 300;
 
-/// Same-block credits are suspended by a block that has timely chunks of less than this share of
-/// the running shards. They would only fall back, and waiting for them makes more chunks late.
+/// A block is congested if it has timely chunks of less than this share of the running shards.
+/// Same-block credits would then only fall back, and waiting for them makes more chunks late.
 const MIN_TIMELY_SHARE: f64 = 0.875;
-/// They continue or resume after a certificate within this time, which leaves room for the exchange
-/// of batches and for one chunk with the credits of two blocks.
-const MAX_RESUMING_LATENCY_MS: u32 = 400;
+/// A certificate within this time leaves room for the exchange of batches, and for one chunk with
+/// the credits of two blocks.
+const EXCHANGE_CERTIFICATE_LIMIT_MS: u32 = 400;
 
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
@@ -265,9 +265,19 @@ impl Planner {
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
                 + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
-            defers_credits: (observation.is_congested || self.plan.defers_credits)
-                && self.latency > timers.scale_ms(MAX_RESUMING_LATENCY_MS),
+            defers_credits: self.should_defer_credits(timers, observation),
         };
+    }
+
+    fn should_defer_credits(&self, timers: &Timers, observation: Observation) -> bool {
+        let limit = timers.scale_ms(EXCHANGE_CERTIFICATE_LIMIT_MS);
+        if self.plan.defers_credits {
+            return self.latency > limit;
+        }
+        // A proposer can make a block look congested, but cannot delay a certificate.
+        observation.is_congested
+            && (observation.certificate_time)
+                .is_some_and(|time| time.received_at > time.height_start + limit)
     }
 
     fn update_budget(
