@@ -37,3 +37,10 @@ its block interval and omitted 2% of the run's chunks.
 A detector of our own for paths that drop large packets was built and removed. It reset the path when several packets
 were lost and no later large one had arrived. A saturated link looks the same, and its simulated loss rose from 5% to
 between 24 and 45%. quinn's detector needs 810 ms at a round trip of 160 ms, which suffices.
+
+## The return of a region
+
+When 200 of 800 validators returned, chunks took 1.5 to 2 s instead of 0.6 s for four heights, and the planners cut their budgets to a quarter. With
+96 of 384 the return cost one block. Each remaining machine has 1,600 handshakes to make, at the network thread's priority and within about 1.5 s.
+That this is the cause is an inference from those counts. A node that has run for 30 s now starts 40 handshakes a second instead of 200.
+Keeping connections through an outage would avoid the work, but needs a backoff for their probes, and was not built.

@@ -31,6 +31,7 @@ CASES = {
         Case("lossy", fault="lossy-regions"),
         Case("power-loss", seconds=120, fault="power-loss", fault_seconds=35),
         Case("stragglers", fault="stragglers", fault_seconds=45),
+        Case("hot-stragglers", workload="hot-shard", fault="stragglers", fault_seconds=45),
         Case("region-cut", fault="region-cut", fault_seconds=30),
         Case("region-one-way", fault="region-one-way", fault_seconds=30),
         Case("region-bandwidth", fault="region-bandwidth"),
