@@ -5,15 +5,16 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
+use super::ChunkSource;
 use super::dissemination::ping_relays;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::{CertificateTime, Observation};
+use super::progress::{Decision, EVIDENCE_TIMEOUT_MS};
 use super::recipients::{Recipients, ping_suspects};
 use super::takeover::{ProducerPings, poll_takeover};
-use super::{ChunkSource, progress::Decision};
 use crate::HeightMessage;
-use crate::context::{Context, outbox::Outbox};
+use crate::context::{Context, outbox::Outbox, timers::Timers};
 
 /// Keeps a node that applies many blocks at once from pinging for each of them.
 const MIN_PING_INTERVAL_MS: u32 = 400;
@@ -147,8 +148,10 @@ impl ChunkPipelines {
             observation.has_timely_certificate = (self.iter_pipelines())
                 .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())
                 .any(|received_at| received_at < deadline);
-            observation.is_replacement =
-                block.body.find_chunk(shard).is_some_and(|chunk| self.replaces_late_chunk(chunk));
+            observation.replacement_wait = block
+                .body
+                .find_chunk(shard)
+                .and_then(|chunk| self.find_replacement_wait(&context.timers, chunk));
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
@@ -158,14 +161,18 @@ impl ChunkPipelines {
         self.send_pings(context, sources);
     }
 
-    /// Returns whether `chunk` replaces an announced one that missed its own deadline.
-    fn replaces_late_chunk(&self, chunk: &IncludedChunk) -> bool {
-        self.late.iter().any(|ChunkPipeline { height, progress, .. }| {
-            height.height() < chunk.header.get_execution_height()
-                && progress.get(&chunk.header.shard).is_some_and(|progress| {
-                    progress.get_certificate_time().is_none_or(|time| time > height.get_deadline())
-                })
-        })
+    /// Returns how long the producer of `chunk` waited at least, if `chunk` replaces an announced one
+    /// that missed its own deadline.
+    fn find_replacement_wait(&self, timers: &Timers, chunk: &IncludedChunk) -> Option<Duration> {
+        let own_height = chunk.header.get_execution_height();
+        let earlier = self.late.iter().filter(|late| late.height.height() < own_height);
+        let waits = earlier.filter_map(|ChunkPipeline { height, progress, .. }| {
+            let progress = progress.get(&chunk.header.shard)?;
+            let is_late =
+                progress.get_certificate_time().is_none_or(|time| time > height.get_deadline());
+            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(height.height().next() == own_height))
+        });
+        waits.max().map(|wait_ms| timers.scale_ms(wait_ms))
     }
 
     /// Returns when this node had the certificate of `chunk`, from its producer or in the proposal.

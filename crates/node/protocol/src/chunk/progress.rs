@@ -24,7 +24,7 @@ use super::{ChunkHeight, ChunkJobResult};
 use crate::context::{Context, job::HeightJob};
 
 /// How long after the start of its height a producer waits for the endorsements of its predecessor.
-const EVIDENCE_TIMEOUT_MS: u32 = 250;
+pub(super) const EVIDENCE_TIMEOUT_MS: u32 = 250;
 /// How long the producer after that waits for the certificate of a chunk that has such endorsements.
 const CERTIFICATE_TIMEOUT_MS: u32 = 150;
 /// Endorsements of the seats of a committee divided by this show that its chunk progresses.

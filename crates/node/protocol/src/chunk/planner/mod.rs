@@ -113,8 +113,8 @@ pub(super) struct Observation {
     certificate_time: Option<CertificateTime>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
     pub has_timely_certificate: bool,
-    /// Whether the shard's chunk has replaced an earlier one that was announced and too late.
-    pub is_replacement: bool,
+    /// How long its producer waited, if the shard's chunk has replaced an announced one that was too late.
+    pub replacement_wait: Option<Duration>,
 }
 
 impl Observation {
@@ -152,7 +152,7 @@ impl Observation {
             proposal_delay,
             certificate_time,
             has_timely_certificate: false,
-            is_replacement: false,
+            replacement_wait: None,
         }
     }
 }
@@ -173,7 +173,7 @@ fn count_applied_credits(
 
 pub(crate) struct Planner {
     operation_budget: f64,
-    /// A further limit in operations, after the shard has had no chunk for too long.
+    /// A further limit in operations, after chunks of the shard have been lost.
     backoff_limit: f64,
     /// Whether only this shard has been late, in a network without wide-area latency. The two-block
     /// cycle exists to amortize that latency, so it would only delay this shard and every block.
@@ -312,9 +312,12 @@ impl Planner {
             }
             return;
         };
-        let Some(time) = observation.certificate_time else { return };
+        let Some(mut time) = observation.certificate_time else { return };
         let lead_time = self.recent_lead_times.get(observation.age_blocks as usize);
-        let lead_time = lead_time.copied().unwrap_or_default();
+        let mut lead_time = lead_time.copied().unwrap_or_default();
+        if let Some(wait) = observation.replacement_wait.filter(|wait| !wait.is_zero()) {
+            (time.height_start, lead_time) = (time.height_start + wait, Duration::ZERO);
+        }
         self.latency = (time.received_at + lead_time).saturating_sub(time.height_start);
         let first_third_at = time.first_third_at.unwrap_or(time.received_at);
         let first_third_time = first_third_at.saturating_sub(time.height_start);
@@ -327,11 +330,13 @@ impl Planner {
             (window, self.latency.clamp(min_latency, max_latency))
         };
         let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
-        if let Some(peak_size) = peak_size.filter(|_| observation.is_replacement) {
-            // This chunk had only a part of the budget, so its time says little about a full one.
-            let failed_size =
-                budget.min(self.backoff_limit).min(COMPETING_BUDGET_DIVISOR as f64 * peak_size);
-            self.operation_budget = failed_size * MIN_BUDGET_FACTOR;
+        let is_replacement = observation.replacement_wait.is_some();
+        let divisor = if is_replacement { COMPETING_BUDGET_DIVISOR as f64 } else { 1.0 };
+        if let Some(peak_size) = peak_size.filter(|_| is_replacement && factor < divisor) {
+            // A chunk with the whole budget would have been late. Faulty producers cause replacements
+            // at will, so these lower only the temporary limit.
+            let failed_size = budget.min(self.backoff_limit).min(divisor * peak_size);
+            self.backoff_limit = failed_size * MIN_BUDGET_FACTOR.max(factor / divisor);
         } else if factor >= 1.0 {
             let mut sizes = Vec::from(self.recent_sizes.clone());
             sizes.sort_unstable();
@@ -342,7 +347,7 @@ impl Planner {
             if let Some(peak_size) = peak_size.filter(|_| observation.age_blocks > 0) {
                 self.operation_budget = self.operation_budget.min(peak_size * factor);
             }
-            self.backoff_limit *= factor.min(MAX_RECOVERY_FACTOR);
+            self.backoff_limit *= (factor / divisor).clamp(1.0, MAX_RECOVERY_FACTOR);
         } else if let Some(peak_size) = peak_size {
             self.operation_budget =
                 peak_size.min(self.backoff_limit) * factor.max(MIN_BUDGET_FACTOR);

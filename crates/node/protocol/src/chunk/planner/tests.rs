@@ -153,7 +153,8 @@ fn omission_of_a_timely_certificate_does_not_lower_the_budget() {
 
 #[test]
 fn decrease_during_a_backoff_starts_from_its_limit() {
-    let replacement = Observation { is_replacement: true, ..build_block(400, 300) };
+    let replacement =
+        Observation { replacement_wait: Some(Duration::ZERO), ..build_block(400, 1000) };
     for last_step in [(build_block(500, 1250), 400), (replacement, 350)] {
         TestPlanner::new().check_budgets(&[
             (build_block(1000, 300), MAX_OPERATIONS),
@@ -212,9 +213,17 @@ fn budget_returns_to_the_usual_size_at_once_when_chunks_are_early_again() {
 }
 
 #[test]
-fn early_replacement_of_a_late_chunk_lowers_the_budget() {
-    let replacement = Observation { is_replacement: true, ..build_block(500, 300) };
-    TestPlanner::new().check_budgets(&[(replacement, 700)]);
+fn replacement_lowers_the_budget_only_if_a_whole_chunk_would_have_been_late_and_only_briefly() {
+    let build_replacement = |delay_ms| Observation {
+        replacement_wait: Some(Duration::from_millis(250)),
+        ..build_block(500, delay_ms)
+    };
+    TestPlanner::new().check_budgets(&[
+        (build_replacement(750), MAX_OPERATIONS),
+        (build_replacement(875), 800),
+        (build_replacement(1250), 560),
+        (build_block(560, 500), 1120),
+    ]);
 }
 
 #[test]
