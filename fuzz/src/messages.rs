@@ -45,6 +45,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
     let roles = basalt_protocol::PartRoles {
         active: Bitmap::from_indexes(6, [3]),
         standby: indexes.clone(),
+        signature: Some(signature),
     };
     vec![
         HeightMessage::RelayRefusal { payload_id: part.manifest.get_payload_id(), index: 3 },

@@ -48,6 +48,7 @@ pub enum HashDomain {
     ReceiptsRoot = 49,
     DivisibleBatch = 50,
     CreditSegment = 51,
+    PartRoles = 52,
 }
 
 impl Hash {

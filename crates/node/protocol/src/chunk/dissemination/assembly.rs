@@ -34,9 +34,9 @@ pub(super) struct Assembly {
     region_index: u16,
     /// `None` once they have decoded.
     parts: Option<BTreeMap<u16, Bytes>>,
-    /// The parts that any relay has said standbys hold.
+    /// The parts that standbys hold.
     standby_indexes: BTreeSet<u16>,
-    /// The parts that all relays have said are copied at once, and that have not arrived.
+    /// The parts that relays should copy at once and have not. `None` until signed roles arrive.
     awaited_indexes: Option<BTreeSet<u16>>,
     /// The relays of those that have arrived. A late part counts too, because load delays honest relays.
     /// Each has the time since the previous part, unless it was the first.
@@ -101,15 +101,23 @@ impl Assembly {
         roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
         let (manifest, layout) = (&part.manifest, part.manifest.layout);
-        if roles.active.contains(part.index.into())
-            && from == self.get_relay(height, manifest, part.index)
-        {
-            let indexes = 0..layout.count_parts() as u16;
-            self.standby_indexes
-                .extend(indexes.clone().filter(|&index| roles.standby.contains(index.into())));
-            let awaited = self.awaited_indexes.get_or_insert_with(|| indexes.collect());
-            awaited.retain(|&index| roles.active.contains(index.into()));
-            if awaited.remove(&part.index) {
+        if from == self.get_relay(height, manifest, part.index) {
+            if self.awaited_indexes.is_none()
+                && roles.verify_signature(height, manifest, self.region_index)
+            {
+                let list_indexes = |bitmap: &Bitmap| {
+                    (0..layout.count_parts() as u16)
+                        .filter(|&index| bitmap.contains(index.into()))
+                        .collect()
+                };
+                self.standby_indexes = list_indexes(&roles.standby);
+                self.awaited_indexes = Some(list_indexes(&roles.active));
+                if self.repair_step == RepairStep::NeededStandbys {
+                    // The earlier parts came without roles.
+                    self.repair_step = RepairStep::Replacements;
+                }
+            }
+            if self.awaited_indexes.as_mut().is_some_and(|awaited| awaited.remove(&part.index)) {
                 self.delivering_relays
                     .push((from, self.received_at.map(|time| timers.now() - time)));
             }
@@ -193,7 +201,8 @@ impl Assembly {
         let is_trusted = |&index: &u16| {
             !context.peers.relays.is_suspect(self.get_relay(height, manifest, index))
         };
-        let awaited = Vec::from_iter(self.awaited_indexes.iter().flatten().copied());
+        let awaited = self.awaited_indexes.iter().flatten().copied();
+        let awaited = Vec::from_iter(awaited.filter(|&index| self.lacks_part(index)));
         let expected_count = awaited.iter().copied().filter(is_trusted).count();
         let mut standbys = Vec::from_iter(self.iter_unused_standbys());
         let trusted_count = standbys.iter().copied().filter(is_trusted).count();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use basalt_types::{Bitmap, ShardId, ValidatorId};
+use basalt_types::{Bitmap, Hash, HashDomain, ShardId, Signature, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RelayAllowance;
@@ -41,6 +41,9 @@ pub struct PartRoles {
     pub active: Bitmap,
     /// Those that they hold until members request them.
     pub standby: Bitmap,
+    /// The producer's. Members ignore roles without it, because a relay could otherwise hide the
+    /// parts that others withhold.
+    pub signature: Option<Signature>,
 }
 
 impl PartRoles {
@@ -48,7 +51,28 @@ impl PartRoles {
     pub fn from_active_count(part_count: usize) -> Self {
         let [active, standby] =
             [0..part_count, 0..0].map(|indexes| Bitmap::from_indexes(part_count, indexes));
-        Self { active, standby }
+        Self { active, standby, signature: None }
+    }
+
+    fn compute_digest(&self, height: &ChunkHeight, manifest: &Manifest, region_index: u16) -> Hash {
+        let payload = (height.parent.hash(), manifest.get_payload_id(), region_index);
+        Hash::from_value(HashDomain::PartRoles, &(payload, &self.active, &self.standby))
+    }
+
+    /// Returns whether the producer of `manifest` has assigned these roles in `region_index`.
+    pub(super) fn verify_signature(
+        &self,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        region_index: u16,
+    ) -> bool {
+        let producer =
+            height.duties().validators().get_validator(manifest.get_producer(height.duties()));
+        self.signature.is_some_and(|signature| {
+            producer
+                .network_key
+                .verify(&self.compute_digest(height, manifest, region_index), &signature)
+        })
     }
 
     pub(super) fn has_bit_count(&self, part_count: usize) -> bool {
@@ -234,7 +258,9 @@ fn plan_uploads(
         indexes.truncate(active_count + standby_count);
         let [active, standby] = [&indexes[..active_count], &indexes[active_count..]]
             .map(|indexes| Bitmap::from_indexes(part_count, indexes.iter().copied()));
-        let roles = PartRoles { active, standby };
+        let mut roles = PartRoles { active, standby, signature: None };
+        let digest = roles.compute_digest(height, manifest, region_index);
+        roles.signature = Some(chain.identity().network_key.sign(&digest));
         for index in indexes {
             // The last arrival determines the latency, and standbys are needed only later.
             let order = (roles.standby.contains(index), Reverse(region.round_trip));
