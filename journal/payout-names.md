@@ -68,9 +68,23 @@ Two trials later, `11,12,5` under `to,amount,id` still paid 12.00, and each tria
 ## No claims about history
 
 `--unpaid-below-height` let the user state that a payout had no earlier payment, and a false statement paid again. Removing it
-alone would end all payouts on a chain that 0.2.0 has pruned. The height is now an optional part of the name, and a run refuses a
-height in the future. So the bound is a fact about that name, and another height is visibly another payout. The Python example's
-`--date` was such a claim too, and now only refuses.
+alone would end all payouts on a chain that 0.2.0 has pruned. The Python example's `--date` was such a claim too, and now only refuses.
+
+| Lower bound of the statement | Assessment |
+|---|---|
+| A height in the name, as in `NAME@height-N`, before which no run sends | Built and removed. Scripts compute N at each run, and a rerun with another N and no journal paid every row again with exit status 0. That is the fault of a date in the identity. Comparing names in the journal caught it only in the wallet, and only with the journal |
+| The first height of protocol version 3 | Chosen. A named payout refuses to run on an earlier version, so the bound holds for every name, and the user states nothing |
+
+A run finds that height by binary search over verified blocks. Only a block of an earlier version raises the bound, so a node that
+withholds blocks can cause a refusal, but no second payment. The retained history below the bound is still read for the payments of
+earlier releases.
+
+**Cost.** A chain that prunes history of version 3 and has no archive cannot start a payout. No default prunes, and the refusal names
+the height from which history is needed. If the blocks around the upgrade are pruned too, it names height 1, as it cannot prove a later one.
+
+In one trial, a `localnet` of 0.2.0 pruned blocks 1 to 1,024 and was upgraded near height 1,700. The wallet refused a named payout before
+the upgrade. Afterward it and the Python example each paid a new one, and nothing in reruns without a journal. The model test passed
+32 seeds, with 380 runs before the final ones: 129 paid, 73 were killed, 54 were refused for pruned history and 124 were otherwise refused or declined.
 
 A finished payout of 0.2.0 under a new name equals next month's payroll, and was paid again. Its ids have the sender's phase, so
 its debits are recognizable without guessing from time. A named payout now refuses rows that equal one, and a reference of their own

@@ -16,10 +16,12 @@ import httpx
 import pytest
 
 from basalt_ledger import (
+    Client,
     RotateKey,
     SigningKey,
     Transaction,
     Transfer,
+    UnavailableError,
     create_payment_id,
     format_account_id,
 )
@@ -147,7 +149,46 @@ def test_refuses_pruned_history(localnet, client, check_run, start_mock_node):
     mock = start_mock_node(routes)
     write_network_file(localnet, client, mock.url)
     write_rows(711, ["rent"])
-    check_run(1, "network file of archives", "--network=network.json", "--payout-id=pruned")
+    check_run(1, "history from height 1:", "--network=network.json", "--payout-id=pruned")
+
+
+@pytest.mark.usefixtures("start_example")
+def test_needs_only_the_history_since_the_upgrade(
+    localnet, client, get_received_amount, monkeypatch
+):
+    head_height = client.wait_for_height(max(10, client.get_head_height() + 1))
+    rows = [Row(Transfer(recipient := format_account_id(737), "USD", 2, "upgraded"))]
+    get_block_version, iter_statement = Client.get_block_version, Client.iter_statement
+
+    def run_payout(upgrade_height, first_retained_height):
+        def check_retention(height):
+            if height < first_retained_height:
+                error = UnavailableError("mock")
+                error.code = "not_retained"
+                raise error
+
+        def get_mock_version(node, height):
+            check_retention(height)
+            return 2 if height < upgrade_height else get_block_version(node, height)
+
+        def iter_mock_statement(node, account_id, from_height, **bounds):
+            check_retention(from_height)
+            return iter_statement(node, account_id, from_height, **bounds)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "get_block_version", get_mock_version)
+            patch.setattr(Client, "iter_statement", iter_mock_statement)
+            with Payout(localnet.network_file, SENDER, "upgraded", rows) as payout:
+                payout._client.genesis.version = 2
+                return [receipt.state for receipt in payout.pay_rows(KEY)]
+
+    with pytest.raises(ValueError, match="precedes protocol version 3"):
+        run_payout(head_height + 10**6, 1)
+    with pytest.raises(ValueError, match="history from height 1:"):
+        run_payout(head_height - 2, head_height - 1)
+    for _ in range(2):
+        assert run_payout(head_height - 2, head_height - 3) == ["credited"]
+    assert get_received_amount(recipient) == 2
 
 
 def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
@@ -157,11 +198,8 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
     write_rows(705, ["123", "ene-27"])
     check_run(0, "'123' credited with the reference", "--payout-id=january")
-    check_run(1, "must be at most", "--payout-id=march@height-1000000")
     for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary"]:
         check_run(1, "without invisible characters", f"--payout-id={name}")
-    for name in ["january@height-", "january@HEIGHT-5"]:
-        check_run(1, "@height only at the end", f"--payout-id={name}")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8

@@ -82,7 +82,7 @@ class Scenario:
         rows = [self.draw_row(index) for index in range(self.random.randint(2, 6))]
         added_row = ModelRow("added", "added" if self.has_ids else "", 1, 400)
         # Both payouts have the same rows.
-        self.names, self.rows, self.added_row = ["first", "second@height-2"], rows, added_row
+        self.names, self.rows, self.added_row = ["first", "second"], rows, added_row
         self.run_count = 0
 
     def draw_row(self, index):

@@ -118,6 +118,10 @@ class Client:
         timeout_seconds = self._transaction_timeout_seconds
         return run_coroutine(self._session.wait_for_height(height, timeout_seconds))
 
+    def get_block_version(self, height: int) -> int:
+        """Return the proved protocol version of the block at a retained `height`."""
+        return self._read_at_head(partial(self._session.fetch_block_version, height))
+
     def get_account(self, account_id: str, height: int | None = None) -> Account | None:
         """Return the proved account, now or at a retained `height`; None if it is not opened."""
         parse_account_id(account_id)

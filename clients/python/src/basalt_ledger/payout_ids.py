@@ -18,7 +18,6 @@ from .transactions import Transfer, parse_account_id
 MAX_ROW_COUNT = (1 << 24) - 1
 MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
-HEIGHT_SUFFIX = re.compile(r"@height-\+?([0-9]+)$")
 DERIVED_NAME_PREFIX = "unnamed-"
 """Starts the name under which a payout of an earlier release continues."""
 
@@ -70,11 +69,6 @@ def parse_payout_id(text: str) -> str:
     if has_invisible or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
         expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
         raise ValueError(f"payout_id is {text!r}, expected {expected}")
-    if name.lower().count("@height") != bool(HEIGHT_SUFFIX.search(name)):
-        expected = (
-            "@height only at the end, in lower case and with a number, as in bonus@height-500"
-        )
-        raise ValueError(f"payout_id is {text!r}, expected {expected}")
     return name
 
 
@@ -91,9 +85,6 @@ class PayoutIds:
         self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
         phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
         self._phase_ms = phase % self._window_ms
-        suffix = HEIGHT_SUFFIX.search(payout_id)
-        self.start_height = int(suffix[1]) if suffix else 0
-        """No run sends earlier, so the payout has no payment below this height."""
         self._keys = [
             self._build_key(row.transfer, blake3(row.id.encode(), key=self._seed).digest(2))
             for row in rows

@@ -1,16 +1,16 @@
 """Pays each row of a named payout once, like `basalt payout`, but without a journal."""
 
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self
 from uuid import UUID
 
 from .client import Client
 from .encoding import Json
-from .errors import BasaltError, NotAcceptedError, RejectedError
+from .errors import BasaltError, NotAcceptedError, RejectedError, UnavailableError
 from .payment_set import derive_record_key
 from .payout_ids import ROUND_COUNT, Lock, PayoutIds, Round, Row, SentPayment
 from .receipts import Receipt
@@ -19,6 +19,7 @@ from .transactions import SigningKey, Transfer
 BATCH_SIZE = 24_576
 # A run stops after this many consecutive locks and batches that pay no row.
 MAX_IDLE_STEPS = 12
+GAP_ERROR_CODES = ("not_retained", "history_unavailable")
 
 
 class Payout:
@@ -37,8 +38,7 @@ class Payout:
         self._connect_replicas(
             [node for node in nodes if self._shard in node.get("shards", ())] or nodes
         )
-        # The start height does not bound the payments of earlier releases, unless they are pruned.
-        self._from_height = 1 if client.genesis.version < 3 else max(1, self.ids.start_height)
+        self._from_height = self._upgrade_height = 1
         self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
         self._declines: dict[int, Receipt] = {}
         self.start_height = 0
@@ -57,8 +57,8 @@ class Payout:
         `BasaltError` if the network fails. Running the payout again is always safe.
         """
         self.start_height = self._client.get_head_height()
-        if self.ids.start_height > self.start_height:
-            raise ValueError(f"the height in payout_id must be at most {self.start_height}")
+        if self._client.genesis.version < 3 and not self.ids.is_migrated:
+            self._upgrade_height = self._find_upgrade_height()
         paid_count, idle_step_count = 0, 0
         while next_round := self._reconcile_rows():
             idle_step_count = idle_step_count + 1 if len(self._paid) == paid_count else 0
@@ -75,16 +75,50 @@ class Payout:
             for row_index, index in enumerate(self.ids.match_payments(self._list_paid()))
         ]
 
+    def _find_upgrade_height(self) -> int:
+        """Return a height below which no named payout has a payment.
+
+        It is the first of protocol version 3, or a lower one if verified blocks cannot show that.
+        """
+        upgrade_height, low, high = 1, 1, self.start_height
+        if self._client.get_block_version(high) < 3:
+            raise ValueError(
+                f"block {high} precedes protocol version 3, which a named payout needs. "
+                "Upgrade the nodes first"
+            )
+        while low < high:
+            middle = (low + high) // 2
+            # A pruned block proves nothing, but a later one may.
+            with suppress(UnavailableError):
+                if self._client.get_block_version(middle) >= 3:
+                    high = middle
+                    continue
+                upgrade_height = middle + 1
+            low = middle + 1
+        return upgrade_height
+
     def _list_debits(
         self, predicate: Callable[[Transfer, UUID | None], bool]
     ) -> list[tuple[Transfer, Json]]:
         """Merge the unread statements of a majority of replicas, as one could omit a debit."""
         debits: dict[object, tuple[Transfer, Json]] = {}
         height = self._client.get_head_height()
+        from_height = max(self._from_height, self._upgrade_height)
+
+        def iter_entries(replica: Client) -> Iterator[Json]:
+            yield from replica.iter_statement(self._sender, from_height)
+            if self._from_height == from_height:
+                return
+            # Earlier releases paid before the upgrade, as far back as history is retained.
+            try:
+                yield from replica.iter_statement(self._sender, 1, to_height=from_height - 1)
+            except UnavailableError as error:
+                if error.code not in GAP_ERROR_CODES:
+                    raise
 
         def read_statement(replica: Client) -> None:
             replica.wait_for_height(height)
-            for entry in replica.iter_statement(self._sender, self._from_height):
+            for entry in iter_entries(replica):
                 if entry["direction"] == "debit":
                     to, amount = entry["counterparty"], int(entry["amount"])
                     transfer = Transfer(to, entry["currency"], amount, entry["reference"])
@@ -101,13 +135,11 @@ class Payout:
 
         if (errors := read_statements()) and self._find_moved_replicas():
             errors = read_statements()
-        if errors and self._from_height < self.ids.start_height:
-            self._from_height = self.ids.start_height
-            errors = read_statements()
         if errors:
             raise ValueError(
-                f"the ledger cannot show what payout {self._payout_id!r} has paid. Use a network "
-                f"file of archives: {errors[0]}"
+                f"the ledger cannot show what payout {self._payout_id!r} has paid. It needs a "
+                "network file of nodes or archives that retain the sender's history from height "
+                f"{from_height}: {errors[0]}"
             ) from errors[0]
         return list(debits.values())
 

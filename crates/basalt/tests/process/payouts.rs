@@ -206,8 +206,8 @@ async fn simultaneous_copies_pay_each_row_once() {
 
 #[derive(Clone, Copy)]
 pub enum Fault {
-    /// The node has pruned height 1 and all past transactions.
-    Pruned,
+    /// The node has pruned the blocks and statements through this height, and all past transactions.
+    Pruned(Height),
     /// The node claims that every statement is empty.
     OmitsEntries,
     /// The node forwards no batch until the semaphore is closed.
@@ -221,16 +221,19 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         let path = parts.uri.path();
         let is_statement = path.ends_with("/statement");
         let query = parts.uri.query().unwrap_or_default();
-        let starts_later = query
-            .split('&')
-            .any(|text| text.starts_with("from_height=") && text != "from_height=1");
-        let is_old = (is_statement && !starts_later) || path.starts_with("/v1/transactions/0");
-        let is_pruned = matches!(fault, Fault::Pruned) && is_old;
+        let from_height = query.split('&').find_map(|text| text.strip_prefix("from_height="));
+        let first_height = match path.strip_prefix("/v1/blocks/") {
+            None if is_statement => from_height.or(Some("1")),
+            None if path.starts_with("/v1/transactions/0") => Some("1"),
+            block_height => block_height,
+        };
+        let first_height = first_height.map(|text| Height(text.parse().unwrap()));
+        let last = if let Fault::Pruned(height) = fault { height } else { Height(0) };
+        let is_pruned = first_height.is_some_and(|height| (Height(1)..=last).contains(&height));
         let is_newest_page = query.contains("order=descending") && !query.contains("cursor=");
         if is_pruned && !is_newest_page {
             let mut problem = Problem::new(ErrorCode::NotRetained, "mock");
-            problem.missing_heights =
-                Some(Box::new(HeightRange { first: Height(1), last: Height(1) }));
+            problem.missing_heights = Some(Box::new(HeightRange { first: Height(1), last }));
             return (StatusCode::GONE, Json(problem)).into_response();
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
@@ -283,12 +286,21 @@ async fn only_one_of_two_simultaneous_versions_of_a_file_is_paid() {
     assert_eq!(ledger.get_balance_changes([1, 2, 3]).await, expected);
 }
 
+fn read_checked_height(workspace: &Workspace, journal_path: &str) -> Height {
+    let journal = std::fs::read_to_string(workspace.resolve_path(journal_path)).unwrap();
+    let parse_height = |line: &str| {
+        serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["checked"].as_u64()
+    };
+    Height(journal.lines().rev().find_map(parse_height).unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --payout-id a");
     let archive_url = network.ledger.nodes[0].api_url();
-    let pruned = format!("--node {}", start_faulty_node(archive_url, Fault::Pruned).await);
+    let pruned =
+        format!("--node {}", start_faulty_node(archive_url, Fault::Pruned(Height(1))).await);
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
     let report = run_json(workspace, payout);
     let status = format!("status {} {pruned}", report["rows"][0]["id"].as_str().unwrap());
@@ -302,18 +314,25 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     assert_eq!(statement["entries"][0]["amount"], "100");
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 
-    let height = network.ledger.wait_for_blocks(1).await;
-    workspace.write_file("new.csv", "to,amount,currency\n3,1,USD\n");
-    let new_payout = format!("payout new.csv --from 0 {pruned} --payout-id b@height-{height}");
-    assert_failure(workspace, &format!("{new_payout}000"), "--payout-id must be at most");
-    assert_eq!(run_payout(workspace, &new_payout), [1, 0]);
-    assert_eq!(run_payout(workspace, &format!("{new_payout} --journal lost")), [0, 1]);
-    let later_height = network.ledger.wait_for_blocks(1).await;
-    for name in [format!("b@height-{later_height}"), format!("B@height-{height}"), "b".into()] {
-        let retry = format!("payout new.csv --from 0 --payout-id {name}");
-        assert_failure(workspace, &retry, "only in case or height");
-    }
-    assert_eq!(network.ledger.get_balance_changes([3]).await, [100]);
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n3,1,USD\n");
+    let new_payout = format!("payout rows.csv --from 0 {pruned} --payout-id b");
+    assert_failure(workspace, &new_payout, "retain the sender's history from height 1.");
+    assert_failure(workspace, "payout rows.csv --from 0 --payout-id A", "only in case");
+
+    // The journal covers the history through its last checked height, and no further.
+    let checked_height = read_checked_height(workspace, "rows.payout-journal");
+    network.ledger.wait_for_blocks(2).await;
+    let build_rerun = async |height| {
+        format!("{payout} --node {}", start_faulty_node(archive_url, Fault::Pruned(height)).await)
+    };
+    let unchecked_height = checked_height.next();
+    let (refused, accepted) =
+        (build_rerun(unchecked_height).await, build_rerun(checked_height).await);
+    assert_failure(workspace, &refused, &format!("history from height {unchecked_height}."));
+    assert_eq!(run_payout(workspace, &accepted), [1, 1]);
+    let head_height = network.ledger.wait_for_blocks(1).await;
+    assert_eq!(run_payout(workspace, &build_rerun(head_height).await), [0, 2]);
+    assert_eq!(network.ledger.get_balance_changes([1, 3]).await, [100, 100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -323,7 +342,7 @@ async fn node_that_omits_the_debits_of_an_earlier_id_window_causes_no_second_pay
     let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --payout-id a");
     let [first, second] = [0, 1].map(|index| network.ledger.nodes[index].api_url());
     let lying = start_faulty_node(first, Fault::OmitsEntries).await;
-    let pruned = start_faulty_node(first, Fault::Pruned).await;
+    let pruned = start_faulty_node(first, Fault::Pruned(Height(1))).await;
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
     assert_eq!(run_payout(workspace, payout), [1, 0]);
     network.ledger.wait_for_blocks(10).await;

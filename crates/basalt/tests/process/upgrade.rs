@@ -230,8 +230,8 @@ impl RecordedNetwork {
     }
 
     /// Pays 1 JPY with an id of the payouts of 0.2.0. A named payout must refuse that row, and pay
-    /// one with another reference, after its lock.
-    async fn check_renamed_payout(&self) {
+    /// one with another reference, after its lock. It needs no history below `switch_height`.
+    async fn check_renamed_payout(&self, switch_height: u64) {
         let block = self.ledger.get_block(self.ledger.wait_for_blocks(1).await).await;
         let window_ms = self.ledger.spec.parameters().get_payment_id_window_ms();
         let start_ms = (block.header.timestamp_ms + 60_000) / window_ms * window_ms;
@@ -249,14 +249,19 @@ impl RecordedNetwork {
             self.workspace
                 .assert_failure(&write_payout(reference), "an earlier release may have paid");
         }
-        let height = self.ledger.wait_for_blocks(2).await;
-        let with_height = format!("{}@height-{height}", write_payout("may"));
-        self.workspace.assert_failure(&with_height, "an earlier release may have paid");
-        let pruned_url = start_faulty_node(self.ledger.nodes[0].api_url(), Fault::Pruned).await;
-        let on_pruned_node = format!("{with_height} --node {pruned_url}");
-        self.workspace.assert_failure(&on_pruned_node, "an earlier release may have paid");
-        write_payout("june");
-        self.workspace.run_command(&on_pruned_node);
+        let build_pruned_run = async |reference, last_height| {
+            let fault = Fault::Pruned(Height(last_height));
+            let url = start_faulty_node(self.ledger.nodes[0].api_url(), fault).await;
+            format!("{} --node {url}", write_payout(reference))
+        };
+        let payout = build_pruned_run("may", switch_height - 2).await;
+        self.workspace.assert_failure(&payout, "an earlier release may have paid");
+        let payout = build_pruned_run("june", switch_height).await;
+        self.workspace.assert_failure(&payout, "retain the sender's history from height");
+        let payout = build_pruned_run("june", switch_height - 2).await;
+        for journal in ["first", "second"] {
+            self.workspace.run_command(&format!("{payout} --journal {journal}"));
+        }
     }
 
     fn check_audit_and_backup(&self, min_height: Height, transaction_count: usize) {
@@ -344,7 +349,7 @@ async fn version_2_network_killed_under_load_continues_under_version_3() {
         payment["payment_id"].as_str().unwrap()
     ));
     assert_eq!(repeat.parse::<Value>().unwrap()["id"], payment["result"]["id"]);
-    network.check_renamed_payout().await;
+    network.check_renamed_payout(switch_height).await;
     let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len() + 3;
     let balances = [balances[0] - 2, balances[1] + 2, balances[2], balances[3]];
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;

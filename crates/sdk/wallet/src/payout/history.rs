@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use anyhow::ensure;
 use basalt_api::{Direction, StatementEntry, StatementQuery};
 use basalt_client::{Attempt, ClientError, Receipt};
-use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
+use basalt_types::{
+    AccountId, Height, PaymentId, ProtocolVersion, ReplayKey, Transaction, TransactionId,
+};
 
 use super::input::Payment;
 use crate::{statement::StatementPages, wallet::Wallet};
@@ -17,6 +19,32 @@ pub struct Debit {
     pub payment_id: Option<PaymentId>,
     pub payment: Payment,
     height: Height,
+}
+
+/// Returns a height below which no named payout has a payment: the first of protocol version 3, or
+/// a lower one if verified blocks cannot show that. Fails if the chain has not reached that version.
+pub async fn find_upgrade_height(wallet: &Wallet) -> anyhow::Result<Height> {
+    let mut upgrade_height = Height(1);
+    if wallet.spec().genesis().version >= ProtocolVersion::V3 {
+        return Ok(upgrade_height);
+    }
+    let (mut low, mut high) = (Height(1), wallet.client.get_verified_height());
+    let version = wallet.client.get_block(high).await?.header.version;
+    ensure!(
+        version >= ProtocolVersion::V3,
+        "block {high} precedes protocol version 3, which a named payout needs; nothing was sent. \
+         Upgrade the nodes first"
+    );
+    while low < high {
+        let middle = Height(low.0.midpoint(high.0));
+        match wallet.client.get_block(middle).await {
+            Ok(block) if block.header.version >= ProtocolVersion::V3 => high = middle,
+            Ok(_) => (low, upgrade_height) = (middle.next(), middle.next()),
+            // A pruned block proves nothing, but a later one may.
+            Err(_) => low = middle.next(),
+        }
+    }
+    Ok(upgrade_height)
 }
 
 /// Returns the debits of `sender` from `from_height` through `to_height` that satisfy `predicate`.

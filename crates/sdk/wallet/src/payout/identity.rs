@@ -4,7 +4,6 @@ use anyhow::{Context, bail, ensure};
 use basalt_types::AccountId;
 
 use super::{
-    ids::are_name_variants,
     journal::{Header, JOURNAL_VERSION, Journal, Record},
     legacy::migrate_payout,
 };
@@ -38,11 +37,12 @@ pub async fn select_payout(
         "it has no payout to continue; nothing was sent. Name the payout with --payout-id, such \
          as --payout-id salaries-2027-01, and use that name in every rerun",
     )?;
-    // A script that inserts the current height would otherwise pay again with every retry.
     let mut names = records.iter().filter_map(|record| record.get_header()?.payout_id.as_deref());
-    if let Some(other) = names.find(|other| are_name_variants(name, other)) {
+    if let Some(other) =
+        names.find(|&other| other != name && other.to_lowercase() == name.to_lowercase())
+    {
         bail!(
-            "its payout {other:?} differs from {name:?} only in case or height; nothing was sent. \
+            "its payout {other:?} differs from {name:?} only in case; nothing was sent. \
              To continue that payout, pass exactly its name. A new payout needs other words"
         );
     }

@@ -14,7 +14,7 @@
 use std::str::FromStr;
 
 use anyhow::ensure;
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, PaymentId};
+use basalt_types::{AccountId, Amount, CurrencyId, Operation, PaymentId};
 use icu_properties::{CodePointMapData, props::GeneralCategory};
 use unicode_normalization::UnicodeNormalization;
 
@@ -23,7 +23,6 @@ use super::input::Payment;
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
 const MAX_NAME_BYTES: usize = 200;
-const HEIGHT_MARKER: &str = "@height-";
 /// Starts the name that a payout of an earlier release gets. Its earlier payments do not carry it.
 pub const DERIVED_NAME_PREFIX: &str = "unnamed-";
 
@@ -35,11 +34,6 @@ pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
             && name.trim() == name
             && !name.contains(is_invisible),
         "expected 1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
-    );
-    let folded_name = name.to_ascii_lowercase();
-    ensure!(
-        folded_name.matches("@height").count() == usize::from(parse_start_height(&name).is_some()),
-        "expected @height only at the end, in lower case and with a number, as in bonus@height-500"
     );
     ensure!(
         !name.starts_with(DERIVED_NAME_PREFIX),
@@ -54,19 +48,6 @@ fn is_invisible(character: char) -> bool {
     character.is_control()
         || (character.is_whitespace() && character != ' ')
         || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::Format
-}
-
-/// Returns whether two different names are equal apart from their case and their heights.
-pub fn are_name_variants(name: &str, other: &str) -> bool {
-    let fold_name =
-        |name: &str| name.split_once(HEIGHT_MARKER).map_or(name, |(stem, _)| stem).to_lowercase();
-    name != other && fold_name(name) == fold_name(other)
-}
-
-/// Returns the height with which a name such as `bonus@height-500` ends. No run sends earlier, so
-/// the payout has no payment below it.
-pub fn parse_start_height(name: &str) -> Option<Height> {
-    name.rsplit_once(HEIGHT_MARKER)?.1.parse().ok().map(Height)
 }
 
 /// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.
@@ -217,13 +198,5 @@ mod tests {
             assert!(parse_payout_id(text).is_err(), "{text:?}");
         }
         assert_eq!(parse_payout_id("no\u{301}mina 1").unwrap(), "n\u{f3}mina 1");
-    }
-
-    #[test]
-    fn refuses_a_malformed_height() {
-        for suffix in ["@height-", "@height-null", "@HEIGHT-5", "@height5", "@height-5@height-6"] {
-            assert!(parse_payout_id(&format!("a{suffix}")).is_err(), "{suffix}");
-        }
-        assert_eq!(parse_payout_id("a@b@height-5").unwrap(), "a@b@height-5");
     }
 }

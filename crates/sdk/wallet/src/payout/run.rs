@@ -19,7 +19,7 @@ use basalt_types::{AccountId, Height, PaymentId, ReplayKey};
 
 use super::{
     history,
-    ids::{Lock, Round, parse_start_height},
+    ids::{DERIVED_NAME_PREFIX, Lock, Round},
     input::Payment,
     journal::{Journal, Outcome, Record},
     legacy::LegacyFilter,
@@ -196,11 +196,13 @@ impl PayoutRun<'_> {
     /// Stages the payout's debits in the part of the statement that the journal has not checked.
     async fn adopt_debits(&mut self, unpaid_indexes: &[usize]) -> anyhow::Result<()> {
         let Self { wallet, sender, name, ref matcher, .. } = *self;
-        let start_height = parse_start_height(name).unwrap_or_default();
         let unchecked_height = self.journal.checked_height.next();
-        let from_height = unchecked_height.max(start_height);
+        let from_height = if unchecked_height > Height(1) || name.starts_with(DERIVED_NAME_PREFIX) {
+            unchecked_height
+        } else {
+            history::find_upgrade_height(wallet).await?
+        };
         let height = wallet.client.get_verified_height();
-        ensure!(start_height <= height, "the height in --payout-id must be at most {height}");
         let known_ids: HashSet<_> = self.journal.paid.iter().map(|outcome| outcome.id).collect();
         let unpaid = unpaid_indexes.iter().map(|&index| &matcher.rows[index].payment);
         let legacy_filter = LegacyFilter::new(wallet, sender, name, unpaid);
@@ -212,12 +214,12 @@ impl PayoutRun<'_> {
         let listing = history::list_debits(wallet, sender, [from_height, height], false, is_new);
         let mut debits = listing.await.with_context(|| {
             format!(
-                "the ledger cannot show what payout {name:?} has paid. Pass its latest journal as \
-                 --journal, or name only archives with --node. The statement from height \
-                 {from_height} is unavailable"
+                "the ledger cannot show what payout {name:?} has paid; nothing was sent. It needs \
+                 nodes or archives that retain the sender's history from height {from_height}. \
+                 Name only those with --node, or pass the payout's latest journal as --journal"
             )
         })?;
-        // The start height does not bound the payments of earlier releases.
+        // Earlier releases paid before the upgrade, as far back as history is retained.
         if !legacy_filter.is_empty() {
             let heights = [unchecked_height, from_height.saturating_sub(1)];
             let listing = history::list_debits(wallet, sender, heights, true, is_new).await;
