@@ -25,8 +25,9 @@ const IPV6_AND_UDP_HEADER_BYTES: u32 = 48;
 const JUMBO_MTU_STEP_BYTES: u16 = 64;
 const ETHERNET_DATAGRAM_BYTES: u16 = 1452;
 /// Time between searches while the path's MTU is below that of the route. A failing search costs
-/// about 20 packets per connection.
-const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+/// about 20 packets per connection. An idle connection searches only at its keepalives, so this is
+/// below their interval.
+const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(20);
 /// Random loss can look like a smaller MTU, so the search restarts soon.
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
 /// More than a witness part has, but no more than the smallest congestion window holds, so that a

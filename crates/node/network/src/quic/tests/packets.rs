@@ -138,7 +138,7 @@ fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
         simulation.clear_measurements();
         simulation.send_message(0, 1, Priority::Witness, PART_BYTES);
         simulation.path_mtu = 1500;
-        simulation.advance_time(320_000);
+        simulation.advance_time(50_000);
         simulation.nodes[0].packet_sizes[0]
     });
     assert_eq!(packet_sizes, [1353, 1480]);
