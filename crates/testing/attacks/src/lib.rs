@@ -37,6 +37,9 @@ pub enum Attack {
     SelectiveParts,
     /// Relays each part half a block interval late.
     LateParts,
+    /// Withholds the parts with odd indexes. With the others it claims that all further relays are
+    /// standbys, so that a member that believed it would record no miss.
+    FalseRoles,
     /// Overstates the witness size of the chunks that it produces, aggregates or proposes.
     OverstatedSizes,
     /// Offers batches and announces chunks, and sends no witness.
@@ -45,6 +48,11 @@ pub enum Attack {
     WithheldCertificates,
     /// Sends its witnesses a block interval late.
     LateChunks,
+    /// Sends nearly empty chunks a block interval late and unannounced, so that proposers prefer them
+    /// to those of the next producers.
+    DisplacingChunks,
+    /// Leaves the first members of one region without its witness, so that they count as silent.
+    SkippedRegions,
     /// Sends no chunk bodies, receipts or transactions to replicas, and answers no request for them.
     WithheldBodies,
     /// Offers no batches.
@@ -127,7 +135,8 @@ impl Attacker {
             }
             Message::Multicast { multicast, .. } => {
                 !matches!(multicast.content, MulticastContent::Transactions(_))
-                    || !self.performs(Attack::EmptyChunks)
+                    || !(self.performs(Attack::EmptyChunks)
+                        || self.performs(Attack::DisplacingChunks))
             }
             _ => true,
         }

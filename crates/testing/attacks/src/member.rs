@@ -49,6 +49,8 @@ impl Attacker {
                     outgoing.recipients.retain(|peer| (peer.0 / 4 + part_index).is_multiple_of(2))
                 }
                 Attack::LateParts => outgoing.delay = get_block_interval(node) / 2,
+                Attack::FalseRoles if part_index % 2 == 1 => outgoing.recipients.clear(),
+                Attack::FalseRoles => falsify_roles(&mut outgoing.message),
                 _ => {}
             }
         }
@@ -69,5 +71,15 @@ impl Attacker {
                 HeightMessage::PartRequest { payload_id: manifest.get_payload_id(), indexes };
             self.add_message(holder, manifest.height, request);
         }
+    }
+}
+
+/// Names the sender as the only relay that copies its part at once, and all others as standbys.
+fn falsify_roles(message: &mut Message) {
+    if let Message::AtHeight(_, HeightMessage::WitnessPart { part, roles }) = message {
+        let (part_count, own_index) = (part.manifest.layout.count_parts(), usize::from(part.index));
+        let other_indexes = (0..part_count).filter(|&index| index != own_index);
+        roles.active = Bitmap::from_indexes(part_count, [own_index]);
+        roles.standby = Bitmap::from_indexes(part_count, other_indexes);
     }
 }

@@ -4,13 +4,17 @@ use basalt_protocol::{
     HeightMessage, Manifest, Message, Node, PartLayout, PartRoles, PayloadKind, Route,
     encode_witness,
 };
-use basalt_types::IncludedChunk;
+use basalt_types::{IncludedChunk, ValidatorId};
 
 use crate::{Attack, Attacker, Outgoing, get_block_interval};
 
 impl Attacker {
     pub(crate) fn attack_as_producer(&mut self, node: &Node, outgoing: &mut Outgoing) {
         let false_bytes = self.get_overstated_bytes(node);
+        let is_displacing = self.performs(Attack::DisplacingChunks);
+        if self.performs(Attack::SkippedRegions) {
+            self.skip_region(node, outgoing);
+        }
         let is_withheld = match &mut outgoing.message {
             Message::AtHeight(_, message) => match message {
                 HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. }
@@ -24,7 +28,7 @@ impl Attacker {
                         self.record_manifest(node, manifest);
                         self.flood_relays(node, manifest);
                     }
-                    if self.performs(Attack::LateChunks) {
+                    if self.performs(Attack::LateChunks) || is_displacing {
                         outgoing.delay = get_block_interval(node);
                     }
                     self.performs(Attack::WithheldChunks) || floods
@@ -32,7 +36,7 @@ impl Attacker {
                 HeightMessage::BatchOffer { .. } => self.performs(Attack::WithheldOffers),
                 HeightMessage::ChunkAnnouncement { witness_bytes, .. } => {
                     *witness_bytes = false_bytes.unwrap_or(*witness_bytes);
-                    self.performs(Attack::WithheldCertificates)
+                    self.performs(Attack::WithheldCertificates) || is_displacing
                 }
                 HeightMessage::CertifiedChunk(chunk) => {
                     chunk.witness_bytes = false_bytes.unwrap_or(chunk.witness_bytes);
@@ -42,8 +46,9 @@ impl Attacker {
                     if self.performs(Attack::WithheldCertificates) {
                         understate_certificate(node, chunk);
                     }
-                    false
+                    is_displacing
                 }
+                HeightMessage::ChunkProgress { .. } => is_displacing,
                 _ => false,
             },
             Message::Multicast { .. } | Message::Chunks(_) | Message::Receipts(_) => {
@@ -53,6 +58,26 @@ impl Attacker {
         };
         if is_withheld {
             outgoing.recipients.clear();
+        }
+    }
+
+    /// Keeps the first payloads of this producer from one other region, which changes with the height.
+    fn skip_region(&self, node: &Node, outgoing: &mut Outgoing) {
+        let Some(manifest) = outgoing.message.find_part().map(|part| &part.manifest) else {
+            return;
+        };
+        let (topology, region_count) = (node.head().topology(), count_regions(node));
+        if manifest.growth_index > 0 || region_count == 1 || !self.has_signed(node, manifest) {
+            return;
+        }
+        let offset = 1 + (manifest.height.0 % u64::from(region_count - 1)) as u16;
+        let skipped_index = (topology.get_region_index(self.id) as u16 + offset) % region_count;
+        outgoing.recipients.retain(|peer| {
+            topology.get_region_index(ValidatorId(peer.0)) != usize::from(skipped_index)
+        });
+        if let Message::AtHeight(_, HeightMessage::RelayPart { routes, .. }) = &mut outgoing.message
+        {
+            routes.retain(|route| route.region_index != skipped_index);
         }
     }
 
@@ -69,9 +94,7 @@ impl Attacker {
         if height != head.height().next() {
             return;
         }
-        let region_indexes =
-            head.validators().iter_validators().map(|id| head.topology().get_region_index(id));
-        let region_count = region_indexes.max().unwrap_or(0) as u16 + 1;
+        let region_count = count_regions(node);
         let home_region_index = head.topology().get_region_index(self.id) as u16;
         // A relay reads only as many routes as there are regions with members.
         let region_indexes =
@@ -127,6 +150,13 @@ impl Attacker {
         let base_bytes = idle_bytes / self.transaction_weight / member_count * 99 / 100;
         PartLayout { witness_bytes: max_bytes.min(base_bytes as u32).max(1), data_part_count: 4 }
     }
+}
+
+fn count_regions(node: &Node) -> u16 {
+    let head = node.head();
+    let region_indexes =
+        head.validators().iter_validators().map(|id| head.topology().get_region_index(id));
+    region_indexes.max().unwrap_or(0) as u16 + 1
 }
 
 /// Presents a certificate as endorsements that fall short of the quorum of a longer committee.
