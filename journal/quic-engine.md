@@ -77,6 +77,8 @@ A connection whose path is narrower than its route searches again every 300 s in
 On a simulated idle path of 1,420 bytes, each end sends 86 instead of 367 packets in 20 minutes. With 800 peers that is 57 instead of 245 a second. The coarser step saves no packet
 there; its purpose is that one probe confirms an MTU of 1500.
 
+A second reader [restored the limit of 50 s](test-limits.md#a-further-reading), with a search every 20 s.
+
 ## Tests beside child processes
 
 Two tests failed only while another test spawned a process. Until its `exec`, the child holds a copy of every socket, so a closed connection stays open and a probed port stays in use. This was

@@ -96,3 +96,15 @@ Later changes moved the seed's timing, so a scripted test covers it. Without the
 
 Of 1,485 s, the process tests took 360 and the Python tests 420, both mostly waiting for blocks, while 311 s of simulations ran alone. These now overlap on 16 or more cores,
 with the simulations at the lowest priority. `cargo nextest` was not used: it runs each test in its own process, which defeats the limit on concurrent networks, and a laptop may lack it.
+
+## A further reading
+
+Another model, which wrote none of these changes, compared the replaced tests with 7925735.
+
+| Test | Verdict |
+|---|---|
+| Both `throttled_shard` tests, `silent_members` | Stricter: the original scenarios and counts, and further assertions. They pass on seeds 1 to 5 |
+| `overload_gives_steady_blocks` | **Tightened.** Chunks in a cycle of three blocks would have covered 97% of heights too, so blocks must now hold over 40% of the shards on average. Seeds 1 to 20 gave 44 to 59%, and a first choice of 45% failed on one. Steadiness is still judged over two blocks, which is weaker than one; the rates and the latency bound are stricter |
+| `saturated_ring` | The share of refusals is weaker at the lower rate (30 for 50%) and stricter at the higher (200%). The bound on the backlog is the property that the share stood for, so it stays |
+| `accepts_peer_while_idle_sockets_fill_handshake_limit` | As strict. The close is awaited, but the count of aborted handshakes is checked at once, and all other sockets must stay open |
+| `finds_smaller_mtu_after_failed_probes` | **The limit of 50 s is restored.** With the former interval of 30 s it needed 51 to 55 s, because an idle connection searches only at a keepalive, every 25 s. The interval is now 20 s, which costs packets only on a path that is narrower than its route. The size stays 1,353 for 1,416 bytes, which is exact but 4% smaller |

@@ -88,7 +88,8 @@ fn overload_gives_steady_blocks() -> TestResult {
         let useful_count: usize = shares.iter().map(Vec::len).sum();
         let total_count = shares.len() * usize::from(simulation.scenario().shard_count);
         assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
-        // An overloaded shard has a cycle of two blocks.
+        // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
+        assert!(report.compute_included_share() > 0.4);
         let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
         assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
     }
