@@ -123,3 +123,39 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | Openings over plain HTTP from two registrar accounts open two accounts | Refusing that would be a new validity rule, which stored attempts of 0.2.0 break. No money moves, and both accounts have the owner's key |
 | One in 16 old key files needs a prefix for `key show` and `--new-key` | It is a refusal that names the remedy, and the file still signs |
 | `localnet` under a clock that is 2 hours ahead moves the chain time | It confirms the machine's clock, as documented. `basalt node` does not |
+
+## Trial of the runbook
+
+A model that wrote none of the code performed the runbook's tasks from the manual and `--help`, on six networks on one machine, with 4 to 16
+validators and blocks of 1 s. Five carried 20 transfers/s; the sixth came from the production set-up. Three started with a debug build, and the others ran
+22413ff. Each task ran once unless stated, and verdicts are model-labelled.
+
+| Task | Result |
+|---|---|
+| Add two validators, give one stake, replace one by the other, set a stake and a region, remove one | Each change took 33 to 40 s. Stake for a node that had not started was refused. A retired node was released after 16 s |
+| Replace a quarter of stake among 4 validators, with approvals on three copies | Active. One copy alone was refused with the stake that it lacked |
+| Rotate keys, delete the old ones and restart | Ready |
+| Stolen key, with a new machine while the old home keeps running | The old node lost all peers at the activation, and the new one was ready after 2 s |
+| Stolen key, with a copy that started first | The owner halted as a duplicate, and was ready 6 s after its restart with the new key. The copy lost all peers |
+| Add a currency, issue it, and replace the treasury's key | Balances as expected; the old key was rejected |
+| Allow and withdraw an observer; a malformed key | Connected after 2 s, and disconnected within 4 s. The node logged the line and kept its settings |
+| `public_address`; twelve wrong `validator_addresses` corrected | An observer reached all validators within 9 s, one of them only by its announced address. No restart |
+| Replace a disk; replace a machine, twice, once with only rotated keys | Ready after 2 to 3 s |
+| Kill a replica, with `--repair-after-blocks 60` | Replaced within 70 blocks |
+| All four replicas of a shard lose their disks, twice | The shard ran again within 7 s of their start. Restoring a backup to one of them returned its chunks to the others |
+| All four are destroyed, with `--repair-after-blocks 40` | Four other validators ran the shard after 47 blocks, and a following backup had no gap |
+| The replicas' disks, and all slices and endorsed chunks, are deleted | The shard ran from an observer 3 s after their start, with its whole history |
+| Rolling restart of 12 validators; 46% of stake loses its disks | Each was ready after 2 to 4 s. The four steps resumed the chain |
+
+Every load run credited all its transfers, and its exact balances matched. Four networks passed the audit from the genesis. The two that had lost a
+shard's history passed it from a backup: one from the genesis, and one from the head.
+
+No fault of the product appeared. The runbook lacked these steps:
+
+| Gap | Fix |
+|---|---|
+| After a shard had recovered, `basalt audit` failed for its lost history, and only the recovery page said why. No step named an observer as a source | A procedure of its own |
+| `validator join --rejoin` needs `--bundle`, and a second node on a machine needs `--api-listen` | Stated |
+| A new port also needs `network.listen_address`, and so a restart of that node | Stated |
+
+Not tried: an upgrade to another release, a fork, a wrong chain time, and the alerts themselves.

@@ -98,7 +98,10 @@ fn generate_keys(home: &Home, peer_address: String, api_url: Option<String>) -> 
         &Descriptor::new(&consensus_seed, &network_seed, peer_address, api_url),
     )?;
     print_line!("Keys:       {} (secret; back them up)", home.keys_directory().display());
-    print_line!("Descriptor: {} (public; input of `genesis create`)", descriptor_path.display());
+    print_line!(
+        "Descriptor: {} (public; input of `genesis create` or `change propose`)",
+        descriptor_path.display()
+    );
     Ok(())
 }
 
