@@ -81,10 +81,10 @@ Each rule, bound and input of the planner was disabled in turn, in one build tha
 
 | Mutations | Survived | Tests added for |
 |---|---|---|
-| 43 rules and bounds, against the unit tests | 8, and one that was first run with its new test | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio; the bounds of the hot lead, the repair delay and the short cycle's latency |
-| 8 inputs, against the simulations of planning, throttling, late chunks and overload | 6 | The mean size behind a hot shard; the count of regions; timely certificates; replacements and their half budget; the bytes of an operation |
+| 48 rules and bounds, against the unit tests | 8, and one that was first run with its new test | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio; the bounds of the hot lead, the repair delay and the short cycle's latency |
+| 9 inputs, against the simulations of planning, throttling, late chunks and overload | 6, and one that was first run with its new test | The mean size behind a hot shard; the count of regions; timely certificates; replacements and their half budget; the bytes of an operation; congestion |
 
-All 51 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
+All 57 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
 
 ## Seed 9397
 

@@ -1,8 +1,8 @@
 //! How producers choose committees and send times.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use basalt_protocol::{HeightMessage, Message, ShardStatus};
+use basalt_protocol::{HeightMessage, Message, PayloadKind, ShardStatus};
 use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Violation, Workload};
 use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId, ShardId};
 
@@ -208,5 +208,27 @@ fn only_late_shard_of_several_regions_keeps_its_large_chunks() -> TestResult {
     let mut simulation = start_busy_network(MAX_BYTES)?;
     delay_next_chunks(&mut simulation, &[Some(700)])?;
     assert_eq!(wait_for_status(&mut simulation)?.byte_budget, MAX_BYTES);
+    Ok(())
+}
+
+#[test]
+fn producers_defer_credits_only_while_the_network_is_congested() -> TestResult {
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 8, 8) };
+    scenario.config.max_lead_ms = 0;
+    let mut simulation = start_simulation(scenario)?;
+    for (delay_ms, expected) in [(700, false), (0, true)] {
+        let first_height = simulation.head().height().saturating_add(6);
+        let has_credit_witness = Rc::new(Cell::new(false));
+        let shared_flag = has_credit_witness.clone();
+        simulation.set_interceptor(build_filter(move |_, _, message| {
+            let Some(manifest) = find_manifest(message) else { return Some(Duration::ZERO) };
+            if manifest.height >= first_height && manifest.kind != PayloadKind::default() {
+                shared_flag.set(true);
+            }
+            Some(Duration::from_millis(delay_ms))
+        }));
+        finalize_blocks(&mut simulation, 10)?;
+        assert_eq!(has_credit_witness.get(), expected, "delay_ms={delay_ms}");
+    }
     Ok(())
 }
