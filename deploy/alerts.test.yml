@@ -132,9 +132,9 @@ tests:
         alertname: BasaltChainTimeWrong
         exp_alerts:
           - exp_labels: {job: held, severity: critical}
-            exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}
+            exp_annotations: {summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."}
           - exp_labels: {job: ahead, severity: critical}
-            exp_annotations: {summary: The chain time differs from the clocks. Restart no validator before you have checked them.}
+            exp_annotations: {summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."}
   - name: reports a repair that does not finish, but not one that does
     interval: 1m
     input_series:
