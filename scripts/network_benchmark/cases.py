@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 PEAK_RATE = 25_000
 #: The load generator connects to every node and reads opening balances in this time.
-SETUP_SECONDS = 11
+SETUP_SECONDS = 16
 #: Time from the start of a case's load to the start of its fault.
 FAULT_OFFSET_SECONDS = 10
 
