@@ -231,6 +231,16 @@ impl BlockBody {
         let index = self.chunks.binary_search_by_key(&shard, |chunk| chunk.header.shard).ok()?;
         Some(&self.chunks[index])
     }
+
+    /// Returns the number of chunks that executed at this block's height.
+    pub fn count_timely_chunks(&self) -> usize {
+        self.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0).count()
+    }
+
+    /// Returns whether any chunk executed at an earlier height.
+    pub fn has_late_chunk(&self) -> bool {
+        self.count_timely_chunks() < self.chunks.len()
+    }
 }
 
 /// A block.

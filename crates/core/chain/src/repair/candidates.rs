@@ -13,10 +13,7 @@ use basalt_types::{EpochConfig, ShardId, ValidatorId};
 
 use super::{RepairInput, shard::ShardRepair};
 use crate::draw::{Purpose, generate_fractions, scale_fraction};
-
-/// A candidate has acknowledged one of this many latest blocks. Its recorded presence would not do,
-/// because two faulty proposers in a row can make it absent.
-const ONLINE_WINDOW_BLOCKS: u64 = 32;
+use crate::step_limits::ONLINE_WINDOW_BLOCKS;
 
 /// The validators that can take a further shard.
 pub(super) struct Candidates<'a> {

@@ -62,8 +62,7 @@ impl EndorsementHistory {
                 }
             }
         }
-        let timely = block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0);
-        if timely.count() == usize::from(parent.spec().shard_count()) {
+        if block.body.count_timely_chunks() == usize::from(parent.spec().shard_count()) {
             self.complete_height = block.header.height;
         }
     }

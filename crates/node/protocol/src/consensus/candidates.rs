@@ -69,9 +69,8 @@ impl Candidates {
         for (block_hash, block) in self.unverified.drain(..) {
             // At the urgent priority, verification delays the prevotes and the machine's relays and
             // collectors. It must only overtake the witnesses of chunks that have missed the block.
-            let timely_count =
-                block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0).count();
-            let is_complete = timely_count == usize::from(context.chain.spec.shard_count());
+            let is_complete =
+                block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count());
             let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
             let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
             let parent = context.chain.head.clone();

@@ -163,9 +163,11 @@ impl Consensus {
             start_ms.saturating_sub(context.chain.head.get_next_timestamp_ms()),
         );
         let has_late_chunk = assembler.has_late_chunk(&context.chain)
-            || context.chain.recent_blocks.back().is_some_and(|recent| {
-                recent.finalized.block.body.chunks.iter().any(|chunk| chunk.header.delay_blocks > 0)
-            });
+            || context
+                .chain
+                .recent_blocks
+                .back()
+                .is_some_and(|recent| recent.finalized.block.body.has_late_chunk());
         let lag = lag.min(get_loaded_lag(context) * has_late_chunk.into());
         let deadline = context.chain.get_endorsement_deadline().saturating_sub(lag);
         deadline.max(self.get_lock_deadline(&context.timers))

@@ -151,9 +151,7 @@ impl HeightContext {
     /// Returns whether most shards have no timely chunk in the head's block.
     pub fn is_loaded(&self) -> bool {
         self.recent_blocks.back().is_some_and(|recent| {
-            let chunks = recent.finalized.block.body.chunks.iter();
-            2 * chunks.filter(|chunk| chunk.header.delay_blocks == 0).count()
-                < self.spec.shard_count().into()
+            2 * recent.finalized.block.body.count_timely_chunks() < self.spec.shard_count().into()
         })
     }
 

@@ -133,22 +133,21 @@ impl Observation {
             });
         let transaction_count: usize =
             body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
-        let timely_chunks = body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0);
-        let other_count = timely_chunks.clone().filter(|chunk| chunk.header.shard != shard).count();
+        let timely_count = body.count_timely_chunks();
+        let is_timely = own_chunk.is_some_and(|chunk| chunk.header.delay_blocks == 0);
         let running_count =
             head.spec().iter_shards().filter(|&shard| !head.ledger().is_stalled(shard)).count();
         Self {
             is_network_fast: head.topology().region_count() == 1
-                && other_count + 1 == usize::from(head.spec().shard_count()),
-            is_congested: timely_chunks.count()
-                < (MIN_TIMELY_SHARE * running_count as f64) as usize,
+                && timely_count + usize::from(!is_timely) == usize::from(head.spec().shard_count()),
+            is_congested: timely_count < (MIN_TIMELY_SHARE * running_count as f64) as usize,
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
             age_blocks: block.header.height.count_blocks_since(latest_height),
-            has_late_chunk: body.chunks.iter().any(|chunk| chunk.header.delay_blocks > 0),
+            has_late_chunk: body.has_late_chunk(),
             proposal_delay,
             certificate_time,
             has_timely_certificate: false,
