@@ -73,7 +73,8 @@ time without bound.** It differs from the first version in four ways.
 - A step of the clock restarts the period, so a correction in the last second is not too late.
 - It does not run if over a third of stake has measured that the clocks are wrong, so a rolling restart of less than two-thirds confirms nothing.
 
-In the simulator, a halt of three weeks still holds 588 s after the fifth block, and has ended 20 s later.
+In the simulator, a halt of three weeks still holds 588 s after the fifth block, and has ended 20 s later. Four real validators, upgraded from 0.2.0
+after a stop that exceeded their claim, reported the phase `resuming` and the alert's event each minute, and accepted payments 10 minutes after their start.
 
 Claims travel in the replies to pings, of which a validator sends one a second. At 800 validators, hearing a third of them would have taken over four
 minutes (computed), after a confirmation too. A waiting validator now pings at its initial rate of 64 a second.
