@@ -42,6 +42,7 @@ discarded. Each row has 8 to 10 seeds.
 | That, with a target of 1,100 ms | 68,100/s | 99% |
 
 The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 seeds; 23,900 against 24,200/s) within their noise.
+After later changes to the planner and the relays, the simulation passes on 15 of 16 seeds. Seed 8 has 128 of 132 heights, just under 97%. That is open, and the limit stays.
 
 ## Verdicts
 
@@ -59,6 +60,7 @@ The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 se
 | `every_credit_lands` | Snapshot parts are not counted | As strict: 0.2.0 requested none |
 | `full_chunks_stay_within_the_size_limit` | 31/32 of the limit instead of 33 bytes below it | As strict: the guard moved there, and a unit test has the exact boundary |
 | Two tests with timestamps a day ahead | The clocks are wrong from the genesis | Stricter: the chain now refuses the step, and the lead is asserted |
+| `chunk_that_two_proposers_lack` (new in version 3) | The proposers lack the chunks of all shards instead of one | Narrower by design: in an unloaded network the second producer no longer waits, because a faulty producer could exploit that |
 | The check of pruning | Blocks and endorsed chunks may stay until a snapshot is certified | Right for shard recovery. `disk_use_is_bounded_by_retention` is unchanged |
 | `ignores_parts_after_their_expiry` | 2,600 instead of 660 ms | Right, and still exact |
 | QUIC keepalives, one packet per dial | Fewer packets; a real socket | Stricter; as strict |
@@ -81,10 +83,10 @@ Each rule, bound and input of the planner was disabled in turn, in one build tha
 
 | Mutations | Survived | Tests added for |
 |---|---|---|
-| 48 rules and bounds, against the unit tests | 8, and one that was first run with its new test | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio; the bounds of the hot lead, the repair delay and the short cycle's latency |
+| 56 rules and bounds, against the unit tests | 10, and two that were first run with their new tests | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio, and a replacement's; the bounds of the hot lead, the repair delay and the short cycle's latency |
 | 9 inputs, against the simulations of planning, throttling, late chunks and overload | 6, and one that was first run with its new test | The mean size behind a hot shard; the count of regions; timely certificates; replacements and their half budget; the bytes of an operation; congestion |
 
-All 57 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
+All 65 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
 
 ## Seed 9397
 

@@ -227,6 +227,28 @@ fn replacement_lowers_the_budget_only_if_a_whole_chunk_would_have_been_late_and_
 }
 
 #[test]
+fn replacement_has_a_lead_only_if_its_producer_did_not_wait() {
+    for (wait_ms, delay_ms, expected) in [(0, 500, 778), (250, 875, 800)] {
+        let replacement_wait = Some(Duration::from_millis(wait_ms));
+        TestPlanner::with_idle_time().check_budgets(&[
+            (Observation { has_late_chunk: true, ..build_block(10, 0) }, MAX_OPERATIONS),
+            (Observation { replacement_wait, ..build_block(500, delay_ms) }, expected),
+        ]);
+    }
+}
+
+#[test]
+fn replacement_raises_a_backoff_limit_by_half_of_its_ratio() {
+    let replacement =
+        Observation { replacement_wait: Some(Duration::ZERO), ..build_block(500, 250) };
+    TestPlanner::new().check_budgets(&[
+        (build_block(1000, 300), MAX_OPERATIONS),
+        (build_omission(3), 1000),
+        (replacement, 2000),
+    ]);
+}
+
+#[test]
 fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_another_is_late() {
     let build_fast_block =
         |size, delay_ms| Observation { is_network_fast: true, ..build_block(size, delay_ms) };
