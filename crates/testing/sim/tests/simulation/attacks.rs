@@ -61,7 +61,13 @@ fn withholding_relays_and_floods_leave_nine_tenths_of_the_rate_after_a_crash() -
 
 #[test]
 fn members_replace_the_parts_of_known_withholders_without_a_repair_delay() -> TestResult {
-    let (mut simulation, coalition) = start_attack(48, 15, Attack::WithheldParts)?;
+    [Attack::WithheldParts, Attack::FalseRoles]
+        .into_par_iter()
+        .try_for_each(check_replacement_delays)
+}
+
+fn check_replacement_delays(attack: Attack) -> TestResult {
+    let (mut simulation, coalition) = start_attack(48, 15, attack)?;
     finalize_blocks(&mut simulation, 30)?;
     let clock = Rc::new(RefCell::new(Duration::ZERO));
     let delays = Rc::new(RefCell::new(Vec::new()));
@@ -93,7 +99,7 @@ fn members_replace_the_parts_of_known_withholders_without_a_repair_delay() -> Te
     // The shortest repair delay is 30 ms.
     assert!(
         delays.len() > 20 && delays[delays.len() / 2] < Duration::from_millis(10),
-        "{delays:?}"
+        "{attack:?}: {delays:?}"
     );
     Ok(())
 }
