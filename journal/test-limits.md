@@ -42,6 +42,8 @@ discarded. Each row has 8 to 10 seeds.
 | That, with a target of 1,100 ms | 68,100/s | 99% |
 
 The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 seeds; 23,900 against 24,200/s) within their noise.
+It has a cost on 42 saturated hosts: in the first 30 s after a fifth of stake crashes, 17,300-18,600/s against 18,000-20,500/s without it (3 seeds).
+Applying it only to ratios below 1.6 regained nothing there (16,800-17,900/s), and failed the overload simulation on 3 of 16 seeds.
 After later changes to the planner and the relays, the simulation passes on 15 of 16 seeds. Seed 8 has 128 of 132 heights, just under 97%. That is open, and the limit stays.
 
 ## Verdicts
