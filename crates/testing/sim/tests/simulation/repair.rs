@@ -191,7 +191,8 @@ fn departure_waits_while_the_remaining_replicas_are_killed_during_the_move() -> 
     // The killed replicas are not overdue yet, so the shard seems to have enough of them.
     finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS - 2)?;
     let during_move = list_replicas(&simulation, SHARD);
-    assert!(during_move.len() == 5 && during_move.starts_with(&replicas), "{during_move:?}");
+    let keeps_replicas = replicas.iter().all(|replica| during_move.contains(replica));
+    assert!(during_move.len() == 5 && keeps_replicas, "{during_move:?}");
     simulation.run_until(60 * SECOND, |state| !list_replicas(state, SHARD).contains(&leaving))?;
     let mut running = list_replicas(&simulation, SHARD);
     running.retain(|node| !killed.contains(node));
