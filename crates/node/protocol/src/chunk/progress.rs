@@ -12,6 +12,10 @@
 //!
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
+//!
+//! Among a shard's certified chunks a proposer prefers one that is a block late, so that the next
+//! producer cannot replace it, and then the newest, because an older certificate may have been
+//! withheld. It waits until its deadline while a preferred chunk is possible.
 
 use std::time::Duration;
 

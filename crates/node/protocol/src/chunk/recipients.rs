@@ -3,6 +3,24 @@
 //! Every permitted prefix is safe, whoever picks it, and a committee that proves too short grows. So
 //! a wrong choice costs only time. Faulty validators can make another one appear missing, so a member
 //! is left out only if it also fails this node's own pings.
+//!
+//! - Spare seats: The square root of the sum of the members' squared seat counts: about 9 on a
+//!   healthy reference network, and never less than one member holds.
+//! - The last spare seats would cost many copies, as without a quarter of stake: A shorter prefix,
+//!   whose spare seats still cover any one member.
+//! - No prefix has enough spare seats: The longest prefix of independent seats.
+//! - A validator is missing from nearly all recent certificates of its committees, such as 15 in a
+//!   row. One miss suffices if the committee had to grow past it, and the chunk is among the first
+//!   late ones after a complete block: It is *silent*. Its seats are not counted, but it gets the
+//!   witness.
+//! - A silent validator, or one that blocks record as absent or late, takes over 300 ms to answer
+//!   the producer's ping: It is *unreachable*. Its seats are not counted, and it is sent nothing.
+//! - The 85th percentile of the last 64 certificates' lengths, less a tenth, is at least twice the
+//!   shortest size and over 1.25 times the chosen one: That length, up to three times the shortest
+//!   size.
+//! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
+//!   endorsements keep arriving: Growth, by as many seats as probably make up the quorum if up to a
+//!   fifth of them fail, or the second time a third. Only endorsements of this chunk count.
 
 use std::collections::BTreeSet;
 

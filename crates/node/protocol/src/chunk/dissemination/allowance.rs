@@ -9,6 +9,23 @@
 //! chunk headers prove the shard to have. It counts all copies, so a longer committee gets smaller
 //! parts. The producer computes it too, and sizes its chunk to fit. Both limits only grow with the
 //! number of recent blocks that a node has, so a producer that has just started is not refused.
+//!
+//! - Base: 2 MiB per validator, divided among the shards: a witness of about 430 kB on the
+//!   reference network.
+//! - Proven demand: 1 KiB for each transaction and incoming credit of the shard's busiest block
+//!   since its last two chunks, and for each credit in its inbox. A shard that turns hot grows
+//!   several times over in each block.
+//! - Credit witness: As a separate payload it has its own allowance: a quarter of the base, and 1
+//!   KiB for each of those incoming credits.
+//! - Growth: The payloads for added members use further relays of the same allowance. The producer
+//!   sends what does not fit itself.
+//! - Backup: It has half of the allowance again, so that it cannot use up the producer's.
+//! - Mandatory credits always fit.
+//! - Waste: A member that is left twice with a payload that does not decode, of a chunk that no
+//!   block includes, *restricts* its producer for 600 blocks. It then relays only that producer's
+//!   first payloads of 4 data parts within the base.
+//! - Order: Once a relay has sent 4 MiB for a shard, that shard's further parts leave at 1 Gbit/s.
+//!   The shard that has sent least goes first.
 
 use basalt_types::{BlockBody, ShardId};
 

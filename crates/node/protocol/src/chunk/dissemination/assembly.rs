@@ -1,4 +1,19 @@
 //! A member's collection of one payload's parts, and its requests for missing ones.
+//!
+//! - A relay has missed the latest part that this member expected from it, or over a third of them:
+//!   The member *suspects* it, and pulls a replacement as soon as the first part arrives. As a
+//!   producer it avoids that relay. No peer's word counts.
+//! - A relay refuses a part: It tells the producer, which makes those copies itself.
+//! - A member lacks parts, and none has arrived for the *repair delay*: It pulls the missing number
+//!   from its region's standbys, which takes a local round trip.
+//! - It still lacks parts after another delay: It pulls any remaining standby parts, and then asks
+//!   the producer, which serves each member at most one witness's worth.
+//! - A part or signature is invalid: Its sender is ignored for 10 minutes.
+//!
+//! The producer sets the repair delay to 30 ms plus a third of the queueing time that it expects,
+//! because a pull of a part that is only queued adds load. A member that never got 4 of its last 64
+//! parts from unsuspected relays pulls from the standbys sooner: once, by those parts' arrival
+//! times, a missing one is twice as likely to be withheld as queued.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -2,6 +2,10 @@
 //!
 //! The duties fix one relay for each region and part. Any `data_part_count` parts decode, so the
 //! producer chooses relays by choosing parts.
+//!
+//! It uses those whose relays answer its pings fastest. A producer that suspects a tenth of its own
+//! region's relays doubles the standby parts. A region with fewer than 4 members is served by the
+//! relays of the producer's region.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};

@@ -6,6 +6,37 @@
 //!
 //! Sizes are in *operations*, which are transactions and applied credits. A late chunk is still
 //! included, so the budget does not aim at a chunk's own block but at the start of the next one.
+//!
+//! The budget aims at a certificate 1,250 ms into the height. A chunk's *ratio* is the time that
+//! this target allowed it, divided by the time that it took. The next budget is, by observation:
+//!
+//! - Before any chunk: `protocol.max_chunk_bytes`. It is never below 1/128 of that.
+//! - The ratio is below 1: The largest of the last 4 chunks, times the ratio or 0.7 if that is
+//!   more. Chunks below the lowest budget change nothing.
+//! - The ratio is 1 or more: The chunk's size times the ratio, but an increase of at least 2% and
+//!   at most 25%, or up to the median of the last 24 chunks. After a late chunk it is at most the
+//!   largest of the last 4 times the ratio.
+//! - The certificate is long after the first third of endorsements, or comes with it: Its time
+//!   counts as 1.25 to 1.6 times theirs. Load delays all members, and any longer wait was for
+//!   missing ones.
+//! - The chunk replaces an announced one that was late: Its time counts from its producer's wait. A
+//!   ratio below 2 sets the temporary limit to half the ratio, at least 0.7, of twice the largest
+//!   recent chunk. Faulty producers cause replacements at will, so the budget stays.
+//! - The network has one region, and only this shard is late: Until another shard is late, the
+//!   target is 420 ms from sending. Without wide-area delays the second cycle carries no more.
+//! - Three blocks in a row lack the shard, and no certificate was in time for the last: A temporary
+//!   limit, which halves in each further one and then grows by each chunk's ratio.
+//!
+//! The lead costs no latency while all shards have the same one, because it also brings the block
+//! forward. It never starts before the parent is final and applied.
+//!
+//! - By default: 200 ms.
+//! - A block has any late chunk: `protocol.max_lead_ms`, and then 10% less in each block.
+//! - The proposal arrives less than 120 ms into the height: Shorter by the difference, because no
+//!   block precedes its height.
+//! - The last block lacks the shard: `protocol.max_lead_ms`.
+//! - The shard has over three times the mean operations: What its certificate needs to arrive 300
+//!   ms into the height.
 
 #[cfg(test)]
 mod tests;
