@@ -427,3 +427,44 @@ backups and output files were not part of this build.
 | 47 | As run 44 | 150 | 7.9% | 79,159, 21,569 |
 | 51 | As before | 190 | 0.1% | 63,111, 27,285 |
 | 52 | As before | 220 | 0 | 73,766, 29,864 |
+
+# Eighth check: 22413ff on separate machines
+
+A model that wrote none of the product repeated the check on virtual machines in four regions, with round trips of 60 to 160 ms and an MTU of 1500.
+Their traffic passes through tunnels that use their own cores.
+
+## A second recorder and checker
+
+So that the verdict does not rest on `basalt-check` alone, a temporary Python program recorded and checked its own HTTP requests. It signs and models
+from the documents, and uses the SDK only to verify balance proofs. It opens 16 accounts across the shards, and pays between them in a currency that
+the load does not use. Each request goes to a random node, stopped ones included.
+
+| Promise | Requests | Check against the final statements |
+|---|---|---|
+| P1 | Submissions, look-ups and heads | Every reported outcome has the final id, terms and heights. A decline never changes. Each height has one hash |
+| P3, P4 | Statements in pages from different nodes; overdrafts | Each debit has one credit with the submitted terms, within 10 blocks unless its shard stalled. No balance is negative, and their sum is constant |
+| P5 | Reads with and without `min_height` | Each balance is the model's at its height. That height is at least `min_height`, or that of every earlier reply |
+| P6 | Expiries of 2 to 5 blocks | Nothing executes that was `rejected`, only `not_accepted`, never sent or past its expiry |
+| Payment ids | Two signatures of one payment at once, two terms at once, later repeats and other terms, unsent ids, ids near the end of their window | An id executes once. A repeat has the first outcome, a conflict has other terms, and `pending` and `expired` are true |
+| Same-block credits | A proved balance at the reported `credit_height` | It includes the credit |
+| Listings | Four event streams that move to another node every 4 s | They equal the statements |
+
+After each run it plants five errors in its record, such as a lost event and a rejection of an executed transfer, and must detect them. P2 is left to the audit.
+
+## Upgrade and faults
+
+32 validators with 4 shards ran on 8 machines of 2 cores, and an archive on the clients' machine. The binary of 0.1.0 created the chain, and its generator sent
+19,947 transfers. All nodes were then killed and started with the new binary, and 500 sampled balances were unchanged. These faults followed within 170 s, at 1,000 transfers/s:
+
+| Fault | Seconds |
+|---|---|
+| One machine's nodes killed; another's paused; a third's disks wiped | 15; 15; 5 |
+| Two machines partitioned from the other six; four from four, which halted the chain | 14; 12 |
+| Power loss with unsynced writes dropped, on one machine; on all eight | 7; 6 |
+| All replicas of a shard killed; all validators killed | 12; 3 |
+
+All 195,072 transfers of the new generator were credited, 90% of them in the block of their debit. `basalt-check` and the audit passed from the genesis. The second checker
+found no violation in 873 executed transfers, 271 repeats, 352 conflicts, 199 expired ids, 1,390 reads and 234 proved balances at a same-block credit.
+
+The longest credit took 15 blocks, behind the killed shard. After the power loss, nodes quarantined torn tails of their credit and root logs, and deleted unreadable index
+segments; the statements were complete afterwards. No node exited by itself. This run had no Byzantine node, wrong clock, payout or loss of all of a shard's disks.
