@@ -468,3 +468,30 @@ found no violation in 873 executed transfers, 271 repeats, 352 conflicts, 199 ex
 
 The longest credit took 15 blocks, behind the killed shard. After the power loss, nodes quarantined torn tails of their credit and root logs, and deleted unreadable index
 segments; the statements were complete afterwards. No node exited by itself. This run had no Byzantine node, wrong clock, payout or loss of all of a shard's disks.
+
+## Changes and repair under load
+
+200 validators with 16 shards ran on 25 machines of 4 cores, at 6,250 transfers/s (`skewed`) and 200 reads/s from two more. That is the peak's load per machine.
+To shorten the waits, the genesis had 400,000 accounts, an id window of 40 s and a `repair_after_blocks` of 40. It ran once.
+
+`scripts/replace_validators.py` added 34 successors, rotated a key, and moved 34.0% of the stake in four steps, which took 24 minutes in all. Each step was active 93 to 103 s
+after its submission, and the three waits for new snapshots took 208, 342 and 357 s. Three machines were destroyed a second after the last step, with 24 validators, 12% of the stake and 25 replicas.
+All were replaced within 62 blocks.
+
+| Measure | Target | Rotation and three steps | Last step and destruction |
+|---|---|---|---|
+| Seconds of load; transfers, all credited | | 1,290; 8,063,346 | 225; 1,405,500 |
+| Mean block interval | 1 s | 1,000.0 ms | 1,000.2 ms |
+| Credit p99 of the worst 10 s | 4 s | 1.74 s | 3.57 s |
+| Credit p50, p99, maximum | | 1.07, 1.60, 4.22 s | 1.13, 2.09, 4.63 s |
+| Omitted and late chunks | | 0, 0 | 3, 3 |
+| Second checker: executed transfers, repeats, conflicts | | 6,182, 2,004, 2,225 | 1,150, 397, 402 |
+| Second checker: proved balances at a same-block credit | | 1,834 | 323 |
+
+The audit passed from the genesis, with 9,476,980 transactions. Each load machine's history passed `basalt-check` against half of the shards, so half of the transfers were compared with their source shard.
+The second checker found no violation.
+
+- **The load had a gap of 65 s,** during the last wait for snapshots. The run was planned for 15 minutes, but a snapshot also holds the expired ids of at least 512 chunks, so the waits grew under load
+  despite the short window. The second generator got a `network.json` without the retired validators, and the checks also got none of the destroyed ones.
+- **The second recorder started after the rotation,** so only the load generator's history covers the first two changes.
+- **Released validators kept running** and gave only retryable errors, or timed out on `/v1/head`. Their logs repeat `handshake rejected`, which advises comparing the genesis and keys, and their phase is `stalled`.
