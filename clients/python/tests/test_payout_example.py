@@ -198,7 +198,7 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
     write_rows(705, ["123", "ene-27"])
     check_run(0, "'123' credited with the reference", "--payout-id=january")
-    for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary"]:
+    for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary", "january\ufe0f", "january\u3164"]:
         check_run(1, "without invisible characters", f"--payout-id={name}")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")

@@ -20,6 +20,11 @@ MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
 DERIVED_NAME_PREFIX = "unnamed-"
 """Starts the name under which a payout of an earlier release continues."""
+_INVISIBLE_PATTERN = re.compile(
+    r"[\u034f\u115f\u1160\u17b4\u17b5\u180b-\u180f\u2065\u2800\u3164\ufe00-\ufe0f\uffa0"
+    r"\ufff0-\ufff8\U000e0000-\U000e0fff]"
+)
+"""The blank Braille pattern, and Unicode's default-ignorable code points outside category Cf."""
 
 RowKey = tuple[int, int, int, bytes]
 """The recipient, currency index, amount and id hash. Rows with equal keys are interchangeable."""
@@ -66,6 +71,7 @@ def parse_payout_id(text: str) -> str:
     name = unicodedata.normalize("NFC", text)
     categories = {unicodedata.category(character) for character in name if character != " "}
     has_invisible = not categories.isdisjoint(("Cc", "Cf", "Zl", "Zp", "Zs"))
+    has_invisible |= _INVISIBLE_PATTERN.search(name) is not None
     if has_invisible or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
         expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
         raise ValueError(f"payout_id is {text!r}, expected {expected}")

@@ -15,7 +15,10 @@ use std::str::FromStr;
 
 use anyhow::ensure;
 use basalt_types::{AccountId, Amount, CurrencyId, Operation, PaymentId};
-use icu_properties::{CodePointMapData, props::GeneralCategory};
+use icu_properties::{
+    CodePointMapData, CodePointSetData,
+    props::{DefaultIgnorableCodePoint, GeneralCategory},
+};
 use unicode_normalization::UnicodeNormalization;
 
 use super::input::Payment;
@@ -23,6 +26,8 @@ use super::input::Payment;
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
 const MAX_NAME_BYTES: usize = 200;
+/// Is shown as a space, although Unicode classifies it as a symbol.
+const BRAILLE_PATTERN_BLANK: char = '\u{2800}';
 /// Starts the name that a payout of an earlier release gets. Its earlier payments do not carry it.
 pub const DERIVED_NAME_PREFIX: &str = "unnamed-";
 
@@ -48,6 +53,8 @@ fn is_invisible(character: char) -> bool {
     character.is_control()
         || (character.is_whitespace() && character != ' ')
         || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::Format
+        || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+        || character == BRAILLE_PATTERN_BLANK
 }
 
 /// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.
@@ -196,6 +203,9 @@ mod tests {
         let long_name = "a".repeat(MAX_NAME_BYTES + 1);
         for text in ["", " a", "a\r", "a\tb", "\u{feff}a", "a\u{200b}", "a\u{a0}b", &long_name] {
             assert!(parse_payout_id(text).is_err(), "{text:?}");
+        }
+        for character in "\u{34f}\u{115f}\u{180b}\u{2800}\u{3164}\u{fe0f}\u{e0100}".chars() {
+            assert!(parse_payout_id(&format!("a{character}")).is_err(), "{character:?}");
         }
         assert_eq!(parse_payout_id("no\u{301}mina 1").unwrap(), "n\u{f3}mina 1");
     }
