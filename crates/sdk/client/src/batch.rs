@@ -154,7 +154,8 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         self.sign_attempts(resumed).await?;
         self.collect_receipts().await?;
         while !(self.unsigned.is_empty() && self.open.is_empty()) {
-            self.client.check_progress(self.progressed_at, self.last_error.as_deref())?;
+            let last_error = self.open.get_lookup_error().or(self.last_error.as_deref());
+            self.client.check_progress(self.progressed_at, last_error)?;
             self.start_attempts().await?;
             self.submit_due_transactions().await;
             self.client.wait_for_height(self.client.get_verified_height().next()).await?;

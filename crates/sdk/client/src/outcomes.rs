@@ -15,6 +15,8 @@ pub(crate) struct OpenAttempts {
     attempts: BTreeMap<usize, (TransactionId, Attempt)>,
     /// Follows the attempts with nonces, whose absence has no short proof.
     tracker: Tracker,
+    /// Whether the last poll left an attempt open because no node had its evidence.
+    lacks_evidence: bool,
 }
 
 impl OpenAttempts {
@@ -28,7 +30,7 @@ impl OpenAttempts {
             attempts.iter().filter(|(_, attempt)| get_payment_id(attempt).is_none());
         let height = nonce_attempts.map(|(_, attempt)| attempt.created_after).min();
         let tracker = Tracker::new(sender, height.unwrap_or_default());
-        let mut open = Self { sender, attempts: BTreeMap::new(), tracker };
+        let mut open = Self { sender, attempts: BTreeMap::new(), tracker, lacks_evidence: false };
         for (index, attempt) in attempts {
             if attempt.transaction.from != sender {
                 return Err(Rejection::InvalidOperation(format!(
@@ -52,6 +54,11 @@ impl OpenAttempts {
         self.attempts.is_empty()
     }
 
+    /// Returns why the last poll left an attempt open, unless all of them were merely pending.
+    pub fn get_lookup_error(&self) -> Option<&'static str> {
+        self.lacks_evidence.then_some("no node retains the proof of a payment; add an archive")
+    }
+
     /// Returns the receipts that are proved at the client's verified height, and stops following
     /// all but the `Debited` ones. A receipt is `Unknown` if no node retains the evidence.
     pub async fn poll_receipts(
@@ -64,6 +71,7 @@ impl OpenAttempts {
         let mut payments = client.fetch_payments(self.sender, &payment_ids).await?.into_iter();
         let nonce_statuses = self.poll_nonce_statuses(client).await?;
         let mut receipts = Vec::new();
+        self.lacks_evidence = false;
         self.attempts.retain(|&index, (id, attempt)| {
             let build_receipt = |status| Receipt::new(*id, &attempt.transaction, status);
             let receipt = match get_payment_id(attempt).and_then(|id| Some((id, payments.next()?)))
@@ -77,6 +85,7 @@ impl OpenAttempts {
                 Some((payment_id, PaymentStatus::Unknown))
                     if client.check_creation_time(payment_id).is_ok() =>
                 {
+                    self.lacks_evidence = true;
                     None
                 }
                 Some((_, PaymentStatus::Unknown)) => {
@@ -154,7 +163,8 @@ impl Client {
         let (mut receipts, started_at) = (BTreeMap::new(), Instant::now());
         let mut height = self.get_recent_height().await?;
         while !open.is_empty() {
-            self.check_progress(started_at, None).map_err(ClientError::BatchInterrupted)?;
+            self.check_progress(started_at, open.get_lookup_error())
+                .map_err(ClientError::BatchInterrupted)?;
             height = self.wait_for_height(height).await?.next();
             receipts.extend(open.poll_receipts(self).await?);
         }

@@ -1,7 +1,7 @@
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use basalt_api::{Disposition, ErrorCode, TransactionState};
-use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, Receipt};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, ClientOptions, Receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
 use basalt_types::{AccountId, PaymentId};
 
@@ -182,4 +182,15 @@ async fn stops_without_the_history_of_an_unexpired_attempt() {
     let result = client.execute_batch(&create_sender(), &entries, &mut journal).await;
     assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
     assert!(network.submissions.lock().is_empty());
+}
+
+#[tokio::test]
+async fn timeout_names_the_missing_history_of_a_payment() {
+    let network = MockNetwork::new();
+    let entries = simulate_crashed_run(&network, false).await;
+    let options = ClientOptions { transaction_timeout: Duration::ZERO, ..Default::default() };
+    let client = network.create_client_with(&[LacksPayments], options).await;
+    let mut journal = MockJournal { is_full: false };
+    let error = client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
+    assert!(error.to_string().contains("no node retains the proof of a payment"), "{error}");
 }

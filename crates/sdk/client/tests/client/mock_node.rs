@@ -74,6 +74,8 @@ pub enum Behavior {
     ListsEpochsSlowly,
     /// Does not retain the block at this height.
     LacksBlock(usize),
+    /// Reports every payment as unknown.
+    LacksPayments,
 }
 
 pub struct MockNetwork {
@@ -329,6 +331,11 @@ async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> 
         Behavior::HidesTransactions => {
             PaymentStatusResponse { height: chain.height(), ..MockChain::new().get_payments(&keys) }
         }
+        Behavior::LacksPayments => PaymentStatusResponse {
+            height: chain.height(),
+            payments: vec![basalt_api::TransactionState::Unknown.into(); keys.len()],
+            proof: Some(Default::default()),
+        },
         _ => chain.get_payments(&keys),
     })
 }
