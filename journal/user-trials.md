@@ -119,10 +119,44 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | Left as it is | Reason |
 |---|---|
 | A payout of an earlier release, without its journal, under a name and with converted references, is paid again (reproduced for both releases) | It equals next month's payroll. The upgrade step finishes it with its journal, and the manual now says what to do without one |
-| A name with another height pays again where there is no journal, and so always in the Python example | The ledger could show that only if the ids carried the name without its height, and only while those payments are retained |
+| A name with another height, as in `NAME@height-N`, paid again where there was no journal | No longer applies: the height suffix has been removed, and a payout on pruned history needs an archive |
 | Openings over plain HTTP from two registrar accounts open two accounts | Refusing that would be a new validity rule, which stored attempts of 0.2.0 break. No money moves, and both accounts have the owner's key |
 | One in 16 old key files needs a prefix for `key show` and `--new-key` | It is a refusal that names the remedy, and the file still signs |
 | `localnet` under a clock that is 2 hours ahead moves the chain time | It confirms the machine's clock, as documented. `basalt node` does not |
+
+## Fourth trial
+
+A fourth model used only the manual, and read the source afterward. It had four networks of 2 shards and 4 or 8 validators: two upgraded from the
+released 0.2.0, of which one had pruned its history before, a new one with a retention of 64 blocks, and one under `faketime`. Verdicts are
+model-labelled, each trial ran once, and payments were checked by balances.
+
+| Trial | Result | Fix |
+|---|---|---|
+| A paid name followed by U+FE0F, beside its journal, and in the Python example | Paid again, exit 0. A dry run also accepted U+034F, U+3164 and U+2800 | Both programs refuse Unicode's default-ignorable code points, and U+2800 |
+| `STRASSE` for `Straße`, beside its journal | Paid again, exit 0 | Names are compared in lower case and then upper case |
+| A rerun within the id window, after the blocks of its payments were pruned | Nothing was sent, but it ran into its timeout with "last node error: none" | The Rust batch's error names the missing proof. It still waits, because a later request can succeed |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Names | Of 25 variants, NFD was the same payout, and 13 with other invisible characters, spaces or cases were refused |
+| Upgraded payouts | Finished ones of 0.2.0 with their journals, also after `--date` and `--allow-repeat`: nothing sent. Without the journal, under a name: refused, also in Python. Two of 8,000 rows, killed with 4 and 2,052 paid, were finished from two copies of their journals: paid once |
+| Changes | Ten payouts of 6,000 rows ran during a change of a stake, a key and the currencies, and again without journals: paid once. So was one from before the change, after the sender's key was rotated |
+| Pruned chains | On a new chain, a new payout and one without its journal were refused. On a chain pruned before its upgrade, a new one paid once, also without its journal |
+| Openings | Eight ids of the SDK of 0.2.0, of which two were unsent, through `prepare_opening`, both registrar accounts, the wallet and the stored attempt, before and after the change: one account each |
+| Files | 58 dry runs with split amounts, titles, footers and units: each was refused or read as its header says |
+| Midnight | 22 payouts of 2,000 rows, each from two concurrent runs, across midnight and with an id window of 30 s: paid once. The two days' statements added up |
+| Wiped replicas | Three of a shard's four in turn, each as soon as the runbook's check passed: all 44,000 entries were listed. A rerun through only the restarting node sent nothing |
+| Lagging nodes | An observer or a replica, paused for 5 s and then asked alone: 18 statements, 6 balances and 2 trial balances had the latest transfer |
+| Backups | The first, a last and 12 random bytes of each of 9 files, and of 7 at once: `export` refused a corrupt manifest, and all other copies verified after it. With a shard's files deleted on every node, a restored validator and observer listed all entries, and the audit passed |
+| Clocks | All validators restarted a year ahead and a day behind, and 44% of stake 2 hours ahead: the chain time did not jump, and reruns sent nothing |
+
+| Left as it is | Reason |
+|---|---|
+| A dry run under a new name would send the rows of a 0.2.0 payout whose payments are pruned, or whose reference is in NFD or upper case | Documented. Nothing distinguishes it from a new payout |
+| A name with another dash, a doubled space or quotes is another payout | The difference is visible |
+| `11,12,50 EUR` and `11,1,250k` under `to,amount,reference` are read as 12.00 and 1.00 USD | The joined text is no valid amount in USD, so the row has one reading |
+
+Not tried: 0.1.0, keys and payment id look-ups, `iter_events`, openings through Rust's `execute_batch`, and a chain pruned beyond its upgrade in full.
 
 ## Trial of the runbook
 
