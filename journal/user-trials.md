@@ -141,13 +141,15 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | Names | Of 25 variants, NFD was the same payout, and 13 with other invisible characters, spaces or cases were refused |
 | Upgraded payouts | Finished ones of 0.2.0 with their journals, also after `--date` and `--allow-repeat`: nothing sent. Without the journal, under a name: refused, also in Python. Two of 8,000 rows, killed with 4 and 2,052 paid, were finished from two copies of their journals: paid once |
 | Changes | Ten payouts of 6,000 rows ran during a change of a stake, a key and the currencies, and again without journals: paid once. So was one from before the change, after the sender's key was rotated |
-| Pruned chains | On a new chain, a new payout and one without its journal were refused. On a chain pruned before its upgrade, a new one paid once, also without its journal |
+| Pruned chains | On a new chain, a new payout and one without its journal were refused. On a chain pruned before its upgrade, a new one paid once, also without its journal, and both were refused once the pruning had passed the upgrade |
 | Openings | Eight ids of the SDK of 0.2.0, of which two were unsent, through `prepare_opening`, both registrar accounts, the wallet and the stored attempt, before and after the change: one account each |
 | Files | 58 dry runs with split amounts, titles, footers and units: each was refused or read as its header says |
 | Midnight | 22 payouts of 2,000 rows, each from two concurrent runs, across midnight and with an id window of 30 s: paid once. The two days' statements added up |
 | Wiped replicas | Three of a shard's four in turn, each as soon as the runbook's check passed: all 44,000 entries were listed. A rerun through only the restarting node sent nothing |
 | Lagging nodes | An observer or a replica, paused for 5 s and then asked alone: 18 statements, 6 balances and 2 trial balances had the latest transfer |
 | Backups | The first, a last and 12 random bytes of each of 9 files, and of 7 at once: `export` refused a corrupt manifest, and all other copies verified after it. With a shard's files deleted on every node, a restored validator and observer listed all entries, and the audit passed |
+| Keys, dates and ids | Four forms of a public key as `--new-key`, and six malformed dates: refused. A paid id under the recipient, without check digits, in upper case and with another currency: no wrong answer |
+| Events | `iter_events`, interrupted by signals 200 to 600 times in each pass, yielded the same 104,038 events as without them |
 | Clocks | All validators restarted a year ahead and a day behind, and 44% of stake 2 hours ahead: the chain time did not jump, and reruns sent nothing |
 
 | Left as it is | Reason |
@@ -155,8 +157,9 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | A dry run under a new name would send the rows of a 0.2.0 payout whose payments are pruned, or whose reference is in NFD or upper case | Documented. Nothing distinguishes it from a new payout |
 | A name with another dash, a doubled space or quotes is another payout | The difference is visible |
 | `11,12,50 EUR` and `11,1,250k` under `to,amount,reference` are read as 12.00 and 1.00 USD | The joined text is no valid amount in USD, so the row has one reading |
+| On an upgraded chain that is pruned beyond the upgrade, the refusal asks for history from height 1 | The history since the upgrade would suffice, but no retained block shows its height |
 
-Not tried: 0.1.0, keys and payment id look-ups, `iter_events`, openings through Rust's `execute_batch`, and a chain pruned beyond its upgrade in full.
+Not tried: 0.1.0, successor ids of transfers, the status page, openings through Rust's `execute_batch`, and old binaries on an upgraded home.
 
 ## Trial of the runbook
 
