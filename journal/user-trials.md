@@ -149,7 +149,7 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | Lagging nodes | An observer or a replica, paused for 5 s and then asked alone: 18 statements, 6 balances and 2 trial balances had the latest transfer |
 | Backups | The first, a last and 12 random bytes of each of 9 files, and of 7 at once: `export` refused a corrupt manifest, and all other copies verified after it. With a shard's files deleted on every node, a restored validator and observer listed all entries, and the audit passed |
 | Keys, dates and ids | Four forms of a public key as `--new-key`, and six malformed dates: refused. A paid id under the recipient, without check digits, in upper case and with another currency: no wrong answer |
-| Events | `iter_events`, interrupted by signals 200 to 600 times in each pass, yielded the same 104,038 events as without them |
+| Events | `iter_events`, interrupted by signals 206 to 941 times in each pass, yielded the same 104,038 events as without them |
 | Clocks | All validators restarted a year ahead and a day behind, and 44% of stake 2 hours ahead: the chain time did not jump, and reruns sent nothing |
 
 | Left as it is | Reason |
