@@ -107,5 +107,4 @@ A block can now hold another chunk than the one whose root the producer signed, 
 ## Left open
 
 - One late source makes all its destinations fall back. On the reference network a burst of lost packets at one producer, in 1 of 42 blocks, raised the healthy credit p99 from 1.8 to 2.7 s.
-- A faulty next producer can replace an honest late chunk by an empty one, because proposers prefer the newer. It costs the shard two blocks of work.
 - Relays give a backup its own half allowance. A shared one would let a faulty backup starve an honest producer.

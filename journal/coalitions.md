@@ -59,3 +59,64 @@ Attackers instead spend the committees' time on chunks that they withhold, and e
 cost a further sixth (13,200 to 10,900), because faulty members may each fetch a whole witness. Neither is fixed.
 
 The table is of commit acd015f. Of its 450 runs, 21 returned no output and were not repeated.
+
+## Causes of the combinations' losses
+
+Traces of each turn showed where the work goes. Figures are for 20% of stake and 30 s. Taking attacks away from `all-withholding`, on seed 2 with the
+member's repair delay and the milder backoff below:
+
+| Attacks | Transfers/s |
+|---|---|
+| A crash | 21,400 |
+| `intermittent-endorsements` | 23,100 |
+| With `withheld-parts` | 17,200 |
+| With `withheld-votes` too, whose proposers stall their rounds: 21 blocks instead of 29 | 16,900 |
+| With `excess-requests` too | 16,000 |
+| The first two with `withheld-certificates` and `withheld-bodies` | 13,500 |
+| All, which adds empty proposals | 9,900 |
+
+Stalled rounds were the first suspect, but saturated hosts use them to drain their queues. The large factors are the faulty producers' own chunks, and the honest
+ones that are lost because they are two blocks late and meet an empty proposal.
+
+| Change | Result |
+|---|---|
+| A member derives its repair delay from its own arrival times. The producer's had fed back on itself, up to 446 ms a step | Kept: 7,700 to 10,200 for `all-withholding`, and 6 to 28% over four seeds on 25 hosts together with the next two. Applied to the producer too, it sent most members there at once. After a single lost part it slowed a healthy ramp, so it needs four |
+| One miss makes a suspect | Kept: 18,000 to 18,800 for the first two attacks |
+| The first growth assumes that at most a fifth fails. A third had sent the witness to 88 further members | Kept: 18,800 to 19,300 |
+| A fixed delay of 30 ms while parts are lost | 18,300 instead of 19,300 |
+| A hint closer to the recent certificates' lengths, or from only four blocks | No gain. The short window lengthened healthy committees |
+| A target of 1,000 instead of 1,250 ms | A third of the lost chunks, but 9,500 instead of 10,300 for `all-withholding` |
+| No backoff or smaller competitor after a timely third of endorsements | No gain over four seeds on saturated hosts, and none in addition to the fix below |
+| Grants held for 8 blocks, because their recomputation invalidates a stalled shard's chunk in progress | Fewer lost chunks, no more transfers. Not kept |
+
+Overload, a lost region and a power loss were unchanged on three seeds. Stragglers had 23,700 instead of 24,400/s, with a lower p99.
+
+## A shard with many faulty replicas
+
+With 200 validators, log-normal stakes and 3 cores a host, most shards kept up and one or two carried a tenth of their load. That matches the p99 of 38 s on real
+machines. Each replacement lowered the budget to 0.7 of what recent, already limited chunks had, and an honest chunk raised it by at most a quarter. The
+competitor's wait of 250 ms also counted as its latency.
+
+A replacement now lowers only the temporary limit, and only if its own time shows that a whole chunk would have been late. Over 50 s and two seeds, the two
+combinations went from 17,200 to 22,500/s, and the slowest shard from a tenth to half of its load. Saturated hosts gain nothing. Overload, a lost region, stragglers, slow links and a
+crash were the same within 2%.
+
+Passing over producers whose turns fail was not built. It would remove the waste of today's attacks after a turn each, but not that of a valid chunk of free
+transactions, and under these attacks a fifth of honest turns fail too.
+
+## Competing chunks and early blocks
+
+A proposer preferred the newer chunk, so a faulty next producer could replace a late one. Preferring the one with more transactions fails because they are free. The
+chunk of the parent's height now wins, which lets a faulty producer displace its successor for the one block that endorsements already buy (`displacing-chunks`).
+
+A seed of the flood test lost an honest chunk: three faulty producers had left a block nearly empty, which counted as load, so the next closed at 400 ms. A producer that
+had waited 250 ms needed 421. Closing early now also takes a late chunk.
+
+## Review
+
+A model that had not written these changes added `false-roles`, `displacing-chunks` and `skipped-regions`. It found that members intersected unsigned roles, so one relay could hide
+all misses of a payload. The producer now signs them. All three together left 132% of the rate after a crash, and `displacing-chunks` with `selective-proposals` and
+`false-roles` 121%, on three seeds.
+
+The table's crashes and combinations are of commit 34d9e56, and its single attacks of 5c0b283, which only restructures that code. Its crash at 20% is about 9% lower than without the limit on an unused budget
+(`test-limits.md`), on three seeds.

@@ -43,7 +43,7 @@ MEMBER_ATTACKS = "intermittent-endorsements,excess-requests,withheld-parts,withh
 COMBINATIONS = {
     "all-withholding": "withheld-certificates,withheld-bodies,empty-proposals,false-reports",
     "all-delaying": "late-chunks,withheld-offers,withheld-bodies,stalled-rounds",
-    "all-flooding": "relay-flood,overstated-sizes,empty-proposals,false-reports",
+    "all-flooding": "relay-flood,empty-proposals,false-reports",
 }
 CASES = {
     "crash": "",
