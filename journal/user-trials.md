@@ -196,3 +196,38 @@ No fault of the product appeared. The runbook lacked these steps:
 | A new port also needs `network.listen_address`, and so a restart of that node | Stated |
 
 Not tried: an upgrade to another release, a fork, a wrong chain time, and the alerts themselves.
+
+## Fifth trial
+
+A fifth model used only the manual and `--help`, and read no source. It had a debug build, the Python SDK and networks of 2 shards and 4 or 8
+validators. Verdicts are model-labelled, and payments were checked by balances. It found no wrong payment or answer, and no loss.
+
+| Kind | Trials with the expected result |
+|---|---|
+| Names | In the wallet and in Python, NFD was the same payout, and 14 names that were empty or had invisible characters or outer spaces were refused. So was another case beside the journal |
+| Reruns | 20,000 equal rows before midnight, again after it without the journal, and under the next day's name: once per name. A sorted UTF-16 copy with other references sent nothing. Changed amounts and ids were refused. Three concurrent runs paid an added equal row once |
+| Pruned history | With a complete journal a rerun sent nothing. With an old journal, none, or an added row it was refused. With an archive, it paid only the added row |
+| Successors | Six concurrent workers in both languages, and a retry one window later: paid once. So were 20 orders around the end of their window, with six attempts each. A pruned payment gave exit status 3, or its first outcome with an archive |
+| Look-ups | A wrong sender, a mistyped id and cut check digits were refused by the API, the wallet, Python and the status page in Chromium |
+| Upgrades | Payouts killed at 16,384 of 60,000 rows under 0.1.0, and at 1 of 6,000 under 0.2.0, were finished exactly. Both old binaries refused an upgraded home and backup, and changed no data |
+| Files, keys and dates | 20 dry runs, three forms of a public key as a secret one, an opening repeated in Python and the wallet, and nine statement periods |
+| Lagging nodes | 48 pages from a resumed validator were complete through their height. An observer 31 blocks behind, without validators, gave no trial balance |
+| Backups and disks | Seven files each truncated, deleted and overwritten: `export` repaired 19 copies and refused two corrupt manifests. A wiped replica listed gaps from its first answer |
+| Clocks | A year ahead, 3 hours behind, 50 minutes ahead, and a restart 2 days ahead: the chain time did not jump |
+
+| Left as it is | Reason |
+|---|---|
+| A doubled space in a name, or another case without the journal, pays again | The difference is visible |
+| Without check digits, the API and Python report a paid id as unused under another sender | It is true of that sender. The wallet and the status page ask to check both |
+| One of 64 passes of `iter_events`, with a signal every 0.2 to 3 ms, lost a block; two raised a `RuntimeError` of `threading` and continued | The lost block's exception was raised in the caller, after `next` had returned |
+| One of three payments with a just replaced key was rejected after 19 s instead of 0.1 s | A signature that was sent must expire first |
+| With all validators paused, an observer did not answer within 20 s for a statement period that ended above its head | Not investigated |
+
+A payout of 100,000 rows ran three times on the release build of 5c0b283, with 8 validators, 2 shards and 125,000 accounts on a shared machine:
+
+| Cores for the nodes and the wallet | Load average | Payout | Rerun | Rerun without the journal |
+|---|---|---|---|---|
+| All 32 | 12 to 13 | 9.4, 8.2, 7.0 s | 1.7, 1.4, 1.1 s | 3.7, 2.7, 3.0 s |
+| 4, by `taskset` | 210 to 224 | 9.2, 9.2, 10.0 s | 1.2, 1.1, 1.1 s | 3.5, 3.8, 3.6 s |
+
+Not tried: the Rust SDK directly, `restore` with the new binary, the alert rules, the backup's service file and the warning about a full disk.
