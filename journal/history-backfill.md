@@ -33,6 +33,23 @@ The simulator's progress check opens a copy of each disk, because a read of the 
 in place of the scrubber. Seeds 0 to 199 passed with it; they had 217 corrupted, 210 empty and 193 old disks.
 The effect of a backfill on latency at full load has not been measured.
 
+## Order of snapshots
+
+Seed 6595, one of 10,000, failed because a new replica lacked the genesis state 30 s after the last fault. Nothing was
+lost. It had every chunk after 1.2 s, but peers offered the newest missing snapshot first, so the base snapshot came
+last of 24, and the deadline passed with heights 0 to 8 left. That order was wrong: the base and the chunks lead to
+every state, while later snapshots only shorten a replay.
+
+| Option | Verdict |
+|---|---|
+| Request later snapshots only once the base is stored | Not built. A lost base would block all others |
+| A separate request for the base | Not built. A task keeps a request while it succeeds, so one failure would put the base last again |
+| Peers offer the oldest range first | Not built. A snapshot whose chunk is lost cannot be authenticated, and would block all later ones |
+| Peers follow the request's order, and the base leads once its chunks are stored | Chosen. A peer without the base offers the next range |
+
+The cost: until the later snapshots arrive, a past read replays from the base instead of failing with `not_retained`.
+That replay has not been timed on a long history.
+
 ## Failed syncs
 
 Linux marks pages clean after a failed fsync, so a restarted process read records that were not on the disk, and

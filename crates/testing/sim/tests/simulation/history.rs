@@ -186,6 +186,33 @@ fn lost_history_does_not_keep_a_replica_from_what_only_an_observer_has() -> Test
 }
 
 #[test]
+fn backfill_downloads_the_base_snapshot_before_the_later_ones() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 12, 3);
+    (scenario.config.retention_blocks, scenario.config.archive) = (Some(8), true);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 60)?;
+    let node = list_replicas(&simulation, SHARD)[0];
+    let requested_heights = Rc::new(RefCell::new(Vec::new()));
+    let shared_heights = requested_heights.clone();
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        if let Message::Request(Request::SnapshotPart { shard: SHARD, height, .. }) = message
+            && from == node
+        {
+            shared_heights.borrow_mut().push(height.0);
+        }
+        Some(Duration::ZERO)
+    }));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], SECOND);
+    simulation.run_until(60 * SECOND, |_| requested_heights.borrow().contains(&8))?;
+    // The state is installed from a snapshot above height 48.
+    let mut heights = requested_heights.take();
+    heights.retain(|&height| height <= 48);
+    heights.dedup();
+    assert_eq!(heights, [0, 48, 40, 32, 24, 16, 8]);
+    Ok(())
+}
+
+#[test]
 fn replica_reports_chunks_that_no_peer_serves() -> TestResult {
     let mut simulation = start_network(false)?;
     assert_eq!(simulation.counters().get("node.history_unavailable"), 0);

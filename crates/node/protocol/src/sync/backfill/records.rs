@@ -32,7 +32,7 @@ pub struct HistoryRequest {
     pub kind: HistoryKind,
     /// `None` for blocks and checkpoints.
     pub shard: Option<ShardId>,
-    /// The first and the last height of each range, newest range first.
+    /// The first and the last height of each range, in order of priority.
     pub ranges: Vec<(Height, Height)>,
 }
 
@@ -101,10 +101,11 @@ pub(crate) fn read_history(
             HistoryRecords::CreditDetails(request.read_records(stored.credit_details())?)
         }
         (HistoryKind::Snapshots, Some(stored)) => {
-            let mut summaries = stored.snapshots().list_complete().into_iter();
-            let summary =
-                summaries.rfind(|summary| request.contains_height(summary.last_chunk.height));
-            HistoryRecords::Snapshot(summary.map(Box::new))
+            let summaries = stored.snapshots().list_complete();
+            let summary = request.ranges.iter().find_map(|&(first, last)| {
+                summaries.iter().rfind(|one| (first..=last).contains(&one.last_chunk.height))
+            });
+            HistoryRecords::Snapshot(summary.copied().map(Box::new))
         }
     }))
 }

@@ -167,6 +167,11 @@ impl Scope {
             gaps.extend(
                 neighbors.filter_map(|(lower, &higher)| self.find_empty_windows(lower, higher)),
             );
+            // The last gap is served first. The base snapshot leads to every later state, so it has
+            // priority once the chunks that authenticate it are stored.
+            if !has_base && chunk_gaps.iter().all(|gap| *gap.start() > retention_start) {
+                gaps.rotate_left(1);
+            }
             scan.add_requests(HistoryKind::Snapshots, shard, &gaps);
         }
 
