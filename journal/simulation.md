@@ -153,3 +153,26 @@ seed, limits and final assertions. All three were run on the same code:
 | Grants never bind | Fails | Fails | Fails |
 
 The original load saturates the ring today, so the test now runs at both loads.
+
+## Four of 10,000 seeds missed the block rate
+
+**Seeds 4154, 6175 and 6179** had one cause. With nearly a third of stake stopped, a chunk found no quorum although
+every running validator endorsed it, and the next producer waited for it and built nothing. The third block had a timely
+chunk of every shard, but since 4c25e09 its proposer waited the full 600 ms for a chunk of the parent's height, which
+did not exist. That block was the fifth of the check, and 4 to 77 ms too late. The check allows a further 100 ms only
+for a block that lacks a chunk.
+
+| Option | Result |
+|---|---|
+| No wait after two omissions | Not built. It leaves the case of one omission, and a faulty producer could again replace a late chunk |
+| End that wait 100 ms before the deadline, unless the network is loaded | Chosen. The three blocks are final about 100 ms sooner. Without load, a chunk that is certified 1.5 to 1.6 s into its height now loses to a certified successor |
+
+A block after one in which most shards had no timely chunk still waits until the deadline, as does one with a chunk that
+is two blocks late. The check can therefore still fail in the same way, most easily with one shard.
+
+**Seed 4769** has another cause, which is **not fixed**. The seed passes now only because its timing has changed. Four
+of 13 validators are Byzantine, and three honest ones restart, so height 76 halts for the 7 s that those wait before
+they resume. Byzantine timeout votes meanwhile advance it to round 5, where timeouts have grown to about 4 s. That round
+has an honest proposer, but resumed validators abstain from it. Rounds 6, 7 and 8 have Byzantine proposers, and the
+first two took 4.2 s each. The check counts Byzantine proposers from round 0, whose proposer was honest, so it allowed
+nothing for these rounds. Its 3 s for each would also be less than they take.

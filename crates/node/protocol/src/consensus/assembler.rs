@@ -13,6 +13,10 @@ use crate::context::job::{HeightJob, HeightJobResult};
 /// Larger batches save little, and smaller ones spread over more threads.
 const MAX_BATCH_CERTIFICATES: usize = 8;
 const MAX_CONCURRENT_JOBS: usize = 4;
+/// Without load, the wait for a late chunk to replace a timely one ends this long before the
+/// endorsement deadline. That chunk may not exist, and a block with a chunk of every shard should
+/// be within half an interval of its schedule.
+const LATE_CHUNK_MARGIN_MS: u32 = 100;
 
 pub(crate) struct Offer {
     aggregator: ValidatorId,
@@ -63,12 +67,19 @@ impl Assembler {
             .is_some_and(|known| rank_chunk(chain, known) >= rank_chunk(chain, chunk))
     }
 
-    /// Returns whether every shard has a chunk that no other includable one could supersede.
-    pub fn is_complete(&self, chain: &HeightContext) -> bool {
+    /// Returns whether every shard has a chunk for whose replacement the block no longer waits.
+    pub fn poll_complete(&self, context: &mut Context) -> bool {
+        let (chain, timers) = (&context.chain, &mut context.timers);
         let parent_height = chain.head.height();
+        let late_deadline =
+            chain.get_endorsement_deadline().saturating_sub(timers.scale_ms(LATE_CHUNK_MARGIN_MS));
         self.verified.len() == usize::from(chain.spec.shard_count())
             && self.verified.iter().all(|(&shard, chunk)| {
-                chunk.header.height == parent_height || !chain.is_includable(shard, parent_height)
+                chunk.header.height == parent_height
+                    || !chain.is_includable(shard, parent_height)
+                    || (chunk.header.height > parent_height
+                        && !chain.is_loaded()
+                        && timers.poll_deadline(late_deadline).is_ready())
             })
     }
 

@@ -86,6 +86,27 @@ fn next_producer_cannot_replace_a_late_chunk() -> TestResult {
     Ok(())
 }
 
+/// The first block waits until the endorsement deadline, and the second one for 100 ms less.
+#[test]
+fn complete_block_after_an_omission_closes_before_the_deadline() -> TestResult {
+    let mut simulation = start_simulation(Scenario {
+        region_count: 1,
+        ..Scenario::new(get_seed(), 16, SHARD_COUNT)
+    })?;
+    finalize_blocks(&mut simulation, 5)?;
+    let height = get_unbuilt_height(&simulation);
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let is_dropped = find_endorsed(message) == Some((height, SHARD))
+            || matches!(message, Message::AtHeight(_, HeightMessage::ChunkProgress { .. }));
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    assert_eq!(list_execution_offsets(&mut simulation, height)?, [None, Some(1), Some(2), Some(3)]);
+    let blocks = &simulation.blocks()[height.0 as usize - 1..];
+    let interval = blocks[1].finalized_at - blocks[0].finalized_at;
+    assert!(interval < SECOND * 95 / 100, "{interval:?}");
+    Ok(())
+}
+
 /// They lack the chunks of all shards, because producers wait a second time only in a loaded network.
 #[test]
 fn chunk_that_two_proposers_lack_is_included_by_the_third() -> TestResult {
