@@ -22,6 +22,15 @@ fn start_network() -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
+fn start_single_region_network() -> Result<Simulation, Violation> {
+    let mut simulation = start_simulation(Scenario {
+        region_count: 1,
+        ..Scenario::new(get_seed(), 16, SHARD_COUNT)
+    })?;
+    finalize_blocks(&mut simulation, 5)?;
+    Ok(simulation)
+}
+
 /// Returns the first height whose chunks nobody has started to build.
 fn get_unbuilt_height(simulation: &Simulation) -> Height {
     simulation.head().following_duties().height()
@@ -66,11 +75,7 @@ fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
 /// The next producer ignores the late chunk's progress, and has its own chunk certified first.
 #[test]
 fn next_producer_cannot_replace_a_late_chunk() -> TestResult {
-    let mut simulation = start_simulation(Scenario {
-        region_count: 1,
-        ..Scenario::new(get_seed(), 16, SHARD_COUNT)
-    })?;
-    finalize_blocks(&mut simulation, 5)?;
+    let mut simulation = start_single_region_network()?;
     let height = get_unbuilt_height(&simulation);
     let has_competitor = Rc::new(Cell::new(false));
     let shared_flag = has_competitor.clone();
@@ -89,11 +94,7 @@ fn next_producer_cannot_replace_a_late_chunk() -> TestResult {
 /// The first block waits until the endorsement deadline, and the second one for 100 ms less.
 #[test]
 fn complete_block_after_an_omission_closes_before_the_deadline() -> TestResult {
-    let mut simulation = start_simulation(Scenario {
-        region_count: 1,
-        ..Scenario::new(get_seed(), 16, SHARD_COUNT)
-    })?;
-    finalize_blocks(&mut simulation, 5)?;
+    let mut simulation = start_single_region_network()?;
     let height = get_unbuilt_height(&simulation);
     simulation.set_interceptor(build_filter(move |_, _, message| {
         let is_dropped = find_endorsed(message) == Some((height, SHARD))
