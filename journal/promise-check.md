@@ -495,3 +495,9 @@ The second checker found no violation.
   despite the short window. The second generator got a `network.json` without the retired validators, and the checks also got none of the destroyed ones.
 - **The second recorder started after the rotation,** so only the load generator's history covers the first two changes.
 - **Released validators kept running** and gave only retryable errors, or timed out on `/v1/head`. Their logs repeat `handshake rejected`, which advises comparing the genesis and keys, and their phase is `stalled`.
+
+## Repeated on commit 5c0b283
+
+The upgrade run was repeated on 8 machines of 2 cores with an MTU of 1500: a chain of 0.1.0, its upgrade, kills, a pause, a wipe, one partition and a power loss of all machines.
+The audit, `basalt-check` and the second checker passed, and that checker found its five planted errors. Later commits change the order of snapshots in a backfill, how long a complete block
+waits after an omission, and the wallet's payout names.

@@ -110,7 +110,9 @@ grew worse with time, so only neighboring rows are comparable.
 
 The guess that larger chunks would use the idle CPU time was wrong: they became two blocks late and wasted more.
 
-## Gentler pacing, not adopted
+## Gentler pacing, not adopted at first
+
+A node now paces this way while its own host drops packets: see `congestion.md`.
 
 Run j paced at 6 instead of 12 times the average rate, at least 12 instead of 20 MB/s, in bursts of 60 instead of 240 kB. These are
 `PACING_GAIN`, `MIN_NODE_BYTES_PER_SECOND` and `MAX_BURST_BYTES` in `quic/pacer.rs`. At peak the worst machine lost 123 packets, and it gave the only
@@ -132,3 +134,65 @@ Three alternating runs of 64 validators on 32 cores, from idle to 30,000/s for 1
 
 One untuned run of 5b5ab6c carried 100,000/s at a credit p99 of 5.1 s, 112,800/s of 150,000, and 83,300/s of 200,000. Release 0.1.0 had
 carried 150,000/s at 3.04 s on other machines, and 0.2.0 was never measured there, so the loss is not attributed to either later version.
+
+## Tracing the chunks
+
+A temporary build logged each chunk's build, parts, endorsements and certificate with wall-clock times. Every figure is from one run.
+
+**Bytes are not the limit.** Twelve machines with 96 validators, 8 shards and 60 members a committee carried 24 MB/s each, as the reference network does
+without a region. They were 38% busy, certificates came 335 ms after sending, and the profile was flat. The guess that CPU time per byte was
+the gap was wrong. At twice that load their transmit queues dropped 1,000 packets a second, which led to pacing by the host's own drops.
+
+**Waiting for credits makes chunks late.** On 48 machines with 384 validators, without a region and at 120% of the peak, for 15 s a row. The load reports of these rows were lost, so
+they come from the trace:
+
+| Setting | Sending to certificate, p50 / p99 ms | Certificates after 570 ms |
+|---|---|---|
+| Defaults | 727 / 1,043 | 117 of 362 |
+| No same-block credits, and no rebroadcast of transactions | 538 / 700 | 11 of 478 |
+| That, with 60 kB parts | 533 / 666 | 0 of 480 |
+| That, with a fixed budget of 650 kB instead | 548 / 716 | 12 of 477 |
+| That, with a repair delay of 120 ms instead | 591 / 775 | 29 of 467 |
+
+The relay allowance already limited parts to about 48 kB there, so the third row is noise, and shows its size. The rebroadcast was not measured alone, and stays.
+The planner now defers credits after a congested block. Three forms of that rule were tried. Deferring after every congested block let a proposer that omits chunks
+suspend a third of the same-block credits. Also requiring a latency over 400 ms still lost 4%, because a long lead counts as latency. The rule now
+starts on the certificate's time in its height, and ends on the latency, so that a long lead does not end it early.
+
+**The cycle is marginal without a region.** A block that waits for its timeout is final at 900 to 925 ms, and the next chunks leave at about -50 ms.
+Their certificates take 550 to 650 ms, so a fifth is late, and the next block waits again. Building on the parent's proposal would add up to 250 ms to that window. It lost against late
+inclusion as an alternative, and is untried as an addition.
+
+**Stragglers.** Of 2,209 turns, 466 were late: 344 of 2,004 on ordinary machines, 55 of 72 on machines without CPU time, and 49 of 97 on lossy ones. Neither kind
+is ever recorded as absent, because it acknowledges in time. Three of 45 blocks were empty because of a slow proposer.
+
+**The load generator** lost 8 s in two shards of a cut, by using up a transfer's immediate attempts on replicas of the lost region.
+
+## Runs l and m
+
+| Run | New in it | Peak | Region cut | Stragglers | Power loss | Offered 80,000/s |
+|---|---|---|---|---|---|---|
+| Half size | Pacing by the host's drops; cheaper old payment ids | | 5.1 s, all finished | | | 77,000/s, 4.8 s, scaled by 2 |
+| l | Deferred credits, in their second form | 1.83 s and 1.79 s for 25 s | 8.8 s, all finished | 5.9 s | | 70,400/s; 75,200/s with 60 kB parts |
+| m | 5c0b283: 60 kB parts, slower reconnection, no optional read probes, the fixes against coalitions. Its figures are in `docs/performance.md` | 1.800 s | 6.4 s; 14.7 s one way | 5.6 s beside a hot shard | 3.01 s | 78,600/s |
+
+Run l had no history check or audit, and neither had the half-size run. Its two peak rows differ only in the part size, which cannot matter for chunks of that size, so they show the
+noise. Its read barrier sent 50 to 64 more messages a second from each validator, which is why only small networks use it. Run m's changes were not measured one by one.
+
+In run m:
+
+- A region's return cost four blocks of the two-block cycle, where run l had five blocks with many chunks two blocks late. Restarted machines were ready later than in run k: within 37 instead of 18 s. The
+  slower reconnection is a suspect.
+- `lossy` had a p99 of 2.90 s against run k's 1.83 s. Two late chunks of one height made that block's credits fall back, which is 3% of a 30 s case. Certificates were also slower, with a p99 of 495 against 295 ms,
+  and the case followed a backlog by 16 s. Roots after groups of sources, or one root for each omitted source, would remove this effect; neither is built.
+- The one-way cut had a p99 of 14.7 s at a p50 of 4.1 s, with one block interval of 1.2 s at most. The slow transfers were not traced.
+- Beside stragglers, the hot shard fell behind and refused transfers.
+- The load model disagreed with one balance in `region-cut`, which was 1,264 minor units too high. The case before it had left 101,699 transfers unfinished, so one of
+  their credits probably followed the opening balance. That is an inference. The history check, which replays the chain against every read, and the audit passed.
+- `stalled-shard`, `region-bandwidth`, `machine-bandwidth`, plain `stragglers` and the large-packet cases were not repeated. The idle CPU samples were taken while the chain was starting, and are unusable.
+
+On a quarter of the network, a fifth of stake with `all-flooding` left 5,480 of 6,250/s at a median machine load of 33%, so spare CPU time does not explain that loss. Several heights took 2 to 4.3 s,
+with failed rounds, and 72% of the chunks were late. The cause is not diagnosed.
+
+On one machine, three runs alternating with 0.1.0 gave a credit p99 of 1.27, 1.22 and 1.24 s at 10,000/s, against 2.27, 2.23 and 2.22 s. At 30,000/s they gave 2.10, 2.04 and 2.15 s, against 2.56, 2.44 and
+2.53 s. The machine's CPU time at 10,000/s was 5 to 11% higher.
