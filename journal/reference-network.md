@@ -185,7 +185,8 @@ In run m:
   slower reconnection is a suspect.
 - `lossy` had a p99 of 2.90 s against run k's 1.83 s. Two late chunks of one height made that block's credits fall back, which is 3% of a 30 s case. Certificates were also slower, with a p99 of 495 against 295 ms,
   and the case followed a backlog by 16 s. Roots after groups of sources, or one root for each omitted source, would remove this effect; neither is built.
-- The one-way cut had a p99 of 14.7 s at a p50 of 4.1 s, with one block interval of 1.2 s at most. The slow transfers were not traced.
+- The one-way cut's p99 of 14.7 s comes from the load machine in the cut region, which had 16.9 s and 199 failovers. The other three had 7.3 s. Replicas there still receive blocks, so they probably look
+  current and accept transfers that they cannot forward. Next to try: a validator that blocks record as absent refuses submissions.
 - Beside stragglers, the hot shard fell behind and refused transfers.
 - The load model disagreed with one balance in `region-cut`, which was 1,264 minor units too high. The case before it had left 101,699 transfers unfinished, so one of
   their credits probably followed the opening balance. That is an inference. The history check, which replays the chain against every read, and the audit passed.
