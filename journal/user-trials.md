@@ -195,7 +195,12 @@ No fault of the product appeared. The runbook lacked these steps:
 | `validator join --rejoin` needs `--bundle`, and a second node on a machine needs `--api-listen` | Stated |
 | A new port also needs `network.listen_address`, and so a restart of that node | Stated |
 
-Not tried: an upgrade to another release, a fork, a wrong chain time, and the alerts themselves.
+The upgrade ran once afterwards, from a debug build of de41d53 to a copy patched to version 4, with 8 validators, 2 shards and 50 transfers/s. Each
+restart took 1 to 3 s, one of them back to the old binary. The outdated node halted at height 77, and its vote record then stayed unchanged; version 4 began at 78,
+in a block without chunks. All nodes had the same 173 blocks, 1 s apart, all 7,630 transfers were credited (p99 2.4 s), and the successor's audit passed.
+The runbook now states that the change needs five-sixths (77% was refused) although `propose` prints two-thirds, and that `approve` also signs for a node that runs the old binary.
+
+Not tried: a fork, a wrong chain time, and the alerts themselves.
 
 ## Fifth trial
 
