@@ -112,3 +112,8 @@ Another model, which wrote none of these changes, compared the replaced tests wi
 | `saturated_ring` | The share of refusals is weaker at the lower rate (30 for 50%) and stricter at the higher (200%). The bound on the backlog is the property that the share stood for, so it stays |
 | `accepts_peer_while_idle_sockets_fill_handshake_limit` | As strict. The close is awaited, but the count of aborted handshakes is checked at once, and all other sockets must stay open |
 | `finds_smaller_mtu_after_failed_probes` | **The limit of 50 s is restored.** With the former interval of 30 s it needed 51 to 55 s, because an idle connection searches only at a keepalive, every 25 s. The interval is now 20 s, which costs packets only on a path that is narrower than its route. The size stays 1,353 for 1,416 bytes, which is exact but 4% smaller |
+
+## Catching up across fallbacks
+
+`replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot` failed on seed 5 alone of seeds 1 to 30, at its precondition: no chunk of shard 0 fell back in the five heights
+that omit its source. The test now runs that scenario unchanged without the precondition, and again with all transfers addressed to shard 0, where it requires a fallback. Seeds 1 to 60 pass.

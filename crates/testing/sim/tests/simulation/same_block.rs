@@ -4,7 +4,8 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message, Request};
 use basalt_sim::{
-    AdversaryPlan, Behavior, BlockRecord, FaultKind, Outage, Scenario, compute_same_block_share,
+    AdversaryPlan, Behavior, BlockRecord, FaultKind, Outage, Recipients, Scenario, Violation,
+    compute_same_block_share,
 };
 use basalt_types::{AccountId, Outcome, PeerId, ShardId, ValidatorId};
 
@@ -164,7 +165,17 @@ fn nobody_waits_for_stopped_validators() -> TestResult {
 /// get no body from their producers, and must fetch the fallback forms that endorsers derive.
 #[test]
 fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult {
-    let mut simulation = start_simulation(build_scenario(16))?;
+    // With uniform recipients, about one seed in thirty has no fallback in the replicas' shard.
+    check_catch_up(Recipients::Uniform)?;
+    assert!(check_catch_up(Recipients::Shard(ShardId(0)))?, "no chunk of shard 0 fell back");
+    Ok(())
+}
+
+/// Returns whether a chunk of the stopped replicas' shard fell back during their outage.
+fn check_catch_up(recipients: Recipients) -> Result<bool, Violation> {
+    let mut scenario = build_scenario(16);
+    scenario.workload.recipients = recipients;
+    let mut simulation = start_simulation(scenario)?;
     let replicas = list_replicas(&simulation, ShardId(0));
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [replicas[0]], 15 * SECOND);
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [replicas[1]], 20 * SECOND);
@@ -174,14 +185,14 @@ fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult 
         (!is_omitted && !matches!(message, Message::Multicast { .. })).then_some(Duration::ZERO)
     }));
     let chunks = list_chunks(finalize_blocks(&mut simulation, 15)?, ShardId(0));
-    assert!(chunks.iter().any(|chunk| chunk.dropped_credits.is_some()));
+    let has_fallback = chunks.iter().any(|chunk| chunk.dropped_credits.is_some());
     assert!(chunks.iter().any(|chunk| chunk.header.same_block_credits.is_some()));
     // The first of these chunks leave the retention of 32 blocks.
     finalize_blocks(&mut simulation, 45)?;
     simulation
         .run_until(10 * SECOND, |state| replicas.iter().all(|&node| is_current(state, node)))?;
     simulation.set_interceptor(None);
-    simulation.run_until_recovered()
+    simulation.run_until_recovered().map(|()| has_fallback)
 }
 
 /// The inbox stays empty, so only the credits that blocks have sent can raise the relay allowance.
