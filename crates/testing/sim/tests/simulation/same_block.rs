@@ -161,7 +161,7 @@ fn nobody_waits_for_stopped_validators() -> TestResult {
     Ok(())
 }
 
-/// Shard 1 is omitted at every third height, so the history of shard 0 has both forms. Its replicas
+/// Shard 1 is omitted at every third height, so chunks that it pays fall back. Shard 0's replicas
 /// get no body from their producers, and must fetch the fallback forms that endorsers derive.
 #[test]
 fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult {
@@ -171,7 +171,7 @@ fn replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot() -> TestResult 
     Ok(())
 }
 
-/// Returns whether a chunk of the stopped replicas' shard fell back during their outage.
+/// Returns whether a chunk of the stopped replicas' shard fell back in the first 15 blocks.
 fn check_catch_up(recipients: Recipients) -> Result<bool, Violation> {
     let mut scenario = build_scenario(16);
     scenario.workload.recipients = recipients;
@@ -184,7 +184,9 @@ fn check_catch_up(recipients: Recipients) -> Result<bool, Violation> {
             .is_some_and(|manifest| (manifest.shard.0, manifest.height.0 % 3) == (1, 0));
         (!is_omitted && !matches!(message, Message::Multicast { .. })).then_some(Duration::ZERO)
     }));
-    let chunks = list_chunks(finalize_blocks(&mut simulation, 15)?, ShardId(0));
+    let blocks = finalize_blocks(&mut simulation, 15)?;
+    assert!(count_fallback_blocks(blocks) > 0, "{recipients:?}");
+    let chunks = list_chunks(blocks, ShardId(0));
     let has_fallback = chunks.iter().any(|chunk| chunk.dropped_credits.is_some());
     assert!(chunks.iter().any(|chunk| chunk.header.same_block_credits.is_some()));
     // The first of these chunks leave the retention of 32 blocks.
