@@ -26,12 +26,16 @@ pub enum LoadCase {
     Stragglers,
     /// The first region is cut off.
     RegionLoss,
+    /// The first region still receives, but what it sends to the others is lost.
+    RegionOneWay,
     /// Each region sends 500 Mbit/s to each other one.
     SlowRegionLinks,
     /// Each host sends and receives 200 Mbit/s.
     SlowHostLinks,
     /// One shard sends 30% of the transfers.
     HotShard,
+    /// That shard together with the stragglers.
+    HotStragglers,
 }
 
 /// Returns the nodes of every `step`-th host from `first_index`.
@@ -116,6 +120,10 @@ impl LoadCase {
         match self {
             Self::Healthy | Self::SlowRegionLinks | Self::SlowHostLinks => {}
             Self::HotShard => generator.hot_shard_share = 0.3,
+            Self::HotStragglers => {
+                Self::HotShard.start_fault(generator, duration);
+                Self::Stragglers.start_fault(generator, duration);
+            }
             Self::LossyRegions => {
                 simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, to| {
                     let is_local = scenario.get_region_index(from) == scenario.get_region_index(to);
@@ -126,8 +134,9 @@ impl LoadCase {
                 let nodes = list_host_nodes(&scenario, 9, 10);
                 simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), nodes, duration);
             }
-            Self::RegionLoss => {
-                let kind = FaultKind::Partition { blocks_inbound: true, blocks_outbound: true };
+            Self::RegionLoss | Self::RegionOneWay => {
+                let blocks_inbound = self == Self::RegionLoss;
+                let kind = FaultKind::Partition { blocks_inbound, blocks_outbound: true };
                 let nodes = list_host_nodes(&scenario, 0, scenario.region_count);
                 simulation.inject_fault(kind, nodes, duration);
             }
