@@ -11,8 +11,10 @@ use futures::future::BoxFuture;
 pub struct NodeHealth {
     /// Whether the node has caught up with the chain.
     pub is_ready: bool,
-    /// Whether the head has stopped advancing.
+    /// Whether the head has stopped advancing, or the node is isolated.
     pub is_stalled: bool,
+    /// Whether the node's messages do not reach the validators that finalize blocks.
+    pub is_isolated: bool,
     /// The protocol's description of its activity.
     pub phase: String,
     /// Number of peers with an open connection.

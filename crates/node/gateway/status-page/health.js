@@ -20,6 +20,7 @@ const PHASE_PROBLEMS = {
   syncing_state: "This node is downloading the state of its shards.",
   rejoining: "This node does not vote until it has checked its disk against its peers.",
   resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
+  isolated: "The other validators do not receive this node's messages, so it refuses transactions.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",
 };
 

@@ -45,6 +45,8 @@ pub(crate) enum Phase {
     Resuming,
     /// The node is partitioned or the chain is halted.
     Stalled,
+    /// The chain has continued without the node, whose messages are lost.
+    Isolated,
     /// The node has found a duplicate process or a fork, and waits for its operator.
     Halted,
     Voting,
@@ -59,6 +61,7 @@ impl Phase {
         let is_behind = |shard: &ShardStatus| shard.height < min_height;
         match status.voting_state {
             _ if !status.is_caught_up => Self::SyncingBlocks,
+            _ if status.is_isolated => Self::Isolated,
             _ if head_age > stall_timeout => Self::Stalled,
             _ if status.shards.iter().any(is_behind) => Self::SyncingState,
             VotingState::Rejoining | VotingState::Resumable => Self::Rejoining,
@@ -149,7 +152,8 @@ impl Backend for NodeBackend {
         let phase = *self.phase.lock();
         NodeHealth {
             is_ready: phase.is_ready(),
-            is_stalled: phase == Phase::Stalled,
+            is_stalled: matches!(phase, Phase::Stalled | Phase::Isolated),
+            is_isolated: phase == Phase::Isolated,
             phase: <&str>::from(phase).into(),
             connected_peer_count: self.network.count_connected_peers() as u32,
         }
@@ -203,11 +207,15 @@ mod tests {
                 is_caught_up,
                 is_awaiting_time_step: false,
                 is_stalling: false,
+                is_isolated: false,
                 clock_offset_ms: 0,
                 shards,
             };
             let phase = Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1));
             assert_eq!((phase, phase.is_ready()), expected, "{status:?}");
+            let isolated = NodeStatus { is_isolated: true, is_caught_up: true, ..status.clone() };
+            let phase = Phase::from_status(&isolated, Duration::MAX, Duration::from_secs(1));
+            assert_eq!((phase, phase.is_ready()), (Phase::Isolated, false));
             let status = NodeStatus { is_awaiting_time_step: true, ..status };
             assert!(
                 !Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1)).is_ready()

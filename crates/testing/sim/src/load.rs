@@ -20,7 +20,8 @@ const REFERENCE_SHARD_COUNT: f64 = 64.0;
 /// Gives a weighted transfer the witness bytes of a reference one.
 const ACCOUNTS_PER_SHARD: u32 = 1500;
 const STEPS_PER_SECOND: u32 = 50;
-/// A client submits a transfer again if it is not final after this many seconds.
+/// A client submits a transfer again if it is not final after this many seconds, or once its replica
+/// is isolated.
 const RETRY_SECONDS: u32 = 3;
 
 impl Scenario {
@@ -59,6 +60,8 @@ impl Scenario {
 struct PendingTransfer {
     transaction: Transaction,
     hash: Hash,
+    /// The replica of the latest submission.
+    node: PeerId,
     scheduled_at: Duration,
 }
 
@@ -178,21 +181,22 @@ impl LoadGenerator {
             expiry_height: self.simulation.head().height().saturating_add(100),
             operation: Operation::Transfer { to, currency, amount: Amount(1), reference },
         };
-        let (hash, scheduled_at) = (self.submit_transaction(&transaction), self.simulation.now());
-        self.pending.push(PendingTransfer { transaction, hash, scheduled_at });
+        let ((hash, node), scheduled_at) =
+            (self.submit_transaction(&transaction), self.simulation.now());
+        self.pending.push(PendingTransfer { transaction, hash, node, scheduled_at });
     }
 
-    fn submit_transaction(&mut self, transaction: &Transaction) -> Hash {
+    fn submit_transaction(&mut self, transaction: &Transaction) -> (Hash, PeerId) {
         let head = self.simulation.head();
         let replicas = head.placement().get_replicas(head.spec().get_shard(transaction.from));
         let is_current = |&node: &PeerId| {
             self.simulation
                 .get_status(node)
-                .is_some_and(|status| status.height.next() >= head.height())
+                .is_some_and(|status| !status.is_isolated && status.height.next() >= head.height())
         };
         let candidates = replicas.iter().map(|&id| PeerId::from(id)).filter(is_current);
         let node = candidates.choose(&mut self.rng).unwrap_or(replicas[0].into());
-        self.simulation.submit_transaction(node, transaction.clone())
+        (self.simulation.submit_transaction(node, transaction.clone()), node)
     }
 
     fn poll_credits(&mut self, credit_latencies: &mut Vec<Duration>) {
@@ -208,7 +212,7 @@ impl LoadGenerator {
     }
 
     fn poll_transfers(&mut self, debit_latencies: &mut Vec<Duration>) {
-        for transfer in std::mem::take(&mut self.pending) {
+        for mut transfer in std::mem::take(&mut self.pending) {
             if let Some((height, _)) = self.simulation.find_outcome(&transfer.hash) {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
                 debit_latencies.push(record.finalized_at - transfer.scheduled_at);
@@ -223,8 +227,11 @@ impl LoadGenerator {
                 continue;
             }
             let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();
-            if age_ms.is_multiple_of(u128::from(1000 * RETRY_SECONDS)) {
-                self.submit_transaction(&transfer.transaction);
+            let status = self.simulation.get_status(transfer.node);
+            if status.is_some_and(|status| status.is_isolated)
+                || age_ms.is_multiple_of(u128::from(1000 * RETRY_SECONDS))
+            {
+                (_, transfer.node) = self.submit_transaction(&transfer.transaction);
             }
             self.pending.push(transfer);
         }

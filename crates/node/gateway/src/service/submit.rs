@@ -122,6 +122,11 @@ impl Gateway {
             let detail = format!("chain_id is {chain_id}, expected {}", self.spec.chain_id());
             return Err(Problem::new(ErrorCode::WrongChain, detail));
         }
+        // Routing would wait for each distant replica in turn.
+        if self.backend.get_health().is_isolated {
+            let detail = "the node's messages do not reach the validators; submit to another node";
+            return Err(Problem::new(ErrorCode::NodeBehind, detail));
+        }
         let known_height = self.chain.get_head_height().max(min_height.unwrap_or_default());
         let admission_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
         let head = self.chain.wait_for_head(admission_height, Duration::ZERO).await;

@@ -34,6 +34,7 @@ pub struct Network {
     pub barrier_height: Option<Height>,
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
+    pub isolated_nodes: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
     /// Peers answer no query while this is locked for writing.
     pub reply_lock: Arc<tokio::sync::RwLock<()>>,
@@ -113,7 +114,11 @@ impl Backend for TestBackend {
     }
 
     fn get_health(&self) -> NodeHealth {
-        NodeHealth { is_ready: self.state.read().0 > Height(0), ..NodeHealth::default() }
+        NodeHealth {
+            is_ready: self.state.read().0 > Height(0),
+            is_isolated: self.network.lock().isolated_nodes.contains(&self.node),
+            ..NodeHealth::default()
+        }
     }
 
     fn encode_metrics(&self) -> String {

@@ -129,6 +129,20 @@ async fn answers_arbitrary_peer_queries_without_panicking() {
 }
 
 #[tokio::test]
+async fn isolated_node_refuses_a_submission_without_routing_it() {
+    let cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    cluster.network.lock().isolated_nodes.insert(0);
+    let problem = cluster.submit_transaction(0, &transfer, "").await.unwrap_err();
+    assert_eq!(
+        (problem.code, problem.disposition, problem.retryable),
+        (ErrorCode::NodeBehind, Disposition::NotAccepted, true)
+    );
+    let network = cluster.network.lock();
+    assert!(network.queried_nodes.is_empty() && network.mempool.is_empty());
+}
+
+#[tokio::test]
 async fn asks_every_replica_of_a_congested_shard_only_once() {
     let cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);

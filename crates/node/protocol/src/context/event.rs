@@ -129,6 +129,8 @@ pub struct NodeStatus {
     pub is_awaiting_time_step: bool,
     /// Whether the node's timers have repeatedly fired late. A validator then declines its duties.
     pub is_stalling: bool,
+    /// Whether the node refuses transactions because the validators that finalize blocks do not answer it.
+    pub is_isolated: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
     pub clock_offset_ms: i64,
     /// The stored shards, without those of which the node is only a learner.

@@ -22,6 +22,7 @@ impl Node {
             Input::Submit { request, shard, transactions } => {
                 let is_ready = context.chain.validator_id().is_some()
                     && self.recovery.is_caught_up(&context.chain)
+                    && !self.isolation_detector.is_isolated()
                     && !context.is_awaiting_time_step();
                 match self
                     .replicas
@@ -132,6 +133,7 @@ impl Node {
                     .send([from], Message::Pong { nonce, unix_ms, ready_height, time_claim })
             }
             (Message::Pong { nonce, unix_ms, ready_height, time_claim }, Some(from)) => {
+                self.isolation_detector.handle_pong(from);
                 context.record_time_claim(from, time_claim);
                 context.handle_pong(from, nonce, unix_ms, ready_height)
             }

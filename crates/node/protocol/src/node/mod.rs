@@ -19,6 +19,7 @@ use crate::consensus::{
 };
 
 use crate::node::height_schedule::HeightSchedule;
+use crate::peer::isolation_detector::IsolationDetector;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::slices::Slices;
 use crate::{
@@ -64,6 +65,7 @@ pub struct Node {
     pub(crate) current: CurrentHeight,
     pub(crate) early_messages: EarlyMessages,
     stall_detector: StallDetector,
+    isolation_detector: IsolationDetector,
     schedule: HeightSchedule,
     proposer_monitor: ProposerMonitor,
     pub(crate) write_ahead: WriteAhead,
@@ -79,7 +81,7 @@ pub struct Node {
     /// The shards of `replicas` that the placement no longer assigns to this node.
     closing_shards: Vec<ShardId>,
     /// The parts of the last reported status whose change triggers a new report.
-    reported_status: Option<(Height, VotingState, bool, u64)>,
+    reported_status: Option<(Height, VotingState, bool, bool, u64)>,
 }
 
 impl Node {
@@ -120,6 +122,7 @@ impl Node {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
             early_messages: EarlyMessages::default(),
             stall_detector: StallDetector::default(),
+            isolation_detector: IsolationDetector::default(),
             schedule: HeightSchedule::default(),
             proposer_monitor: ProposerMonitor::default(),
             chunks: ChunkPipelines::new(&context),
@@ -315,6 +318,7 @@ impl Node {
         context.poll_delayed_messages();
         let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;
         self.read_barrier.poll(context, is_voting);
+        self.isolation_detector.poll(context, is_voting);
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
         self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
@@ -411,12 +415,14 @@ impl Node {
         let (height, voting_state) =
             (self.context.chain.head.height(), self.recovery.get_voting_state(&self.context.chain));
         let is_caught_up = self.recovery.is_caught_up(&self.context.chain);
+        let is_isolated = self.isolation_detector.is_isolated();
         let view_heights =
             self.replicas.values().filter_map(|replica| replica.follower.get_view_height());
         let summary = Some((
             height,
             voting_state,
             is_caught_up,
+            is_isolated,
             view_heights.map(|height| height.next().0).sum(),
         ));
         if std::mem::replace(&mut self.reported_status, summary) != summary {
@@ -428,6 +434,7 @@ impl Node {
                 is_caught_up,
                 is_awaiting_time_step: self.context.is_awaiting_time_step(),
                 is_stalling: self.stall_detector.is_stalling(&self.context.timers),
+                is_isolated,
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));

@@ -11,6 +11,7 @@ mod delivery;
 mod epochs;
 mod flooding;
 mod history;
+mod isolation;
 mod late_chunks;
 mod load;
 mod lying_sources;

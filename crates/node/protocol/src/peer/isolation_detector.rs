@@ -1,0 +1,104 @@
+//! Detects that this validator receives blocks, but that what it sends is lost.
+//!
+//! Such a validator looks current, and would accept transactions that it cannot forward. If a block
+//! has the acknowledgements of a quorum but not its own, it pings a few of those signers, and then
+//! all of them. It is *isolated* if none answers, until one does or a block has its acknowledgement.
+//! That outlasts the blocks, which stop arriving once the peers close their connections.
+//!
+//! A quorum includes honest validators that have just been running, so a faulty proposer causes only
+//! pings. A halt has no new block, and so starts no probe.
+
+use std::time::Duration;
+
+use basalt_types::{Height, ValidatorId};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{Message, context::Context};
+
+/// The number of signers, drawn by stake, that are pinged first.
+const SAMPLE_COUNT: usize = 8;
+/// The timeout of each of the two steps. It exceeds the round trips between regions, and so does not
+/// scale with the block interval.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Connected,
+    AwaitingSample {
+        deadline: Duration,
+    },
+    AwaitingQuorum {
+        deadline: Duration,
+    },
+    Isolated,
+}
+
+#[derive(Default)]
+pub(crate) struct IsolationDetector {
+    state: State,
+    /// The quorum whose acknowledgements started the latest probe.
+    signers: Vec<ValidatorId>,
+    checked_height: Height,
+}
+
+/// Returns the deadline of the replies. These pings are not recorded as measurements, because a
+/// quorum would still appear slow after the isolation.
+fn send_pings(context: &mut Context, peers: &[ValidatorId]) -> Duration {
+    let nonce = context.rng.random();
+    context.send(peers.iter().copied(), Message::Ping { nonce });
+    let deadline = context.timers.now() + REPLY_TIMEOUT;
+    context.timers.arm_timer(deadline);
+    deadline
+}
+
+impl IsolationDetector {
+    pub fn is_isolated(&self) -> bool {
+        self.state == State::Isolated
+    }
+
+    pub fn handle_pong(&mut self, from: ValidatorId) {
+        if self.state != State::Connected && self.signers.contains(&from) {
+            self.state = State::Connected;
+        }
+    }
+
+    /// Only a node that `is_voting` acknowledges blocks.
+    pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
+        let height = context.chain.head.height();
+        if !is_voting {
+            self.state = State::Connected;
+        } else if std::mem::replace(&mut self.checked_height, height) != height {
+            self.check_acknowledgements(context);
+        }
+        let mut has_passed = |deadline| context.timers.poll_deadline(deadline).is_ready();
+        self.state = match self.state {
+            State::AwaitingSample { deadline } if has_passed(deadline) => {
+                State::AwaitingQuorum { deadline: send_pings(context, &self.signers) }
+            }
+            State::AwaitingQuorum { deadline } if has_passed(deadline) => State::Isolated,
+            state => state,
+        };
+    }
+
+    fn check_acknowledgements(&mut self, context: &mut Context) {
+        let Some(recent) = context.chain.recent_blocks.back() else { return };
+        let Some(record) = &recent.finalized.block.body.acknowledgements else { return };
+        let has_signed = |id: &ValidatorId| record.aggregate.signers.contains(id.as_index());
+        if has_signed(&context.chain.identity().id) {
+            self.state = State::Connected;
+            return;
+        }
+        let validators = recent.duties.validators();
+        let signers = Vec::from_iter(validators.iter_validators().filter(has_signed));
+        if self.state == State::Connected
+            && validators.sum_stake(signers.iter().copied()) >= validators.quorum_stake()
+        {
+            let get_weight = |&id: &ValidatorId| validators.get_validator(id).stake.max(1) as f64;
+            let sample = signers.sample_weighted(&mut context.rng, SAMPLE_COUNT, get_weight);
+            let sample = Vec::from_iter(sample.expect("each weight is positive").copied());
+            self.state = State::AwaitingSample { deadline: send_pings(context, &sample) };
+            self.signers = signers;
+        }
+    }
+}
