@@ -19,6 +19,9 @@
 //! - The certificate is long after the first third of endorsements, or comes with it: Its time
 //!   counts as 1.25 to 1.6 times theirs. Load delays all members, and any longer wait was for
 //!   missing ones.
+//! - The shard is *hot*, with over three times the mean operations, and its chunk is at most one
+//!   block late: The ratio counts as 1.25 or more. The target's margin protects against all shards
+//!   growing at once, and slow members would use it up at any size.
 //! - The chunk replaces an announced one that was late: Its time counts from its producer's wait. A
 //!   ratio below 2 sets the temporary limit to half the ratio, at least 0.7, of twice the largest
 //!   recent chunk. Faulty producers cause replacements at will, so the budget stays.
@@ -35,8 +38,7 @@
 //! - The proposal arrives less than 120 ms into the height: Shorter by the difference, because no
 //!   block precedes its height.
 //! - The last block lacks the shard: `protocol.max_lead_ms`.
-//! - The shard has over three times the mean operations: What its certificate needs to arrive 300
-//!   ms into the height.
+//! - The shard is hot: What its certificate needs to arrive 300 ms into the height.
 
 #[cfg(test)]
 mod tests;
@@ -184,6 +186,11 @@ impl Observation {
             has_timely_certificate: false,
             replacement_wait: None,
         }
+    }
+
+    fn is_hot(&self) -> bool {
+        self.operation_count
+            > Some((HOT_FACTOR * self.mean_operation_count).max(MIN_SAMPLE_OPERATIONS))
     }
 }
 
@@ -359,8 +366,15 @@ impl Planner {
             let window = lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS);
             (window, self.latency.clamp(min_latency, max_latency))
         };
-        let factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
+        let mut factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
         let is_replacement = observation.replacement_wait.is_some();
+        if observation.is_hot()
+            && observation.age_blocks <= 1
+            && !is_replacement
+            && !self.keeps_short_cycle
+        {
+            factor = factor.max(MAX_BUDGET_FACTOR);
+        }
         let divisor = if is_replacement { COMPETING_BUDGET_DIVISOR as f64 } else { 1.0 };
         if let Some(peak_size) = peak_size.filter(|_| is_replacement && factor < divisor) {
             // A chunk with the whole budget would have been late. Faulty producers cause replacements
@@ -399,10 +413,9 @@ impl Planner {
             let lead_time = self.common_lead_time + observation.proposal_delay.unwrap_or(target);
             self.common_lead_time = lead_time.saturating_sub(target).min(self.lead_limit);
         }
-        let hot_size = HOT_FACTOR * observation.mean_operation_count;
         match observation.operation_count {
             None => max_lead_time,
-            Some(size) if size > hot_size.max(MIN_SAMPLE_OPERATIONS) => {
+            Some(_) if observation.is_hot() => {
                 let lead_time = self.latency.saturating_sub(timers.scale_ms(HOT_TARGET_MS));
                 lead_time.clamp(self.common_lead_time, max_lead_time)
             }

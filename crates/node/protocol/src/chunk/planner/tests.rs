@@ -130,6 +130,29 @@ fn early_certificate_raises_the_budget_in_proportion_but_by_a_bounded_factor() {
 }
 
 #[test]
+fn budget_of_a_hot_shard_rises_until_a_chunk_misses_its_second_block() {
+    let build_hot_block = |size, age_blocks| Observation {
+        mean_operation_count: 100,
+        age_blocks,
+        ..build_block(size, 1250)
+    };
+    let replacement_wait = Some(Duration::ZERO);
+    for last_step in [
+        (build_hot_block(1000, 1), 1250),
+        (build_hot_block(1000, 2), 800),
+        (Observation { replacement_wait, ..build_hot_block(1000, 1) }, 700),
+        (Observation { is_network_fast: true, ..build_hot_block(1000, 1) }, 700),
+        (Observation { mean_operation_count: 334, ..build_hot_block(1000, 1) }, 800),
+    ] {
+        TestPlanner::new().check_budgets(&[
+            (build_block(1000, 1250), 800),
+            (build_hot_block(800, 1), 1000),
+            last_step,
+        ]);
+    }
+}
+
+#[test]
 fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
     TestPlanner::new().check_budgets(&[
         (build_block(1000, 300), MAX_OPERATIONS),
