@@ -52,6 +52,29 @@ The budget starts at its maximum. The relay allowance already limits how fast ch
 A shard on a throttled link showed two further faults. Its credit window assumed one full chunk a block, so overdue credits forced chunks of one and a half
 budgets. And a chunk that a smaller successor replaced left no sample, while the successor's early certificate raised the budget.
 
+## A hot shard beside stragglers
+
+The reference network's hot shard carried 5,100 of 7,800/s. `--load hot-stragglers --seconds 30 --hosts 40 --cores 2` gives about the same, and a trace showed the
+budget as the limit. The shard needs 2.4 MB in each second block. Slow members moved its certificates between 700 and 1,500 ms almost regardless of size, so the budget
+drifted around the target, at 1.4 to 2.7 MB in one seed, although nearly every chunk made its second block. Other shards do not use their budget, and so lose nothing.
+
+| Rule | Credited transfers/s of the hot shard, seeds 1 to 5 | Unrelated credit p99, s |
+|---|---|---|
+| Before | 6,500, 5,900, 3,600, 5,000, 3,900 | 7.7, 8.2, 8.5, 8.1, 7.5 |
+| A decrease takes two slow chunks in a row | 6,200, 5,000, 3,700 | 8.1, 7.5, 7.6 |
+| The faster of the last two chunks counts | 6,300, 6,000, 5,500 | 8.2, 7.7, 7.8 |
+| A hot shard's ratio times 1.2 | 6,100, 6,400, 5,200 | 7.7, 7.2, 8.0 |
+| Times 1.6 | 6,200, 6,300, 6,500 | 7.6, 7.8, 8.3 |
+| A hot shard's budget stays while its chunks make the second block | 6,100, 5,900, 4,600, 5,700, 4,400 | 8.5, 7.6, 7.8, 8.2, 7.7 |
+| **It grows while they do** | 6,500, 6,500, 6,000, 6,300, 4,800 | 7.6, 7.6, 8.0, 8.4, 9.3 |
+
+The last rule needs no new constant. These rates omit the transfers in progress at the end, so keeping up would show as about 6,800/s (calculated). The price is
+the CPU time of the added transfers: the unrelated p50 rose from 3.6-4.1 to 4.1-4.6 s. A hot shard weighs 2.4 times as much there as on the reference network. With
+the default 20 hosts, which it saturates, it carried 3,400-5,100 instead of 2,800-3,900/s, and 6,800-7,000 instead of 6,800-7,200/s without stragglers.
+
+The simulator does not scale the relay allowance, and its hot witnesses are smaller than real ones. At 350 bytes a transfer, `max_chunk_bytes` limits the
+two-block cycle to 6,000/s (calculated). Neither limit was changed, and the rule has not run on the reference network.
+
 ## The lead
 
 A lead that each node integrated from its own proposal times gave a healthy p99 of 1.95-2.04 s, against 1.86-1.90 s before. The exchange of

@@ -228,6 +228,7 @@ mod tests {
         let status = NodeStatus {
             is_awaiting_time_step: false,
             is_stalling: false,
+            is_isolated: false,
             clock_offset_ms: 0,
             height: Height(100),
             voting_state: VotingState::Voting,
