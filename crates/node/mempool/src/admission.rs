@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::{
-    MAX_NONCE_RANGES, NonceError, NonceSet, ProofEstimate, ShardState, TransactionError,
-    VerifiedTransaction, validate_expiry, validate_payment_time, validate_transaction,
+    MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
+    ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
+    validate_transaction,
 };
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
@@ -81,8 +82,14 @@ pub fn check_transactions(
     let (height, max_expiry_blocks) = (head.next(), spec.parameters().max_expiry_blocks);
     let mut full_nonce_sets: BTreeMap<AccountId, NonceSet> = BTreeMap::new();
     let mut leaf_sizes = foldhash::HashMap::default();
+    let payments = transactions.iter().filter_map(|SignedTransaction { transaction, .. }| {
+        Some((transaction.from, transaction.replay_key.get_payment_id()?))
+    });
+    let mut records = state.payments().find_records(&Vec::from_iter(payments)).into_iter();
     let check_transaction = |signed: SignedTransaction| {
         let Transaction { from, replay_key, expiry_height, .. } = signed.transaction;
+        let payment_id = replay_key.get_payment_id();
+        let payment = payment_id.map(|id| (id, records.next().expect("each id has a result")));
         validate_transaction(spec, &signed.transaction)?;
         validate_expiry(spec, expiry_height, height)?;
         let account =
@@ -99,8 +106,7 @@ pub fn check_transactions(
                 result.map_err(TransactionError::from)?;
             }
         }
-        let payment_id = replay_key.get_payment_id();
-        let proof = payment_id.map(|id| check_payment_id(spec, state, from, id));
+        let proof = payment.map(|(id, record)| check_payment_id(spec, state, from, id, record));
         let proof = proof.transpose()?.unwrap_or_default();
         let balance =
             signed.transaction.operation.get_credit().map_or(Amount(0), |credit| {
@@ -122,16 +128,16 @@ pub fn check_transactions(
     CheckedBatch::new(transactions.into_iter().map(check_transaction).collect())
 }
 
-/// Checks that `payment_id` is in its window and unused, and returns its estimated proof bytes. The
-/// look-up also brings the id's page into the page cache before the producer needs it.
+/// Checks that `payment_id` is in its window and has no `record`, and returns its estimated proof.
 fn check_payment_id(
     spec: &ChainSpec,
     state: &ShardState,
     from: AccountId,
     payment_id: PaymentId,
+    record: Result<Option<PaymentRecord>, PaymentSetError>,
 ) -> Result<ProofEstimate, AdmissionError> {
     let payments = state.payments();
-    if payments.find_record(from, payment_id).map_err(|_| AdmissionError::Unavailable)?.is_some() {
+    if record.map_err(|_| AdmissionError::Unavailable)?.is_some() {
         return Err(TransactionError::PaymentUsed { payment_id }.into());
     }
     // The shard learns the time from its first chunks. Until then, the producer decides.

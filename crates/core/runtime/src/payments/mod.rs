@@ -56,6 +56,9 @@ impl From<io::Error> for PaymentSetError {
     }
 }
 
+/// The record of an id, if it has one.
+type RecordResult = Result<Option<PaymentRecord>, PaymentSetError>;
+
 /// An immutable payment set. Copies share their nodes, and reads may access the disk.
 #[derive(Clone, Default)]
 pub struct PaymentSet {
@@ -104,12 +107,13 @@ impl PaymentSet {
     }
 
     /// Returns the record of the transaction in which `from` used `payment_id`, unless it is pruned.
-    pub fn find_record(
-        &self,
-        from: AccountId,
-        payment_id: PaymentId,
-    ) -> Result<Option<PaymentRecord>, PaymentSetError> {
+    pub fn find_record(&self, from: AccountId, payment_id: PaymentId) -> RecordResult {
         self.create_view().find_record(&RecordKey::new(from, payment_id))
+    }
+
+    /// Returns [`Self::find_record`] of each of `payments`, faster than separate calls.
+    pub fn find_records(&self, payments: &[(AccountId, PaymentId)]) -> Vec<RecordResult> {
+        self.create_view().find_records(&RecordKey::derive_keys(payments))
     }
 
     /// Returns one proof of the presence or absence of all `payments`, which may have any order.

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::edit::{EditableTree, NodeStore};
 use super::node::{Content, Entry, Node, Prefix, RecordKey, Tree, build_leaves};
-use super::{PaymentRecord, PaymentSetError};
+use super::{PaymentSetError, RecordResult};
 
 /// A tree during one operation, which unpacks each packed subtree at most once.
 pub(crate) struct PaymentView {
@@ -21,26 +21,48 @@ impl PaymentView {
         Self { root, unpacked: HashMap::default() }
     }
 
-    /// Returns the leaf of `key`, or the slice or packed subtree that may have it.
-    fn find_content(&self, key: &RecordKey) -> Option<&Content> {
-        let mut node = self.root.as_ref()?;
-        while node.prefix.contains(key) {
-            node = match &node.content {
-                Content::Branch(children) => {
-                    &children[usize::from(key.is_bit_set(node.prefix.bit_count))]
-                }
-                Content::Packed(_) if self.unpacked.contains_key(&node.hash) => {
-                    &self.unpacked[&node.hash]
-                }
-                content => return Some(content),
-            };
+    /// Returns the node after `node` on the path of `key`.
+    fn find_next_node<'a>(&'a self, node: &'a Node, key: &RecordKey) -> Option<&'a Node> {
+        match &node.content {
+            _ if !node.prefix.contains(key) => None,
+            Content::Branch(children) => {
+                Some(&children[usize::from(key.is_bit_set(node.prefix.bit_count))])
+            }
+            Content::Packed(_) => self.unpacked.get(&node.hash).map(Arc::as_ref),
+            _ => None,
         }
-        None
+    }
+
+    /// Returns the leaf of `key` under `node`, or the slice or packed subtree that may have it.
+    fn find_content<'a>(&'a self, mut node: &'a Node, key: &RecordKey) -> Option<&'a Content> {
+        while let Some(next) = self.find_next_node(node, key) {
+            node = next;
+        }
+        node.prefix.contains(key).then_some(&node.content)
     }
 
     /// Returns the record of `key`, without hashing.
-    pub fn find_record(&self, key: &RecordKey) -> Result<Option<PaymentRecord>, PaymentSetError> {
-        match self.find_content(key) {
+    pub fn find_record(&self, key: &RecordKey) -> RecordResult {
+        self.root.as_ref().map_or(Ok(None), |root| self.find_record_under(root, key))
+    }
+
+    /// Returns [`Self::find_record`] of each of `keys`. The searches descend one level at a time
+    /// together, so that their cache misses overlap.
+    pub fn find_records(&self, keys: &[RecordKey]) -> Vec<RecordResult> {
+        let Some(root) = self.root.as_deref() else { return vec![Ok(None); keys.len()] };
+        let mut nodes = vec![root; keys.len()];
+        let mut active_indexes = Vec::from_iter(0..keys.len());
+        while !active_indexes.is_empty() {
+            active_indexes.retain(|&index| {
+                let next = self.find_next_node(nodes[index], &keys[index]);
+                next.inspect(|next| nodes[index] = next).is_some()
+            });
+        }
+        nodes.into_iter().zip(keys).map(|(node, key)| self.find_record_under(node, key)).collect()
+    }
+
+    fn find_record_under(&self, node: &Node, key: &RecordKey) -> RecordResult {
+        match self.find_content(node, key) {
             None => Ok(None),
             Some(Content::Leaf(record)) => Ok(Some(*record)),
             Some(Content::Slice(slice)) => Ok(slice.find_entry(key).map(|entry| entry.1)),
@@ -61,7 +83,7 @@ impl PaymentView {
 
     /// Returns whether `key` has a record outside the packed subtrees. It never reads the disk.
     pub fn has_unpacked_record(&self, key: &RecordKey) -> bool {
-        match self.find_content(key) {
+        match self.root.as_ref().and_then(|root| self.find_content(root, key)) {
             Some(Content::Slice(slice)) => slice.find_entry(key).is_some(),
             content => matches!(content, Some(Content::Leaf(_))),
         }
