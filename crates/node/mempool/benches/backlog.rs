@@ -4,13 +4,13 @@
 //! The optional arguments are the transfers per second (1,250), the seconds of the halt (60), the
 //! byte budget (1,500,000), and the maximum age in seconds of an id when it is queued (0).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use basalt_mempool::{Mempool, Origin, check_transactions};
 use basalt_runtime::benchmarking::{ACCOUNT_COUNT, Measurements, SHARD_COUNT, Workload};
 use basalt_runtime::testing::{TestLedger, build_transfer};
 use basalt_runtime::{BuiltChunk, VerifiedTransaction};
-use basalt_types::{AccountId, PaymentId, ShardId};
+use basalt_types::{AccountId, PaymentId, ShardId, SignedTransaction};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -46,30 +46,25 @@ fn fill_window(ledger: &mut TestLedger, rng: &mut ChaCha8Rng) {
     }
 }
 
-/// Submits the first ids of `queue` until the pool refuses one.
+/// Submits `payments` and returns the refused ones.
 fn submit_payments(
     ledger: &TestLedger,
     pool: &mut Mempool,
-    queue: &mut VecDeque<([AccountId; 2], PaymentId)>,
-) {
-    let mut refused = Vec::new();
-    while refused.is_empty() && !queue.is_empty() {
-        let payments = Vec::from_iter(queue.drain(..queue.len().min(REQUEST_TRANSFERS)));
-        let sign = |&([from, to], id): &([AccountId; 2], _)| {
-            ledger.sign_payment(from, id, build_transfer(to, 1))
-        };
-        let signed = payments.iter().map(|payment| sign(payment).signed.clone()).collect();
+    payments: &[SignedTransaction],
+) -> Vec<SignedTransaction> {
+    let (mut refused, height) = (Vec::new(), ledger.ledger().height());
+    for request in payments.chunks(REQUEST_TRANSFERS) {
         let mut batch =
-            check_transactions(ledger.spec(), &ledger.states[0], ledger.ledger().height(), signed);
+            check_transactions(ledger.spec(), &ledger.states[0], height, request.to_vec());
         pool.screen_batch(&mut batch, Origin::Client);
         batch.verify_valid_prefix();
-        for (payment, result) in payments.into_iter().zip(batch.into_results()) {
+        for (payment, result) in request.iter().zip(batch.into_results()) {
             if result.and_then(|checked| pool.insert(checked, Origin::Client)).is_err() {
-                refused.push(payment);
+                refused.push(payment.clone());
             }
         }
     }
-    refused.into_iter().rev().for_each(|payment| queue.push_front(payment));
+    refused
 }
 
 fn main() {
@@ -80,24 +75,36 @@ fn main() {
     ledger.context.parent_timestamp_ms = 1_800_000_000_000;
     fill_window(&mut ledger, &mut rng);
 
-    let (mut pool, mut queue) = (Mempool::new(ledger.spec().clone(), SHARD), VecDeque::new());
+    let (mut pool, mut queue) = (Mempool::new(ledger.spec().clone(), SHARD), Vec::new());
     let (mut measurements, byte_budget) = (Measurements::default(), byte_budget as usize);
+    pool.advance(ledger.ledger(), byte_budget);
     for second in 0..halt_seconds + MAX_DRAIN_BLOCKS {
-        queue.extend((0..rate).map(|_| {
+        let created = Vec::from_iter((0..rate).map(|_| {
             // A recipient on this shard stands for an incoming credit.
             let indexes = [(); 2].map(|()| rng.random_range(0..ACCOUNT_COUNT));
             let age_ms = rng.random_range(0..(max_age_seconds + 1) * 1000);
             let id = PaymentId::new(ledger.context.parent_timestamp_ms - age_ms, rng.random());
-            (indexes.map(|index| AccountId::from_leaf_index(SHARD, index, SHARD_COUNT)), id)
+            let [from, to] =
+                indexes.map(|index| AccountId::from_leaf_index(SHARD, index, SHARD_COUNT));
+            ledger.sign_payment(from, id, build_transfer(to, 1)).signed.clone()
         }));
         if second < halt_seconds {
+            pool.observe_height_duration(Duration::from_secs(second));
+            queue.extend(submit_payments(&ledger, &mut pool, &created));
             ledger.context.parent_timestamp_ms += 1000;
             continue;
         }
         pool.advance(ledger.ledger(), byte_budget);
-        // Clients retry independently of each other.
-        queue.make_contiguous().shuffle(&mut rng);
-        submit_payments(&ledger, &mut pool, &mut queue);
+        queue.extend(created);
+        let height = ledger.ledger().height();
+        for signed in queue.iter_mut().filter(|signed| signed.transaction.expiry_height <= height) {
+            let expired = signed.transaction.clone();
+            let id = expired.replay_key.get_payment_id().unwrap();
+            *signed = ledger.sign_payment(expired.from, id, expired.operation).signed.clone();
+        }
+        // As with the SDKs, each client retries once a block, independently of the others.
+        queue.shuffle(&mut rng);
+        queue = submit_payments(&ledger, &mut pool, &queue);
         let candidates = pool.select_candidates(byte_budget);
         let built = measurements
             .record_time("build_chunk, us", || ledger.build_chunk(SHARD, &candidates, byte_budget));

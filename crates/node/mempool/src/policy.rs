@@ -1,7 +1,7 @@
 //! The backlog limits, each measured in heights of queued work.
 //!
 //! A transaction enters at once if little work of its own or a lower cost class is queued.
-//! Otherwise it is refused, and its retries enter once a cutoff has passed the height of its first
+//! Otherwise it is refused, and its retries enter once a cutoff has passed the tick of its first
 //! refusal. The cutoff advances as the backlog drains. Replicas have nearly the same backlog, so
 //! their cutoffs advance together without a message.
 //!
@@ -10,12 +10,12 @@
 //! only one height of a full backlog.
 
 use basalt_runtime::TransactionError;
-use basalt_types::{Height, ShardId};
+use basalt_types::ShardId;
 
 use crate::backlog::Backlog;
 use crate::entry::{DECLINE_CLASS, Entry, Origin};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
-use crate::refusals::Refusals;
+use crate::refusals::{Refusals, Tick};
 use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 
 /// Below this backlog, of witness bytes and of credits for its destination, a transaction enters at
@@ -43,9 +43,12 @@ pub(crate) struct Policy {
     pub limits: Limits,
     pub backlog: Backlog,
     pub refusals: Refusals,
-    byte_cutoff: Height,
+    /// The block intervals that have passed without a block, at this height and at earlier ones.
+    pub missed_intervals: u64,
+    earlier_missed_intervals: u64,
+    byte_cutoff: Tick,
     /// Indexed by destination.
-    credit_cutoffs: Vec<Height>,
+    credit_cutoffs: Vec<Tick>,
 }
 
 impl Policy {
@@ -53,21 +56,28 @@ impl Policy {
         Self {
             backlog: Backlog::new(limits.grants.len() as u16),
             refusals: Refusals::default(),
-            byte_cutoff: limits.height,
-            credit_cutoffs: vec![limits.height; limits.grants.len()],
+            missed_intervals: 0,
+            earlier_missed_intervals: 0,
+            byte_cutoff: limits.height.0,
+            credit_cutoffs: vec![limits.height.0; limits.grants.len()],
             limits,
         }
+    }
+
+    pub fn get_tick(&self) -> Tick {
+        self.limits.height.0 + self.earlier_missed_intervals + self.missed_intervals
     }
 
     /// Adopts the `limits` of a new block, and advances each cutoff by the heights of work that its
     /// backlog lacks.
     pub fn advance_cutoffs(&mut self, limits: Limits) {
-        let height = limits.height;
         self.limits = limits;
-        let oldest_refusal = self.refusals.remove_expired(height).unwrap_or(height);
-        let advance_cutoff = |cutoff: Height, backlog_heights| {
+        self.earlier_missed_intervals += std::mem::take(&mut self.missed_intervals);
+        let tick = self.get_tick();
+        let oldest_refusal = self.refusals.remove_expired(self.limits.height).unwrap_or(tick);
+        let advance_cutoff = |cutoff: Tick, backlog_heights| {
             let step = TARGET_HEIGHTS.saturating_sub(backlog_heights);
-            cutoff.max(oldest_refusal).saturating_add(step as u64).min(height)
+            cutoff.max(oldest_refusal).saturating_add(step as u64).min(tick)
         };
         let byte_heights = self.count_byte_heights(Origin::Client);
         self.byte_cutoff = advance_cutoff(self.byte_cutoff, byte_heights);
@@ -146,12 +156,12 @@ impl Policy {
     }
 
     /// Returns the limit above [`OPEN_HEIGHTS`] that `entry` may use, if any.
-    fn find_higher_limit(&self, entry: &Entry, stage: Stage, cutoff: Height) -> Option<usize> {
+    fn find_higher_limit(&self, entry: &Entry, stage: Stage, cutoff: Tick) -> Option<usize> {
         match stage {
             Stage::Accepted => Some(ACCEPTED_HEIGHTS),
             Stage::Submitted => {
-                let first_height = self.refusals.find_first_height(&entry.transaction.hash)?;
-                (first_height < cutoff).then_some(RETRY_HEIGHTS)
+                let first_tick = self.refusals.find_first_tick(&entry.transaction.hash)?;
+                (first_tick < cutoff).then_some(RETRY_HEIGHTS)
             }
         }
     }

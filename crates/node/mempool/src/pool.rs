@@ -1,6 +1,6 @@
 //! One queue per sender, with insertion, removal and expiry.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_runtime::{LedgerState, VerifiedTransaction};
 use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, Transaction};
@@ -57,6 +57,13 @@ impl Mempool {
         self.locations.contains_key(hash)
     }
 
+    /// Notes that the current height has lasted for `elapsed`, which orders the refusals of a halt.
+    pub fn observe_height_duration(&mut self, elapsed: Duration) {
+        let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
+        let interval_count = elapsed.as_millis() as u64 / interval_ms;
+        self.policy.missed_intervals = self.policy.missed_intervals.max(interval_count);
+    }
+
     /// Refuses the transactions of `batch` that exceed a limit, counting the earlier ones of the
     /// batch. Neither they nor copies of pooled transactions need signature verification.
     pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
@@ -70,7 +77,7 @@ impl Mempool {
             let (entry, policy) = (self.build_entry(checked.clone(), origin), &mut self.policy);
             if let Err(error) = policy.check_entry(&entry, stage) {
                 if stage == Stage::Submitted {
-                    policy.refusals.record_refusal(hash, policy.limits.height);
+                    policy.refusals.record_refusal(hash, policy.limits.height, policy.get_tick());
                 }
                 return Err(error);
             }

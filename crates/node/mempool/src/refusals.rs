@@ -1,7 +1,10 @@
 //! The order of refused transactions, so that their retries are admitted oldest first.
 //!
-//! Age is the height of the first refusal here, which a client cannot backdate. A record reserves
-//! no capacity, because its signature has not been verified and its client may never return.
+//! Age is the tick of the first refusal here, which a client cannot backdate. A record reserves no
+//! capacity, because its signature has not been verified and its client may never return.
+//!
+//! Ticks continue during a halt. Its backlog therefore enters in about the order of its payment
+//! ids, which then share their paths in a witness.
 
 use basalt_types::{Hash, Height};
 use foldhash::HashMap;
@@ -11,9 +14,12 @@ const MAX_RECORD_COUNT: usize = 400_000;
 /// A transaction that is not retried within this many blocks loses its record.
 const RECORD_LIFETIME_BLOCKS: u64 = 16;
 
+/// The height plus the block intervals that have passed without a block.
+pub(crate) type Tick = u64;
+
 #[derive(Clone, Copy, Debug)]
 struct Record {
-    first_height: Height,
+    first_tick: Tick,
     last_height: Height,
 }
 
@@ -26,17 +32,17 @@ fn get_record_key(hash: &Hash) -> [u8; 8] {
 }
 
 impl Refusals {
-    pub fn record_refusal(&mut self, hash: &Hash, height: Height) {
+    pub fn record_refusal(&mut self, hash: &Hash, height: Height, tick: Tick) {
         let key = get_record_key(hash);
         if let Some(record) = self.0.get_mut(&key) {
             record.last_height = height;
         } else if self.0.len() < MAX_RECORD_COUNT {
-            self.0.insert(key, Record { first_height: height, last_height: height });
+            self.0.insert(key, Record { first_tick: tick, last_height: height });
         }
     }
 
-    pub fn find_first_height(&self, hash: &Hash) -> Option<Height> {
-        Some(self.0.get(&get_record_key(hash))?.first_height)
+    pub fn find_first_tick(&self, hash: &Hash) -> Option<Tick> {
+        Some(self.0.get(&get_record_key(hash))?.first_tick)
     }
 
     pub fn remove_record(&mut self, hash: &Hash) {
@@ -44,11 +50,11 @@ impl Refusals {
     }
 
     /// Removes the records that have expired at `height`, and returns the oldest remaining refusal.
-    pub fn remove_expired(&mut self, height: Height) -> Option<Height> {
+    pub fn remove_expired(&mut self, height: Height) -> Option<Tick> {
         self.0.retain(|_, record| {
             height.count_blocks_since(record.last_height) < RECORD_LIFETIME_BLOCKS
         });
         self.0.shrink_to(4 * self.0.len());
-        self.0.values().map(|record| record.first_height).min()
+        self.0.values().map(|record| record.first_tick).min()
     }
 }

@@ -109,7 +109,7 @@ impl Producer {
                 pool.remove(&[transaction.compute_hash(fixture.spec().chain_id())]);
                 executed.push((
                     transaction.from.get_leaf_index(SHARD_COUNT),
-                    transaction.replay_key.get_nonce().unwrap().0,
+                    transaction.replay_key.get_nonce().map_or(0, |nonce| nonce.0),
                 ));
             }
         }

@@ -1,5 +1,7 @@
 //! Admission of payment ids.
 
+use std::time::Duration;
+
 use basalt_types::PaymentId;
 
 use super::*;
@@ -86,4 +88,58 @@ fn ids_with_scattered_creation_times_fill_the_byte_budget() {
     let candidates = producer.pool.select_candidates(BYTE_BUDGET);
     let witness_bytes = producer.fixture.build_chunk(SHARD, &candidates, BYTE_BUDGET).witness.len();
     assert!(witness_bytes > BYTE_BUDGET - 1000, "witness_bytes={witness_bytes}");
+}
+
+#[test]
+fn refuses_only_the_used_ids_of_a_mixed_batch() {
+    let mut producer = Producer::new(4, 8, usize::MAX);
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    let signer = producer.fixture.clone();
+    let build_id = |index| PaymentId::new(NOW_MS - index, [0; 10]);
+    let sign_payment = |index| {
+        signer.sign_payment(get_account(0, 1), build_id(index), build_transfer(AccountId(0), 1))
+    };
+    producer.fixture.advance(&Vec::from_iter((0..900).step_by(3).map(sign_payment)));
+    // Neither of the first two transactions reaches the check of a payment id.
+    let mut expired = sign_payment(0).signed.clone();
+    expired.transaction.expiry_height = Height(0);
+    let mut signed = vec![expired, producer.sign_transfer(1, AccountId(0), 0).signed.clone()];
+    signed.extend((0..900).map(|index| sign_payment(index).signed.clone()));
+    let results = producer.screen_batch(signed, Origin::Client).verify_signatures();
+    for (index, result) in (0..).zip(results.into_iter().skip(2)) {
+        let error = TransactionError::PaymentUsed { payment_id: build_id(index) };
+        assert_eq!(result.err(), (index % 3 == 0).then_some(error.into()), "index={index}");
+    }
+}
+
+#[test]
+fn backlog_of_a_halt_executes_oldest_first_if_retries_are_scattered() {
+    // A chunk holds about twice `RATE` payments.
+    const RATE: u64 = 40;
+    const HALT_SECONDS: u64 = 60;
+    let mut producer = Producer::new(4096, 8, 30_000);
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    let mut refused = Vec::new();
+    for sender in 0..RATE * HALT_SECONDS {
+        let elapsed_ms = 1000 * sender / RATE;
+        producer.pool.observe_height_duration(Duration::from_millis(elapsed_ms));
+        let (from, id) = (get_account(0, sender), PaymentId::new(NOW_MS + elapsed_ms, [0; 10]));
+        let to = get_account(0, sender * 2731 % 4096);
+        let payment = producer.fixture.sign_payment(from, id, build_transfer(to, 1));
+        if producer.admit_transaction(payment.clone(), Origin::Client).is_err() {
+            refused.push(payment);
+        }
+    }
+    refused.sort_by_key(|payment| payment.hash);
+    let mut senders = Vec::new();
+    for _ in 0..HALT_SECONDS {
+        senders.extend(producer.advance().into_iter().map(|(sender, _)| sender));
+        refused
+            .retain(|payment| producer.admit_transaction(payment.clone(), Origin::Client).is_err());
+    }
+    assert_eq!(senders.len() as u64, RATE * HALT_SECONDS);
+    let displacements = (0..).zip(senders).map(|(index, sender)| sender.abs_diff(index));
+    // A random order has 20 s. The pool holds at least 3 heights, or 6 s, in any order.
+    let mean_seconds = displacements.sum::<u64>() as f64 / (RATE * RATE * HALT_SECONDS) as f64;
+    assert!(mean_seconds < 6.0, "the mean distance from FIFO order is {mean_seconds} s");
 }

@@ -122,6 +122,8 @@ impl Verifier {
         let origin = verification.sender.get_origin();
         match verification.step {
             Step::CheckState => {
+                let elapsed = context.timers.now().saturating_sub(context.chain.height_start);
+                mempool.observe_height_duration(elapsed);
                 mempool.screen_batch(&mut verification.batch, origin);
                 verification.step = Step::VerifyPrefix;
                 if verification.batch.count_unverified() == 0 {
