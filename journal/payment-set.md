@@ -102,6 +102,51 @@ The costs of a backlog:
 
 A wrong guess was that page reads at admission dominate. The whole search of the payment set took under 4% of the CPU time, and the remaining profile is flat.
 
+## The order of a halt's retries
+
+The mempool admits retries by the height of their first refusal, and all refusals of a halt had the same height. Independent retries therefore entered in
+random order, and each chunk's ids were scattered over the whole halt. A refusal's age now also counts the block intervals that passed without a block, by the
+replica's clock. The id's own time is not used, so backdating gains nothing. Separately, the look-ups of one submission now descend the tree together.
+
+In the `backlog` benchmark, clients now submit during the halt and retry once a block, as the SDKs do. Its counts are deterministic, and only the new order affects them:
+
+| Arguments | Transfers a chunk, before | After | Blocks to drain, before | After |
+|---|---|---|---|---|
+| `870 60 1000000` | 1,391 | 1,619 | 101 | 70 |
+| `1100 60 1000000` | 1,412 | 1,616 | 228 | 128 |
+| `1000 60 2500000 3300` (ids up to 55 minutes old) | 2,834 | 2,836 | 33 | 33 |
+| `2000 0 1000000` (overload without a halt) | | 1,596 | | |
+
+On real processes, with the setup of the previous section and a throwaway patch that retries each refused transfer after 0.5 to 1.5 s:
+
+| Transfers/s | Ids before the halt | Before | After |
+|---|---|---|---|
+| 7,000 | 30 s | 296,000 of 423,000 remained after 120 s | |
+| 6,000 | 30 s | Drained within 110 s | Within 50 s |
+| 7,000 | A full window of 200 s | Drained within 0 s | Drained within 0 s |
+
+These are single runs on a shared host: the same two cores finalized 14,000 to 16,000/s under overload at one time, and 7,200/s at another. A steadier measure
+is CPU time relative to that of the committees' signature checks (100), from profiles of the runs at 6,000/s:
+
+| Threads | Overload with ordered retries | Backlog, before | After |
+|---|---|---|---|
+| Witness validation | 204 | 255 | 204 |
+| Building and applying chunks | 61 | 136 | 92 |
+| Admission, which has the look-ups | 81 | 145 | 106 |
+| All | 506 | 768 | 578 |
+
+Draining in 120 s at half of the capacity needs at most 675. The look-up change was not run alone; the tree search fell from 30 to 39 in two earlier profiles to about 4.
+
+| Other option | Result |
+|---|---|
+| One tick for 2, 3 or 4 intervals | In the unit test, a mean distance from FIFO order of 2.7, 3.0 and 3.1 s, against 3.8 s (14.6 s before). Not worth a constant |
+| Sort the pool by id | Not built: it holds only a few chunks, which saves one or two levels of a path |
+| Look up an id only after admission | Not built: a repeat of an executed payment would be refused as congested |
+| Delay the ids of a halt by their creation time within it | Not built: new transfers would overtake them |
+
+A replica that was down or unreachable during the halt has no refusals from it, and admits retries in the order in which it first sees them. After an outage of
+all of a shard's replicas, the ids are as scattered as before. The last option would cover that.
+
 ## Pruning
 
 A sliding bound would need the timestamps of the last 512 blocks in the chain state. Two bounds and a counter in the
