@@ -123,8 +123,8 @@ On real processes, with the setup of the previous section and a throwaway patch 
 |---|---|---|---|
 | 7,000 | 30 s | 296,000 of 423,000 remained after 120 s | |
 | 6,000 | 30 s | Drained within 110 s | Within 50 s |
-| 7,000 | A full window of 200 s | Drained within 0 s | Drained within 0 s |
 
+A run with a full window was invalid, because its halt ended after about 5 s for an unknown reason.
 These are single runs on a shared host: the same two cores finalized 14,000 to 16,000/s under overload at one time, and 7,200/s at another. A steadier measure
 is CPU time relative to that of the committees' signature checks (100), from profiles of the runs at 6,000/s:
 
