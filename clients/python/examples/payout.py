@@ -12,7 +12,7 @@ from pathlib import Path
 
 from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
 from basalt_ledger.payout_files import read_rows
-from basalt_ledger.payout_ids import Row
+from basalt_ledger.payout_ids import DERIVED_NAME_PREFIX, Row, fold_name
 from basalt_ledger.payout_journals import settle_journal
 from basalt_ledger.payouts import Payout
 
@@ -28,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
     arguments = parser.parse_args()
-    if (arguments.payout_id or "").startswith("unnamed-"):
+    if fold_name(arguments.payout_id or "").startswith(DERIVED_NAME_PREFIX):
         parser.error("only its --journal identifies a payout whose name starts with unnamed-")
     if arguments.date and not arguments.journal:
         parser.error("--date needs --journal; only its --payout-id identifies a new payout")

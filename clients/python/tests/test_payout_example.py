@@ -26,7 +26,7 @@ from basalt_ledger import (
     format_account_id,
 )
 from basalt_ledger.payout_files import check_split_amount
-from basalt_ledger.payout_ids import PayoutIds, Round, Row
+from basalt_ledger.payout_ids import PayoutIds, Round, Row, fold_name
 from basalt_ledger.payouts import Payout
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
@@ -101,6 +101,11 @@ def test_agrees_with_the_shared_vectors(vector):
     }
 
 
+def test_folds_the_names_of_the_shared_vectors():
+    for names in json.loads((PACKAGE_DIRECTORY.parent / "payout-name-vectors.json").read_bytes()):
+        assert set(map(fold_name, names)) == {names[0]}
+
+
 @pytest.mark.parametrize(
     ("header", "line", "second_reading"),
     json.loads((PACKAGE_DIRECTORY.parent / "payout-file-vectors.json").read_bytes()),
@@ -109,7 +114,7 @@ def test_finds_the_split_amounts_of_the_shared_vectors(header, line, second_read
     fields = [field.strip() for field in line.split(",")]
     refusal = pytest.raises(ValueError, match=re.escape(f"reads as {second_reading};"))
     with refusal if second_reading else nullcontext():
-        check_split_amount(fields, header.split(",").index("amount"), "USD")
+        check_split_amount(fields, header.split(",").index("amount"), "USD", 2)
 
 
 def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, get_received_amount):
@@ -200,6 +205,9 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     check_run(0, "'123' credited with the reference", "--payout-id=january")
     for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary", "january\ufe0f", "january\u3164"]:
         check_run(1, "without invisible characters", f"--payout-id={name}")
+    check_run(1, "without invisible characters", "--payout-id=january\u0378")
+    for name in ["January", "janu ary"]:
+        check_run(1, "differed in case, spaces or accents", f"--payout-id={name}")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8

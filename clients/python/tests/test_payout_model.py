@@ -31,7 +31,14 @@ SEEDS = range(*map(int, os.environ.get("PAYOUT_MODEL_SEEDS", "0:8").split(":")))
 STEP_COUNT = 6
 WINDOW_MS = 8000
 UNOPENED_ACCOUNT = 10**9
-REFUSALS = ("no such row", "with other rows", "cannot show", "declined", "has not been opened")
+REFUSALS = (
+    "no such row",
+    "differed in case",
+    "with other rows",
+    "cannot show",
+    "declined",
+    "has not been opened",
+)
 
 
 class ModelRow(NamedTuple):
@@ -84,6 +91,8 @@ class Scenario:
         # Both payouts have the same rows.
         self.names, self.rows, self.added_row = ["first", "second"], rows, added_row
         self.run_count = 0
+        self.spellings = {}
+        """The spelling of each name under which rows were paid."""
 
     def draw_row(self, index):
         to, amount = self.random.choice([1, 2]), self.random.choice([149, 249])
@@ -131,7 +140,9 @@ class Scenario:
         payments = {name: Counter() for name in self.names}
         with Client.from_network_file(self.network_files[0]) as client:
             for entry in client.iter_statement(self.sender):
-                name, intent, row_id, _ = entry["reference"].split("/")
+                spelling, intent, row_id, _ = entry["reference"].split("/")
+                name = spelling.lower().replace(" ", "")
+                assert self.spellings.setdefault(name, spelling) == spelling
                 to = int(entry["counterparty"].partition("-")[2])
                 payments[name][ModelRow(intent, row_id, to, int(entry["amount"]))] += 1
         intended = Counter(row.intent for row in [*self.rows, self.added_row])
@@ -147,18 +158,21 @@ class Scenario:
             journal, rows = self.directory / f"journal-{machine}", self.draw_file()
             if self.random.random() < 0.4:
                 journal.unlink(missing_ok=True)
-            process = self.start_run(name, rows, self.random.choice(self.network_files), journal)
+            spelling = self.random.choice([name] * 8 + [name.upper(), " ".join(name)])
+            network_file = self.random.choice(self.network_files)
+            process = self.start_run(spelling, rows, network_file, journal)
             timer = threading.Timer(self.random.uniform(0.5, 2.5), process.kill)
             if self.random.random() < 0.4:
                 timer.start()
-            runs.append((name, rows, process, timer))
-        outputs = [process.communicate()[0] for _, _, process, _ in runs]
+            runs.append((name, spelling, rows, process, timer))
+        outputs = [process.communicate()[0] for *_, process, _ in runs]
         payments = self.read_payments()
-        for (name, rows, process, timer), output in zip(runs, outputs, strict=True):
+        for (name, spelling, rows, process, timer), output in zip(runs, outputs, strict=True):
             timer.cancel()
             outcome = {0: "paid", -9: "killed"}.get(process.returncode)
             if outcome == "paid":
                 assert Counter(rows) <= payments[name], output
+                assert spelling == self.spellings[name], output
             elif not outcome:
                 text = output.replace(" 0 declined", "")
                 outcome = next((cause for cause in REFUSALS if cause in text), None)
@@ -177,7 +191,8 @@ class Scenario:
             missing -= Counter(row.intent for row in paid.elements())
             files[name] = [*paid.elements(), *map(rows.get, missing.elements())]
             journal = self.directory / f"journal-{name}"
-            processes.append(self.start_run(name, files[name], self.network_files[0], journal))
+            spelling = self.spellings.get(name, name)
+            processes.append(self.start_run(spelling, files[name], self.network_files[0], journal))
         for process in processes:
             output = process.communicate()[0]
             assert process.returncode == 0, output

@@ -106,6 +106,9 @@ class Genesis:
         """Return whether `payment_id` is too old to execute after a block with `timestamp_ms`."""
         return timestamp_ms > get_created_ms(payment_id) + self.payment_id_window_ms
 
+    def get_decimals(self, currency: str) -> int:
+        return int(self._decimals[currency])
+
     def parse_amount(self, text: str, currency: str) -> int:
         """Convert major units such as `12.50` to minor units, without rounding."""
         if currency not in self._decimals:

@@ -11,10 +11,13 @@ from .transactions import Transfer
 
 REQUIRED_COLUMNS = {"to", "amount", "currency"}
 OPTIONAL_COLUMNS = {"reference", "id"}
-# A number with a decimal comma, or with commas between its groups of digits.
+# A number with commas between its groups of digits, or with a decimal comma.
 NUMBER_WITH_COMMA = re.compile(
-    r"(\d+|[1-9]\d{0,2}([. '\u2019\xa0\u202f]\d{3})+),\d+|[1-9]\d{0,2}(,\d{3})+(\.\d+)?"
+    r"[1-9]\d{0,2}(,\d{3})+(\.\d+)?"
+    r"|(\d+|[1-9]\d{0,2}([. '\u2019\xa0\u202f]\d{3})+),(?P<fraction>\d+)"
 )
+WORD_BOUNDARY = re.compile(r"[\s;|]")
+POINT_ADVICE = "write it with a decimal point and no comma, such as 1250.00"
 
 
 def read_rows(genesis: Genesis, path: Path) -> list[Row]:
@@ -49,22 +52,30 @@ def _parse_row(genesis: Genesis, header: list[str], fields: list[str]) -> Row:
     values = dict(zip(header, fields, strict=True))
     currency, reference = values["currency"], values.get("reference", "")
     amount = genesis.parse_amount(values["amount"], currency)
-    check_split_amount(fields, header.index("amount"), currency)
+    check_split_amount(fields, header.index("amount"), currency, genesis.get_decimals(currency))
     return Row(Transfer(values["to"].upper(), currency, amount, reference), values.get("id", ""))
 
 
-def check_split_amount(fields: list[str], index: int, currency: str) -> None:
+def check_split_amount(fields: list[str], index: int, currency: str, decimals: int) -> None:
     """Raise `ValueError` if the amount at `index` also reads as a part of one that commas split.
 
-    The field count does not reveal that if the row has omitted other fields.
+    The field count does not reveal that if the row has omitted other fields or separators.
     """
+
+    def remove_symbol(text: str) -> str:
+        return re.sub(rf"{re.escape(currency)}|[A-Z]{{0,2}}\$|[€£¥]", "", text).strip()
+
     for first, last in product(range(index, -1, -1), range(index, len(fields))):
         text = ",".join(fields[first : last + 1])
-        number = re.sub(rf"{re.escape(currency)}|[A-Z]{{0,2}}\$|[€£¥]", "", text).strip()
-        if NUMBER_WITH_COMMA.fullmatch(number):
-            advice = (
-                "write it with a decimal point and no comma, such as 1250.00"
-                if first == index
-                else "make it the first column"
-            )
+        if NUMBER_WITH_COMMA.fullmatch(remove_symbol(text)):
+            advice = POINT_ADVICE if first == index else "make it the first column"
             raise ValueError(f"the amount also reads as {text}; {advice}")
+    if "." in (amount := fields[index]):
+        return
+    texts = [f"{amount},{WORD_BOUNDARY.split(field)[0]}" for field in fields[index + 1 :][:1]]
+    texts += [f"{WORD_BOUNDARY.split(field)[-1]},{amount}" for field in fields[:index][-1:]]
+    for text in texts:
+        # Texts often start or end with a year, which has too many digits for minor units.
+        match = NUMBER_WITH_COMMA.fullmatch(remove_symbol(text))
+        if match and len(match["fraction"] or "") <= decimals:
+            raise ValueError(f"the amount also reads as {text}; {POINT_ADVICE}")

@@ -70,12 +70,21 @@ class Lock(NamedTuple):
 def parse_payout_id(text: str) -> str:
     name = unicodedata.normalize("NFC", text)
     categories = {unicodedata.category(character) for character in name if character != " "}
-    has_invisible = not categories.isdisjoint(("Cc", "Cf", "Zl", "Zp", "Zs"))
+    # A later version of Unicode could fold an unassigned character (Cn) differently.
+    has_invisible = not categories.isdisjoint(("Cc", "Cf", "Cn", "Zl", "Zp", "Zs"))
     has_invisible |= _INVISIBLE_PATTERN.search(name) is not None
     if has_invisible or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
         expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
         raise ValueError(f"payout_id is {text!r}, expected {expected}")
     return name
+
+
+def fold_name(name: str) -> str:
+    """Map names that differ only in case, spaces or accents to one string."""
+    # `casefold` keeps the dotless i apart from its capital, and `lower` depends on the context.
+    characters = unicodedata.normalize("NFKD", name)
+    lowercase = "".join(character.lower().upper().lower() for character in characters)
+    return re.sub(r"[ \u0300-\u036f]", "", lowercase)
 
 
 class PayoutIds:
@@ -84,15 +93,18 @@ class PayoutIds:
     def __init__(self, genesis: Genesis, sender: str, payout_id: str, rows: Sequence[Row]) -> None:
         if len(rows) > MAX_ROW_COUNT:
             raise ValueError(f"{len(rows)} rows exceed the limit of {MAX_ROW_COUNT}")
-        material = parse_account_id(sender).to_bytes(8) + parse_payout_id(payout_id).encode()
-        self._seed = blake3(material, derive_key_context="basalt payout id").digest()
+        name, prefix = parse_payout_id(payout_id), parse_account_id(sender).to_bytes(8)
+        self._seed, exact_seed = (
+            blake3(prefix + text.encode(), derive_key_context="basalt payout id").digest()
+            for text in (fold_name(name), name)
+        )
         self._genesis, self._window_ms, self._rows = genesis, genesis.payment_id_window_ms, rows
         self._sender_number = parse_account_id(sender)
         self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
         phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
         self._phase_ms = phase % self._window_ms
         self._keys = [
-            self._build_key(row.transfer, blake3(row.id.encode(), key=self._seed).digest(2))
+            self._build_key(row.transfer, blake3(row.id.encode(), key=exact_seed).digest(2))
             for row in rows
         ]
         self._sorted_indexes = sorted(

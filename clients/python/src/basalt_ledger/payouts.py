@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Self
 from uuid import UUID
@@ -20,6 +21,11 @@ BATCH_SIZE = 24_576
 # A run stops after this many consecutive locks and batches that pay no row.
 MAX_IDLE_STEPS = 12
 GAP_ERROR_CODES = ("not_retained", "history_unavailable")
+OTHER_SPELLING_CAUSE = (
+    "that run's name differed in case, spaces or accents, or the row had another id. "
+    "Restore that name or id"
+)
+MISSING_ROW_CAUSE = "the file has no such row. Restore the row, and add any correction as a new row"
 
 
 class Payout:
@@ -176,11 +182,17 @@ class Payout:
         # The statement is read through the lock's height, so it has all earlier rounds.
         self._adopt_debits()
         paid = self._list_paid()
-        if unmatched := set(range(len(paid))).difference(self.ids.match_payments(paid)):
+        matches = self.ids.match_payments(paid)
+        if unmatched := set(range(len(paid))).difference(matches):
+            transfer = paid[min(unmatched)][0]
+            has_equal_row = any(
+                match is None and replace(row.transfer, reference=transfer.reference) == transfer
+                for row, match in zip(self._rows, matches, strict=True)
+            )
+            cause = OTHER_SPELLING_CAUSE if has_equal_row else MISSING_ROW_CAUSE
             raise ValueError(
-                f"payout {self._payout_id!r} has paid {paid[min(unmatched)][0]}, but the file has "
-                "no such row, or its id differs. Restore the row, and add any correction as a new "
-                "row. A new payout needs a new --payout-id"
+                f"payout {self._payout_id!r} has paid {transfer}, but {cause}. A new payout needs "
+                "a new --payout-id"
             )
         if len(paid) == len(self._rows):
             return None
@@ -189,8 +201,9 @@ class Payout:
         retry = f"again in {max(0, end_ms - self._client.verified_timestamp_ms) // 1000 + 1} s"
         if is_locked and lock != self.ids.lock:
             raise ValueError(
-                f"a run of payout {self._payout_id!r} with other rows ({lock.row_count} in all) is "
-                f"running or was interrupted. Finish it with its own file, or run this one {retry}"
+                f"a run of payout {self._payout_id!r} with other rows ({lock.row_count} in all) or "
+                "another spelling of the name is unfinished. Finish it with its own command, or "
+                f"run this one {retry}"
             )
         if (number := number + (not is_locked)) == ROUND_COUNT:
             raise ValueError(f"the payout has used all {ROUND_COUNT} rounds; run it {retry}")

@@ -54,6 +54,7 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,notes\n1,$5,000\n", "reads as $5,000"),
         (b"to,amount,id\n1,1200.00,50\n11,12,5\n", "reads as 12,5; write it with a decimal point"),
         (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; make it the first column"),
+        (b"to,amount,reference\n120,12,50 salary\n", "reads as 12,50; write it with a decimal"),
         (b"id,to,amount\n11,12,5\n", "reads as 12,5"),
         (b"to,amount,name,notes\n1,1 200,5,Ann\n", "reads as 1 200,5"),
         (b"to;amount\n1;1.250\n2;2.000,500\n", "line 2: column amount has the value \"1.250\""),
@@ -125,6 +126,12 @@ async fn pays_a_file_once_for_each_name() {
         .write_file("rows.csv", "to,amount,reference\n1,1.00,\n1,1.00,000123\n1,1.00,2027-01\n");
     assert_eq!(run_payout(workspace, &morning), [3, 0]);
     assert_eq!(run_payout(workspace, &evening), [3, 0]);
+    for name in ["Morning", "mor ning", "mórning"] {
+        let mut command = workspace.create_command(&format!("{payout} --journal lost {NETWORK}"));
+        let output = command.args(["--payout-id", name]).output().unwrap();
+        let has_cause = String::from_utf8_lossy(&output.stderr).contains("differed in case");
+        assert_eq!((output.status.code(), has_cause), (Some(1), true), "{output:?}");
+    }
     let summary = workspace.run_command(&format!("{payout} {NETWORK}"));
     assert!(summary.contains("Payout \"evening\" is already paid, 0 sent"), "{summary}");
 
@@ -151,7 +158,7 @@ async fn id_column_separates_rows_with_equal_terms() {
     let [first, second] = ["1234567890123456781", "1234567890123456782"];
     assert_eq!(run_payout(workspace, &write_orders("first.csv", &[first])), [1, 0]);
     for (path, id) in [("replaced.csv", second), ("converted.csv", "1.23457E+18")] {
-        assert_failure(workspace, &write_orders(path, &[id]), "or its id differs");
+        assert_failure(workspace, &write_orders(path, &[id]), "the row had another id");
     }
     let command = write_orders("other.csv", &[first, "unsent"]) + " --results first.payout-journal";
     assert_failure(workspace, &command, "the file is a payout journal");
@@ -317,7 +324,7 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n3,1,USD\n");
     let new_payout = format!("payout rows.csv --from 0 {pruned} --payout-id b");
     assert_failure(workspace, &new_payout, "retain the sender's history from height 1.");
-    assert_failure(workspace, "payout rows.csv --from 0 --payout-id A", "only in case");
+    assert_failure(workspace, "payout rows.csv --from 0 --payout-id A", "differed in case");
 
     // The journal covers the history through its last checked height, and no further.
     let checked_height = read_checked_height(workspace, "rows.payout-journal");

@@ -20,8 +20,10 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, parse_amount};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
 /// The header must end within this many bytes from the start of the file.
 const MAX_HEADER_OFFSET_BYTES: u64 = 16 << 10;
+const POINT_ADVICE: &str = "write it with a decimal point and no comma, such as 1250.00";
 
 /// A CSV file with an invalid structure or value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -272,6 +274,9 @@ impl CsvRow {
     /// Fails if the row also reads as one that omits fields, and whose amount in `column` is split
     /// by commas, as in `12,5` or `1,250.00`. That reading still needs a value for `key_column`, so
     /// it counts only if `is_key` accepts a remaining field on that side of the amount.
+    ///
+    /// An amount without decimals also fails if it continues in the adjacent word of a longer text,
+    /// as in `12,50 salary`.
     pub fn check_split_amount(
         &self,
         column: &str,
@@ -293,13 +298,13 @@ impl CsvRow {
         for first in (min_first..=index).rev() {
             for last in index.max(first + 1)..=max_last {
                 let text = fields[first..=last].join(",");
-                let number = text.trim_matches(['$', '€', '£', '¥']);
+                let number = text.trim_matches(CURRENCY_SYMBOLS);
                 let others = if key_index < index { &fields[..first] } else { &fields[last + 1..] };
                 if parse_amount(number, currency) != Err(AmountError::Malformed)
                     && others.iter().any(|field| is_key(field))
                 {
                     let advice = match first == index {
-                        true => "write it with a decimal point and no comma, such as 1250.00",
+                        true => POINT_ADVICE,
                         false => "make it the first column, or separate the fields with semicolons",
                     };
                     let cause = format!("the amount also reads as {text}; {advice}");
@@ -307,7 +312,10 @@ impl CsvRow {
                 }
             }
         }
-        Ok(())
+        find_split_word(&fields, index, currency).map_or(Ok(()), |text| {
+            Err(self
+                .build_error(column, format!("the amount also reads as {text}; {POINT_ADVICE}")))
+        })
     }
 
     /// Parses the value of `column` with [`FromStr`].
@@ -344,6 +352,25 @@ fn create_parser<R: Read>(separator: u8, input: R) -> csv::Reader<R> {
         .has_headers(false)
         .flexible(true)
         .from_reader(input)
+}
+
+/// Returns the amount that the whole number at `index` forms with a word of a neighboring field.
+/// Texts often start or end with a year, so the comma must precede minor units or a group of thousands.
+fn find_split_word(fields: &[&str], index: usize, currency: &Currency) -> Option<String> {
+    let amount = Some(fields[index]).filter(|amount| !amount.contains('.'))?;
+    let is_boundary = |character: char| character.is_whitespace() || ";|".contains(character);
+    let next = fields.get(index + 1).and_then(|field| field.split_once(is_boundary));
+    let previous = fields[..index].last().and_then(|field| field.rsplit_once(is_boundary));
+    let pairs = [next.map(|(word, _)| (amount, word)), previous.map(|(_, word)| (word, amount))];
+    pairs.into_iter().flatten().find_map(|(left, right)| {
+        let text = format!("{left},{right}");
+        let digit_count = right.bytes().take_while(u8::is_ascii_digit).count();
+        let is_amount = match parse_amount(text.trim_matches(CURRENCY_SYMBOLS), currency) {
+            Ok(_) => digit_count <= currency.decimals.into() || right.contains('.'),
+            Err(error) => matches!(error, AmountError::Ambiguous { .. }),
+        };
+        (is_amount && !left.is_empty()).then_some(text)
+    })
 }
 
 /// Returns the separator and the number of records above the header.

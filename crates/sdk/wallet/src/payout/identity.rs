@@ -1,6 +1,6 @@
 //! Decides which payout a run belongs to: the named one, or else the journal's latest.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use basalt_types::AccountId;
 
 use super::{
@@ -37,13 +37,6 @@ pub async fn select_payout(
         "it has no payout to continue; nothing was sent. Name the payout with --payout-id, such \
          as --payout-id salaries-2027-01, and use that name in every rerun",
     )?;
-    let mut names = records.iter().filter_map(|record| record.get_header()?.payout_id.as_deref());
-    if let Some(other) = names.find(|&other| other != name && fold_case(other) == fold_case(name)) {
-        bail!(
-            "its payout {other:?} differs from {name:?} only in case; nothing was sent. \
-             To continue that payout, pass exactly its name. A new payout needs other words"
-        );
-    }
     let mut is_selected = false;
     for record in records {
         if let Some(header) = record.get_header() {
@@ -83,22 +76,4 @@ async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> an
                 .is_ok_and(|block| block.header.compute_hash() != header.block_hash));
     ensure!(!is_recreated_network, "it belongs to an earlier test network with the same genesis");
     Ok(())
-}
-
-/// Maps names that differ only in case to one string. Lowercase alone keeps `ß` apart from `SS`.
-fn fold_case(name: &str) -> String {
-    name.to_lowercase().to_uppercase()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn folds_case_mappings_that_change_the_length() {
-        for name in ["straße", "STRASSE", "STRAẞE", "strasse"] {
-            assert_eq!(fold_case(name), fold_case("Straße"), "{name}");
-        }
-        assert_ne!(fold_case("März"), fold_case("Marz"));
-    }
 }

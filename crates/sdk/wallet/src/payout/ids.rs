@@ -6,10 +6,10 @@
 //!
 //! | Bytes | Content |
 //! |---|---|
-//! | 4 | A hash of the name. With the phase, it identifies the payout's debits in a statement |
+//! | 4 | A hash of the [folded](fold_name) name. With the phase, it identifies the payout's debits |
 //! | 1 | The round within the window |
 //! | 3 | The position in the sorted file, or all ones for the round's [`Lock`] |
-//! | 2 | A hash of the name and the row's `id` column |
+//! | 2 | A hash of the exact name and the row's `id` column, so no row matches another spelling's debit |
 
 use std::str::FromStr;
 
@@ -41,20 +41,30 @@ pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
         "expected 1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
     );
     ensure!(
-        !name.starts_with(DERIVED_NAME_PREFIX),
+        !fold_name(&name).starts_with(DERIVED_NAME_PREFIX),
         "names that start with {DERIVED_NAME_PREFIX} stand for payouts of earlier releases, which \
          only their journal identifies; pass that journal and omit --payout-id"
     );
     Ok(name)
 }
 
-/// Returns whether `character` is shown as nothing or as a space, and is not U+0020.
+/// Returns whether `character` is not U+0020 and is shown as nothing or as a space, or is unassigned.
+/// A later version of Unicode could fold an unassigned one differently.
 fn is_invisible(character: char) -> bool {
-    character.is_control()
+    let category = CodePointMapData::<GeneralCategory>::new().get(character);
+    [GeneralCategory::Control, GeneralCategory::Format, GeneralCategory::Unassigned]
+        .contains(&category)
         || (character.is_whitespace() && character != ' ')
-        || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::Format
         || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
         || character == BRAILLE_PATTERN_BLANK
+}
+
+/// Maps names that differ only in case, spaces or accents to one string. Capitals can lose or gain
+/// accents, as the Turkish `İ` does, and only the uppercase step joins `ß` with `ss` and `ı` with `i`.
+fn fold_name(name: &str) -> String {
+    let uppercase = name.nfkd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
+    let is_significant = |character: &char| !matches!(character, ' ' | '\u{300}'..='\u{36f}');
+    uppercase.flat_map(char::to_lowercase).filter(is_significant).collect()
 }
 
 /// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.
@@ -73,19 +83,22 @@ pub struct RowKey {
 
 pub struct PayoutIds {
     seed: [u8; 32],
+    exact_seed: [u8; 32],
     window_ms: u64,
     phase_ms: u64,
 }
 
 impl PayoutIds {
     pub fn new(sender: AccountId, name: &str, window_ms: u64) -> Self {
-        let input = [&sender.0.to_be_bytes(), name.as_bytes()].concat();
-        let seed = blake3::derive_key("basalt payout id", &input);
+        let [seed, exact_seed] = [&fold_name(name), name].map(|name| {
+            let input = [&sender.0.to_be_bytes(), name.as_bytes()].concat();
+            blake3::derive_key("basalt payout id", &input)
+        });
         let phase = match name.starts_with(DERIVED_NAME_PREFIX) {
             true => sender.0 + 1,
             false => u64::from_be_bytes(*seed.last_chunk().expect("a hash has 32 bytes")),
         };
-        Self { seed, window_ms, phase_ms: phase % window_ms }
+        Self { seed, exact_seed, window_ms, phase_ms: phase % window_ms }
     }
 
     /// Returns the start of the window that is open after a block at `chain_time_ms`.
@@ -113,7 +126,7 @@ impl PayoutIds {
     /// Returns the key of a row whose `id` column has `row_id`, which is empty without that column.
     pub fn compute_row_key(&self, payment: &Payment, row_id: &str) -> RowKey {
         let (hash, &Payment { to, currency, amount, .. }) =
-            (blake3::keyed_hash(&self.seed, row_id.as_bytes()), payment);
+            (blake3::keyed_hash(&self.exact_seed, row_id.as_bytes()), payment);
         RowKey { to, currency, amount, row_id_hash: [hash.as_bytes()[0], hash.as_bytes()[1]] }
     }
 
@@ -199,12 +212,20 @@ mod tests {
     }
 
     #[test]
+    fn folds_the_names_of_the_shared_vectors() {
+        let text = include_str!("../../../../../clients/payout-name-vectors.json");
+        for names in serde_json::from_str::<Vec<Vec<String>>>(text).unwrap() {
+            assert!(names.iter().all(|name| fold_name(name) == names[0]), "{names:?}");
+        }
+    }
+
+    #[test]
     fn refuses_names_with_invisible_differences() {
         let long_name = "a".repeat(MAX_NAME_BYTES + 1);
         for text in ["", " a", "a\r", "a\tb", "\u{feff}a", "a\u{200b}", "a\u{a0}b", &long_name] {
             assert!(parse_payout_id(text).is_err(), "{text:?}");
         }
-        for character in "\u{34f}\u{115f}\u{180b}\u{2800}\u{3164}\u{fe0f}\u{e0100}".chars() {
+        for character in "\u{34f}\u{378}\u{115f}\u{180b}\u{2800}\u{3164}\u{fe0f}\u{e0100}".chars() {
             assert!(parse_payout_id(&format!("a{character}")).is_err(), "{character:?}");
         }
         assert_eq!(parse_payout_id("no\u{301}mina 1").unwrap(), "n\u{f3}mina 1");

@@ -29,6 +29,10 @@ use crate::{output::print_progress, wallet::Wallet};
 
 /// A run stops after this many consecutive locks and batches that pay no row.
 const MAX_IDLE_STEPS: usize = 12;
+const OTHER_SPELLING_CAUSE: &str = "that run's name differed in case, spaces or accents, or the \
+    row had another id. Restore that name or id";
+const MISSING_ROW_CAUSE: &str =
+    "the file has no such row. Restore the row, and add any correction as a new row";
 
 pub struct PayoutRun<'a> {
     pub wallet: &'a Wallet,
@@ -82,12 +86,18 @@ impl PayoutRun<'_> {
             has_row[index] = !self.requires_equal_references || paid[index].payment == row.payment;
         }
         if let Some(index) = has_row.iter().position(|has_row| !has_row) {
+            let get_terms = |payment: &Payment| (payment.to, payment.currency, payment.amount);
+            let has_equal_row = rows.iter().zip(&matches).any(|(row, matched)| {
+                matched.is_none() && get_terms(&row.payment) == get_terms(&paid[index].payment)
+            });
+            let cause = match has_equal_row {
+                true => OTHER_SPELLING_CAUSE,
+                false => MISSING_ROW_CAUSE,
+            };
             bail!(
-                "payout {:?} has paid {}, but the file has no such row, or its id{} differs. Restore \
-                 the row, and add any correction as a new row. A new payout needs a new --payout-id",
+                "payout {:?} has paid {}, but {cause}. A new payout needs a new --payout-id",
                 self.name,
                 paid[index].payment.format_summary(self.wallet),
-                if self.requires_equal_references { " or reference" } else { "" }
             );
         }
         Ok((0..rows.len()).filter(|&index| matches[index].is_none()).collect())
@@ -113,8 +123,9 @@ impl PayoutRun<'_> {
             let name = self.name;
             ensure!(
                 !is_locked || lock == self.matcher.compute_lock(),
-                "a run of payout {name:?} with other rows ({} in all) is running or was \
-                 interrupted. Finish it with its own file, or run this one again in {seconds} s",
+                "a run of payout {name:?} with other rows ({} in all) or another spelling of the \
+                 name is unfinished. Finish it with its own command, or run this one again in \
+                 {seconds} s",
                 lock.row_count
             );
             round.index = index.checked_add((!is_locked).into()).with_context(|| {
