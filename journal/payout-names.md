@@ -97,6 +97,45 @@ Version 3 first recorded every attempt before sending it, as its predecessors ha
 a rerun uses the same ids, and afterward the statement has them. Python never had a journal. The wallet's is now a cache of
 credits and a checked height, and attempts survive only in the reader of earlier versions.
 
+## Other spellings of a name
+
+Without its journal, `Salaries 2027-01` paid every row of `salaries 2027-01` again.
+
+| Option | Assessment |
+|---|---|
+| Treat both as one payout | Two payouts `a` and `A` with equal rows would skip the second with exit status 0 |
+| Allow only lowercase ASCII | Simplest, but it refuses most names that a clerk would write |
+| Prefix, phase and locks from the folded name, and row hashes from the exact one | Chosen. Each spelling finds the other's payments and locks, and matches none, so the existing refusals apply. The check in the journal is gone |
+
+`casefold` keeps `Kasım` apart from `KASIM`, and capitals often lose their accents, so folding also drops those. Names with unassigned
+characters are refused, since two versions of Unicode could fold them differently. Punctuation still separates names: without it
+`2027-1-11` would refuse `2027-11-1`. With a probability of 2^-16 two spellings act as one payout, which pays nothing twice.
+
+## An amount that continues in a text
+
+`120,12,50 salary` has two readings: a person reads 12.50, and `12,50;salary` is one wrong separator. So the adjacent word of a text
+counts like a field, on both sides, if the amount is whole and the digits after the comma can be minor units or thousands.
+`2027-01 salary`, `2027 bonus` and `13th salary` pass, and `100,3 days` needs `100.00`. An amount with a decimal point beside a text is
+read as the header says, even in `salary 1,250.00`: it has the form of `invoice 17,950.50`, which spreadsheets export.
+
+## An unnamed payout that is rerun under a name
+
+A finished payout of 0.1.0 or 0.2.0 is paid again if its journal is lost, it gets a name, and its references were converted or its
+payments pruned. No rule can refuse only that. After a payment with the reference `2027-01`, the row with `Jan-27` and the row with
+`Feb-27` differ only in what their text means. After pruning, a sender who paid and one who did not have the same retained history.
+
+| Rule | Assessment |
+|---|---|
+| Refuse a row with the recipient and amount of an old payment | Refuses every fixed salary for ever |
+| Refuse if history before the upgrade is pruned | 0.2.0 kept one day by default, so most upgraded chains could never pay out again |
+| Either, with an option that states that the file is new | Every payroll would need it for ever, so it would say no more than the new name does |
+| Either, for some weeks or until the first named payout | Matches on time or on other payouts, and a later rerun still pays |
+| Normalize references | The patterns of 0.2.0, which missed 13 of 36 conversions |
+| Require the name in each reference | An old file with the reference `2027-01` passes under that name |
+
+So the rule stays: a name is the user's statement that the payout is new, and the old command, which has none, is refused. That refusal
+was at fault, because it advised only a name. Both programs now say that an old file needs its journal or the removal of its paid rows.
+
 ## Measurements
 
 Release builds, 100,000 rows, `localnet` with 4 validators and 2 shards, a new network for each run. The nodes and the wallet were

@@ -23,11 +23,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--network", type=Path, default=Path("localnet/network.json"))
     parser.add_argument("--sender", required=True, help="the sender's account id")
     parser.add_argument("--key", type=Path, required=True, help="the sender's key file")
-    identity = parser.add_mutually_exclusive_group(required=True)
+    identity = parser.add_mutually_exclusive_group()
     identity.add_argument("--payout-id", help="the payout's name, such as salaries-2027-01")
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
     arguments = parser.parse_args()
+    if arguments.payout_id is None and not arguments.journal:
+        parser.error(
+            "name the payout with --payout-id. If a release before 0.3.0 has run this file, a name "
+            "would start a second payout: pass that run's --journal, or remove the rows it paid"
+        )
     if fold_name(arguments.payout_id or "").startswith(DERIVED_NAME_PREFIX):
         parser.error("only its --journal identifies a payout whose name starts with unnamed-")
     if arguments.date and not arguments.journal:

@@ -198,7 +198,7 @@ def test_needs_only_the_history_since_the_upgrade(
 
 def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     recipient = write_rows(705, ["000123", "2027-01"])
-    check_run(2, "--payout-id")
+    check_run(2, "a name would start a second payout")
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=january")
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
     write_rows(705, ["123", "ene-27"])

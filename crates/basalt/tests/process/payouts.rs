@@ -31,7 +31,7 @@ async fn refuses_invalid_and_edited_files() {
     let (workspace, payout) =
         (&network.workspace, "payout rows.csv --from 0 --currency USD --payout-id a");
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_failure(workspace, "payout rows.csv --from 0 --currency USD", "Name the payout");
+    assert_failure(workspace, "payout rows.csv --from 0 --currency USD", "that run's journal");
     for (row, expected) in [
         ("BP95-2,1", "check digits"),
         ("2,1.234", "thousands separator"),
@@ -132,7 +132,10 @@ async fn pays_a_file_once_for_each_name() {
         let has_cause = String::from_utf8_lossy(&output.stderr).contains("differed in case");
         assert_eq!((output.status.code(), has_cause), (Some(1), true), "{output:?}");
     }
+    let read_journal = || fs::read(workspace.resolve_path("rows.payout-journal")).unwrap();
+    let finished_journal = read_journal();
     let summary = workspace.run_command(&format!("{payout} {NETWORK}"));
+    assert_eq!(read_journal(), finished_journal);
     assert!(summary.contains("Payout \"evening\" is already paid, 0 sent"), "{summary}");
 
     workspace.write_file("rows.csv", "to,amount,reference\n1,1.00,ene-27\n1,1.00,123\n1,1.00,\n");
@@ -142,7 +145,7 @@ async fn pays_a_file_once_for_each_name() {
                         warning: 2 row(s) were paid with another reference";
         assert!(summary.starts_with(expected), "{summary}");
     }
-    assert_failure(workspace, payout, "the file has no such row");
+    assert_failure(workspace, payout, "the row had another reference");
     assert_eq!(network.ledger.get_balance_changes([1]).await, [700]);
 }
 
@@ -296,7 +299,8 @@ async fn only_one_of_two_simultaneous_versions_of_a_file_is_paid() {
 fn read_checked_height(workspace: &Workspace, journal_path: &str) -> Height {
     let journal = std::fs::read_to_string(workspace.resolve_path(journal_path)).unwrap();
     let parse_height = |line: &str| {
-        serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["checked"].as_u64()
+        serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["header"]["checked_height"]
+            .as_u64()
     };
     Height(journal.lines().rev().find_map(parse_height).unwrap())
 }

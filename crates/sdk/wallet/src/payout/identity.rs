@@ -4,65 +4,73 @@ use anyhow::{Context, ensure};
 use basalt_types::AccountId;
 
 use super::{
-    journal::{Header, JOURNAL_VERSION, Journal, Record},
+    journal::{PayoutState, Record},
     legacy::migrate_payout,
 };
 use crate::wallet::Wallet;
 
-/// Makes the payout `payout_id` the current one of `journal`, whose file has `records`.
+/// Returns what the journal's `records` show about the payout `payout_id`.
 pub async fn select_payout(
     wallet: &Wallet,
     sender: AccountId,
     payout_id: Option<&str>,
-    journal: &mut Journal,
-    mut records: Vec<Record>,
-) -> anyhow::Result<()> {
-    let last_header = journal.header.clone();
-    if let Some(header) = &last_header {
+    records: Vec<Record>,
+) -> anyhow::Result<PayoutState> {
+    let (mut headers, mut legacy_records) = (Vec::new(), Vec::new());
+    for record in records {
+        if let Record::Header(header) = record {
+            headers.push(header);
+            legacy_records.clear();
+        } else {
+            legacy_records.push(record);
+        }
+    }
+    if let Some(header) = headers.last() {
         check_header(wallet, sender, header).await?;
         ensure!(
             payout_id.is_none() || !header.is_legacy(),
             "it has an unnamed payout of an earlier release; nothing was sent. To finish or check \
              that payout, omit --payout-id. If this is another payout, move the journal away"
         );
-        if header.payout_id.is_none() {
-            let index = records.iter().rposition(|record| record.get_header().is_some());
-            let records = records.split_off(index.unwrap_or_default() + 1);
-            journal.stage_record(migrate_payout(wallet, header, records).await?);
-            return Ok(());
-        }
     }
-    let last_name = last_header.as_ref().and_then(|header| header.payout_id.as_deref());
+    if let Some(header) = headers.pop_if(|header| header.payout_id.is_empty()) {
+        return migrate_payout(wallet, header, legacy_records).await;
+    }
+    let last_name = headers.last().map(|header| header.payout_id.as_str());
     let name = payout_id.or(last_name).context(
-        "it has no payout to continue; nothing was sent. Name the payout with --payout-id, such \
-         as --payout-id salaries-2027-01, and use that name in every rerun",
+        "it has no payout to continue; nothing was sent. If a release before 0.3.0 has run this \
+         file, a name would start a second payout: pass that run's journal as --journal, or first \
+         remove the rows that it paid. Name a payout with --payout-id, such as salaries-2027-01, \
+         and use that name in every rerun",
     )?;
-    let mut is_selected = false;
-    for record in records {
-        if let Some(header) = record.get_header() {
-            is_selected = header.payout_id.as_deref() == Some(name);
+    let (height, block_hash) = match headers.last() {
+        Some(header) => (header.height, header.block_hash),
+        None => {
+            let height = wallet.client.get_head_height().await?;
+            (height, wallet.client.get_block(height).await?.header.compute_hash())
         }
-        if is_selected {
-            journal.apply_record(record).context("it is corrupt; move it away")?;
-        }
+    };
+    let mut state = PayoutState {
+        chain_id: *wallet.spec().chain_id(),
+        sender,
+        height,
+        block_hash,
+        payout_id: name.to_owned(),
+        is_latest_record: last_name == Some(name),
+        ..Default::default()
+    };
+    for header in headers.into_iter().filter(|header| header.payout_id == state.payout_id) {
+        state.paid.extend(header.paid);
+        (state.saved_count, state.checked_height) = (state.paid.len(), header.checked_height);
     }
-    if last_name != Some(name) {
-        let height = wallet.client.get_head_height().await?;
-        journal.stage_record(Record::Header(Header {
-            version: JOURNAL_VERSION,
-            chain_id: *wallet.spec().chain_id(),
-            sender,
-            height,
-            block_hash: wallet.client.get_block(height).await?.header.compute_hash(),
-            payout_id: Some(name.to_owned()),
-            date: None,
-            repeat_salt: None,
-        }));
-    }
-    Ok(())
+    Ok(state)
 }
 
-async fn check_header(wallet: &Wallet, sender: AccountId, header: &Header) -> anyhow::Result<()> {
+async fn check_header(
+    wallet: &Wallet,
+    sender: AccountId,
+    header: &PayoutState,
+) -> anyhow::Result<()> {
     let (client, chain_id) = (&wallet.client, *wallet.spec().chain_id());
     ensure!(
         header.chain_id == chain_id,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    fmt,
     path::Path,
 };
 
@@ -16,7 +17,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::ids::MAX_ROW_COUNT;
-use crate::wallet::Wallet;
+use crate::{output::escape_controls, wallet::Wallet};
 
 const MAX_REPORTED_ERRORS: usize = 20;
 const MAX_CONCURRENT_READS: usize = 16;
@@ -88,6 +89,12 @@ pub struct PayoutRow {
 pub struct SkippedLine {
     pub line: u64,
     pub text: String,
+}
+
+impl fmt::Display for SkippedLine {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Skipped line {}: {}", self.line, escape_controls(&self.text))
+    }
 }
 
 pub struct PayoutFile {

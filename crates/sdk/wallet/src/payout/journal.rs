@@ -10,8 +10,8 @@ use std::{
     path::Path,
 };
 
-use basalt_api::TransactionStatus;
-use basalt_client::Receipt;
+use basalt_api::{TransactionState, TransactionStatus};
+use basalt_client::{Attempt, Receipt};
 use basalt_files::revoke_public_access;
 use basalt_types::{AccountId, Hash, Height, PaymentId, TransactionId};
 use serde::{Deserialize, Serialize};
@@ -26,16 +26,30 @@ use super::{
 pub const JOURNAL_VERSION: u16 = 3;
 const CHECKSUM_DIGITS: usize = 16;
 
-/// Starts or resumes a payout. The records after it belong to that payout.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Header {
+/// A payout and its proved payments.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PayoutState {
     pub version: u16,
     pub chain_id: Hash,
     pub sender: AccountId,
     /// A finalized block. It distinguishes test networks that were created from the same seed.
     pub height: Height,
     pub block_hash: Hash,
-    pub payout_id: Option<String>,
+    /// Empty before version 3.
+    #[serde(default)]
+    pub payout_id: String,
+    /// The credited transfers. A record has only those that the payout's earlier records lack.
+    #[serde(default)]
+    pub paid: Vec<Outcome>,
+    /// `paid` has every debit of the payout through this height.
+    #[serde(default)]
+    pub checked_height: Height,
+    /// The length of the prefix of `paid` that the journal has.
+    #[serde(skip)]
+    pub saved_count: usize,
+    /// Whether the journal already ends with this payout and its `checked_height`.
+    #[serde(skip)]
+    pub is_latest_record: bool,
     /// Version 2 identified a payout by these two fields.
     #[serde(skip_serializing)]
     pub date: Option<String>,
@@ -43,20 +57,31 @@ pub struct Header {
     pub repeat_salt: Option<u64>,
 }
 
-impl Header {
+impl PayoutState {
     /// Returns whether an earlier release started the payout.
     pub fn is_legacy(&self) -> bool {
-        self.payout_id.as_ref().is_none_or(|name| name.starts_with(DERIVED_NAME_PREFIX))
+        self.payout_id.is_empty() || self.payout_id.starts_with(DERIVED_NAME_PREFIX)
     }
 }
 
 /// A transfer that was sent for a row, and what is known about it.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
     pub payment: Payment,
     pub id: TransactionId,
     pub payment_id: Option<PaymentId>,
     pub status: TransactionStatus,
+}
+
+impl Outcome {
+    pub fn from_attempt(Attempt { transaction, .. }: &Attempt, chain_id: &Hash) -> Self {
+        Self {
+            payment: Payment::from_operation(&transaction.operation),
+            id: transaction.compute_id(chain_id),
+            payment_id: transaction.replay_key.get_payment_id(),
+            status: TransactionState::Unknown.into(),
+        }
+    }
 }
 
 impl From<&Receipt> for Outcome {
@@ -69,25 +94,14 @@ impl From<&Receipt> for Outcome {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
-    Header(Header),
-    Paid(Vec<Outcome>),
-    /// The journal has every debit of the payout through this height.
-    Checked(Height),
-    /// Those three at once, for the preceding payout of an earlier version.
-    Migrated(Header, Vec<Outcome>, Height),
+    Header(PayoutState),
     // Only versions 1 and 2 have the others. Indexes count the items of the `Payments` records.
     Payments(Vec<Payment>),
     Attempts(Vec<(usize, AttemptFields)>),
     Outcomes(Vec<(usize, TransactionStatus)>),
     Receipts(Vec<(usize, ReceiptIds, TransactionStatus)>),
+    Checked(Height),
     Finished,
-}
-
-impl Record {
-    pub fn get_header(&self) -> Option<&Header> {
-        let (Self::Header(header) | Self::Migrated(header, ..)) = self else { return None };
-        Some(header)
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,9 +110,7 @@ pub enum JournalError {
     Io(#[from] io::Error),
     #[error("another payout process is using it")]
     Locked,
-    #[error(
-        "line {line} is corrupt; restore the file, or move it away and pass the payout's --payout-id"
-    )]
+    #[error("line {line} is corrupt; restore the file, or move it away if its payout has a name")]
     Corrupt { line: usize },
     #[error("version is {version}, expected at most {JOURNAL_VERSION}")]
     Version { version: u16 },
@@ -112,10 +124,10 @@ fn parse_journal(bytes: &[u8]) -> Result<(Vec<Record>, u64), JournalError> {
         match (decode_record(content), terminator == b'\n') {
             // The first write would replace a file of one line that is no journal, such as a key.
             (None, false) if index > 0 || is_record_prefix(line) => break,
-            (Some(Record::Header(Header { version, .. })), _) if version > JOURNAL_VERSION => {
-                return Err(JournalError::Version { version });
+            (Some(Record::Header(state)), _) if state.version > JOURNAL_VERSION => {
+                return Err(JournalError::Version { version: state.version });
             }
-            (Some(record), true) if index > 0 || record.get_header().is_some() => {
+            (Some(record), true) if index > 0 || matches!(record, Record::Header(_)) => {
                 records.push(record)
             }
             _ => return Err(JournalError::Corrupt { line: index + 1 }),
@@ -154,17 +166,11 @@ pub struct Journal {
     file: Option<File>,
     /// Length of the complete lines in `file`.
     byte_count: u64,
-    /// Lines that `file` lacks. A refused or dry run never writes them.
-    staged_lines: String,
-    /// The current payout's header, its credited transfers, and its last [`Record::Checked`].
-    pub header: Option<Header>,
-    pub paid: Vec<Outcome>,
-    pub checked_height: Height,
 }
 
 impl Journal {
     /// Opens the journal at `path` and returns its records, or returns an empty one without
-    /// creating a file. It applies only the last header.
+    /// creating a file.
     pub fn open(path: &Path) -> Result<(Self, Vec<Record>), JournalError> {
         let mut file = match File::options().read(true).write(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
@@ -175,11 +181,10 @@ impl Journal {
         let (records, byte_count) = parse_journal(&bytes)?;
         // Release 0.1.0 created journals that all users could read.
         revoke_public_access(path);
-        let header = records.iter().rev().find_map(Record::get_header).cloned();
-        Ok((Self { file: Some(file), byte_count, header, ..Self::default() }, records))
+        Ok((Self { file: Some(file), byte_count }, records))
     }
 
-    /// Creates the file at the absolute `path` unless it was opened, and writes the staged records.
+    /// Creates the file at the absolute `path` unless it was opened.
     pub fn create_file(&mut self, path: &Path) -> Result<(), JournalError> {
         if self.file.is_none() {
             let file = match File::create_new(path) {
@@ -192,38 +197,25 @@ impl Journal {
             }
             self.file = Some(file);
         }
-        File::open(path.parent().unwrap_or(path))?.sync_all()?;
-        Ok(self.write_staged_records()?)
+        Ok(File::open(path.parent().unwrap_or(path))?.sync_all()?)
     }
 
-    /// Adds `record` to the current payout. Returns `None` for a record of an earlier version.
-    pub fn apply_record(&mut self, record: Record) -> Option<()> {
-        match record {
-            Record::Header(header) => self.header = Some(header),
-            Record::Paid(outcomes) => self.paid.extend(outcomes),
-            Record::Checked(height) => self.checked_height = height,
-            Record::Migrated(header, paid, height) => {
-                (self.header, self.paid, self.checked_height) = (Some(header), paid, height);
-            }
-            _ => return None,
+    /// Appends and syncs what the file lacks of `state`, replacing any incomplete last line.
+    pub fn save_state(&mut self, state: &mut PayoutState) -> io::Result<()> {
+        let (payout_id, paid) = (state.payout_id.clone(), state.paid[state.saved_count..].to_vec());
+        if state.is_latest_record && paid.is_empty() {
+            return Ok(());
         }
-        Some(())
-    }
-
-    /// Applies `record`. It is durable only after [`Self::write_staged_records`].
-    pub fn stage_record(&mut self, record: Record) {
-        let json = serde_json::to_string(&record).expect("records have only string keys");
-        self.staged_lines += &format!("{} {json}\n", compute_checksum(&json));
-        self.apply_record(record).expect("staged records have the current version");
-    }
-
-    /// Appends and syncs the staged records, replacing any incomplete last line.
-    pub fn write_staged_records(&mut self) -> io::Result<()> {
+        let record =
+            PayoutState { version: JOURNAL_VERSION, payout_id, paid, date: None, ..*state };
+        let json = serde_json::to_string(&Record::Header(record))?;
+        let line = format!("{} {json}\n", compute_checksum(&json));
         let file = self.file.as_ref().expect("create_file precedes every write");
         file.set_len(self.byte_count)?;
-        file.write_all_at(self.staged_lines.as_bytes(), self.byte_count)?;
+        file.write_all_at(line.as_bytes(), self.byte_count)?;
         file.sync_data()?;
-        self.byte_count += std::mem::take(&mut self.staged_lines).len() as u64;
+        self.byte_count += line.len() as u64;
+        (state.saved_count, state.is_latest_record) = (state.paid.len(), true);
         Ok(())
     }
 }
@@ -275,10 +267,10 @@ mod tests {
         let (mut journal, mut records) = Journal::open(&path).unwrap();
         assert!(matches!(Journal::open(&path), Err(JournalError::Locked)));
         assert!(matches!(Journal::default().create_file(&path), Err(JournalError::Locked)));
-        journal.stage_record(Record::Checked(Height(9)));
-        journal.write_staged_records().unwrap();
+        let create_state = || PayoutState { version: JOURNAL_VERSION, ..Default::default() };
+        journal.save_state(&mut create_state()).unwrap();
         drop(journal);
-        records.push(Record::Checked(Height(9)));
+        records.push(Record::Header(create_state()));
         assert_eq!(Journal::open(&path).unwrap().1, records);
     }
 }

@@ -1,20 +1,20 @@
 //! Payouts of releases 0.1.0 and 0.2.0, whose payments carry no name.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Context;
-use basalt_api::{StatementEntry, TransactionState, TransactionStatus};
+use basalt_api::{StatementEntry, TransactionState};
 use basalt_client::Attempt;
 use basalt_types::{
-    AccountId, Amount, Height, Nonce, PaymentId, ProtocolVersion, ReplayKey, Transaction,
-    TransactionId,
+    Height, Nonce, PaymentId, ProtocolVersion, ReplayKey, Transaction, TransactionId,
 };
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::{
     ids::{DERIVED_NAME_PREFIX, has_legacy_phase},
     input::Payment,
-    journal::{Header, JOURNAL_VERSION, Outcome, Record},
+    journal::{Outcome, PayoutState, Record},
 };
 use crate::wallet::Wallet;
 
@@ -34,121 +34,101 @@ pub struct ReceiptIds {
     payment_id: Option<PaymentId>,
 }
 
-/// A payment, with its latest attempt and the outcome that followed it.
-struct Entry {
-    payment: Payment,
-    attempt: Option<Attempt>,
-    ids: Option<ReceiptIds>,
-    status: Option<TransactionStatus>,
+/// The rows of a payout, and by row index the latest attempt and what is known about it.
+#[derive(Default)]
+struct LegacyRows {
+    payments: Vec<Payment>,
+    attempts: BTreeMap<usize, Attempt>,
+    outcomes: BTreeMap<usize, Outcome>,
 }
 
-/// Returns the entries and the checked height, or `None` if `records` are inconsistent.
-fn read_entries(header: &Header, records: Vec<Record>) -> Option<(Vec<Entry>, Height)> {
-    let (mut entries, mut checked_height) = (Vec::new(), header.height);
-    let create_entry = |payment| Entry { payment, attempt: None, ids: None, status: None };
+/// Returns the rows and sets the checked height, or returns `None` if `records` are inconsistent.
+fn read_rows(state: &mut PayoutState, records: Vec<Record>) -> Option<LegacyRows> {
+    let mut rows = LegacyRows::default();
+    state.checked_height = state.height;
     for record in records {
         match record {
-            Record::Payments(payments) => entries.extend(payments.into_iter().map(create_entry)),
+            Record::Payments(payments) => rows.payments.extend(payments),
             Record::Attempts(attempts) => {
                 for (index, fields) in attempts {
-                    let entry: &mut Entry = entries.get_mut(index)?;
                     let AttemptFields { nonce, payment_id, expiry_height, created_after } = fields;
                     let replay_key = payment_id.map(ReplayKey::from).or(nonce.map(Into::into))?;
-                    let (from, operation) = (header.sender, entry.payment.to_operation());
+                    let (from, operation) =
+                        (state.sender, rows.payments.get(index)?.to_operation());
                     let transaction = Transaction { from, replay_key, expiry_height, operation };
-                    let id = transaction.compute_id(&header.chain_id);
-                    (entry.ids, entry.status) = (Some(ReceiptIds { id, payment_id }), None);
-                    entry.attempt = Some(Attempt { transaction, created_after });
+                    let attempt = Attempt { transaction, created_after };
+                    rows.outcomes.insert(index, Outcome::from_attempt(&attempt, &state.chain_id));
+                    rows.attempts.insert(index, attempt);
                 }
             }
             Record::Outcomes(outcomes) => {
                 for (index, status) in outcomes {
-                    entries.get_mut(index)?.status = Some(status);
+                    rows.outcomes.get_mut(&index)?.status = status;
                 }
             }
             Record::Receipts(receipts) => {
-                for (index, ids, status) in receipts {
-                    let entry = entries.get_mut(index)?;
-                    (entry.ids, entry.status) = (Some(ids), Some(status));
+                for (index, ReceiptIds { id, payment_id }, status) in receipts {
+                    let payment = rows.payments.get(index)?.clone();
+                    rows.outcomes.insert(index, Outcome { payment, id, payment_id, status });
                 }
             }
-            Record::Checked(height) => checked_height = height,
-            Record::Finished => {}
-            Record::Header(_) | Record::Migrated(..) | Record::Paid(_) => return None,
+            Record::Checked(height) => state.checked_height = height,
+            Record::Header(_) | Record::Finished => {}
         }
     }
-    Some((entries, checked_height))
+    Some(rows)
 }
 
-/// Waits for the open attempts in the `records` that follow `header`. Returns the record that
-/// continues the payout under a name that is equal for all copies of the journal.
+/// Waits for the open attempts in the `records` that follow the header `state`. Returns the payout
+/// under a name that is equal for all copies of the journal.
 pub async fn migrate_payout(
     wallet: &Wallet,
-    header: &Header,
+    mut state: PayoutState,
     records: Vec<Record>,
-) -> anyhow::Result<Record> {
-    let (entries, checked_height) = read_entries(header, records).context("it is corrupt")?;
-    let encode_entry = |entry: &Entry| serde_json::json!(entry.payment).to_string();
-    let mut payments = Vec::from_iter(entries.iter().map(encode_entry));
+) -> anyhow::Result<PayoutState> {
+    let mut rows = read_rows(&mut state, records).context("it is corrupt")?;
+    let mut payments =
+        Vec::from_iter(rows.payments.iter().map(|payment| json!(payment).to_string()));
     payments.sort_unstable();
-    let start = header.date.clone().unwrap_or_else(|| header.height.to_string());
-    let input = serde_json::json!([start, header.repeat_salt, payments]).to_string();
-    let name = format!("{DERIVED_NAME_PREFIX}{:.32}", blake3::hash(input.as_bytes()).to_hex());
+    let start = state.date.take().unwrap_or_else(|| state.height.to_string());
+    let hash = blake3::hash(json!([start, state.repeat_salt, payments]).to_string().as_bytes());
+    state.payout_id = format!("{DERIVED_NAME_PREFIX}{:.32}", hash.to_hex());
 
     use TransactionState::{Credited, Declined, Expired, Refused};
-    let (mut paid, mut open_attempts) = (Vec::new(), Vec::new());
-    for Entry { payment, attempt, ids, status } in entries {
-        match ids.zip(status) {
-            Some((ReceiptIds { id, payment_id }, status)) if status.state == Credited => {
-                paid.push(Outcome { payment, id, payment_id, status });
-            }
-            Some((_, status)) if matches!(status.state, Declined | Expired | Refused) => {}
-            _ => open_attempts.extend(attempt),
+    let mut open_attempts = Vec::new();
+    for (index, outcome) in rows.outcomes {
+        match outcome.status.state {
+            Credited => state.paid.push(outcome),
+            Declined | Expired | Refused => {}
+            _ => open_attempts.extend(rows.attempts.remove(&index)),
         }
     }
-    // If an attempt whose outcome is unknown has paid its row, `LegacyFilter` finds that debit.
+    // If an attempt whose outcome is unknown has paid its row, the legacy filter finds that debit.
     let receipts = wallet.client.wait_for_outcomes(&open_attempts).await?;
     let credits = receipts.iter().filter(|receipt| receipt.status.state == Credited);
-    paid.extend(credits.map(Outcome::from));
+    state.paid.extend(credits.map(Outcome::from));
     let mut seen_ids = HashSet::new();
-    paid.retain(|outcome| seen_ids.insert(outcome.id));
-    let header = Header { version: JOURNAL_VERSION, payout_id: Some(name), ..header.clone() };
-    Ok(Record::Migrated(header, paid, checked_height))
+    state.paid.retain(|outcome| seen_ids.insert(outcome.id));
+    Ok(state)
 }
 
-/// Finds the debits with which an earlier release may have paid rows that seem to be unpaid.
-pub struct LegacyFilter<'a> {
-    /// The recipient, the amount and the reference of each row. An empty reference matches any.
-    terms: HashSet<(AccountId, Amount, &'a str)>,
-    is_migrated: bool,
-    sender: AccountId,
-    window_ms: u64,
-}
-
-impl<'a> LegacyFilter<'a> {
-    pub fn new(
-        wallet: &Wallet,
-        sender: AccountId,
-        name: &str,
-        unpaid: impl Iterator<Item = &'a Payment>,
-    ) -> Self {
-        let is_migrated = name.starts_with(DERIVED_NAME_PREFIX);
-        let is_needed = is_migrated || wallet.spec().genesis().version < ProtocolVersion::V3;
-        let terms = unpaid.take_while(|_| is_needed).map(|payment| {
-            (payment.to, payment.amount, if is_migrated { "" } else { payment.reference.as_str() })
-        });
-        let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
-        Self { terms: terms.collect(), is_migrated, sender, window_ms }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.terms.is_empty()
-    }
-
-    pub fn is_match(&self, entry: &StatementEntry) -> bool {
-        let has_row = |text| self.terms.contains(&(entry.counterparty, entry.amount, text));
-        let is_legacy_id = |id| has_legacy_phase(id, self.sender, self.window_ms);
+/// Returns a predicate for the debits with which an earlier release may have paid `unpaid` rows.
+pub fn build_legacy_filter<'a>(
+    wallet: &Wallet,
+    state: &PayoutState,
+    unpaid: impl Iterator<Item = &'a Payment>,
+) -> impl Fn(&StatementEntry) -> bool {
+    let is_migrated = state.is_legacy();
+    let is_needed = is_migrated || wallet.spec().genesis().version < ProtocolVersion::V3;
+    // An empty reference matches any.
+    let terms = HashSet::<_>::from_iter(unpaid.take_while(|_| is_needed).map(|payment| {
+        (payment.to, payment.amount, if is_migrated { "" } else { payment.reference.as_str() })
+    }));
+    let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
+    move |entry| {
+        let has_row = |text| terms.contains(&(entry.counterparty, entry.amount, text));
+        let is_legacy_id = |id| has_legacy_phase(id, state.sender, window_ms);
         (has_row("") || has_row(&entry.reference))
-            && (self.is_migrated || entry.payment_id.is_none_or(is_legacy_id))
+            && (is_migrated || entry.payment_id.is_none_or(is_legacy_id))
     }
 }

@@ -6,11 +6,9 @@ use basalt_types::PaymentId;
 
 use super::{
     ids::{Lock, PayoutIds, Round, RowKey},
-    input::{Payment, PayoutRow},
+    input::PayoutRow,
+    journal::Outcome,
 };
-
-/// A payment that was sent for a row.
-pub type SentPayment<'a> = (&'a Payment, Option<PaymentId>);
 
 pub struct RowMatcher<'a> {
     pub ids: PayoutIds,
@@ -35,7 +33,7 @@ impl<'a> RowMatcher<'a> {
 
     /// Returns the index in `payments` for each row. Each payment gets at most one row with its
     /// key, preferably one with its reference. If rows are too few, earlier payments get them.
-    pub fn match_payments(&self, payments: &[SentPayment]) -> Vec<Option<usize>> {
+    pub fn match_payments(&self, payments: &[Outcome]) -> Vec<Option<usize>> {
         let mut matches = vec![None; self.rows.len()];
         let mut unmatched = Vec::from_iter(0..payments.len());
         for compares_references in [true, false] {
@@ -48,7 +46,7 @@ impl<'a> RowMatcher<'a> {
                 }
             }
             unmatched.retain(|&payment_index| {
-                let (payment, id) = payments[payment_index];
+                let Outcome { ref payment, payment_id: id, .. } = payments[payment_index];
                 let reference = compares_references.then_some(&payment.reference);
                 let rows = free_rows.get_mut(&(self.ids.recover_row_key(payment, id), reference));
                 let row_index = rows.and_then(Vec::pop);
@@ -62,9 +60,9 @@ impl<'a> RowMatcher<'a> {
     ///
     /// If earlier rounds paid k of the rows with one key, the first k of their positions stay
     /// unused. All runs of the round therefore use the same ids, whichever rows they have matched.
-    pub fn assign_ids(&self, round: Round, paid: &[SentPayment]) -> Vec<(usize, PaymentId)> {
+    pub fn assign_ids(&self, round: Round, paid: &[Outcome]) -> Vec<(usize, PaymentId)> {
         let (mut used_ids, mut earlier_counts) = (HashSet::new(), HashMap::<_, usize>::new());
-        for &(payment, id) in paid {
+        for &Outcome { ref payment, payment_id: id, .. } in paid {
             match id.filter(|&id| self.ids.contains(id) && Round::from_id(id) == round) {
                 Some(id) => _ = used_ids.insert(id),
                 None => {
@@ -87,11 +85,12 @@ impl<'a> RowMatcher<'a> {
 
 #[cfg(test)]
 mod tests {
-    use basalt_types::{AccountId, Operation};
+    use basalt_client::Attempt;
+    use basalt_types::{AccountId, Height, Operation, Transaction};
     use serde::Deserialize;
 
     use super::*;
-    use crate::payout::ids::parse_payout_id;
+    use crate::payout::{ids::parse_payout_id, input::Payment};
 
     #[derive(Deserialize)]
     struct Vector {
@@ -116,7 +115,15 @@ mod tests {
             let round = Round { window_start_ms, index: vector.round };
             let build_row = |(id, payment)| PayoutRow { line: 0, id, payment };
             let rows = Vec::from_iter(vector.rows.into_iter().map(build_row));
-            let paid = Vec::from_iter(vector.paid.iter().map(|(id, payment)| (payment, Some(*id))));
+            let build_outcome = |(id, payment): (PaymentId, Payment)| {
+                let (from, replay_key, operation) =
+                    (vector.sender, id.into(), payment.to_operation());
+                let transaction =
+                    Transaction { from, replay_key, expiry_height: Height(1), operation };
+                let attempt = Attempt { transaction, created_after: Height(0) };
+                Outcome::from_attempt(&attempt, &Default::default())
+            };
+            let paid = Vec::from_iter(vector.paid.into_iter().map(build_outcome));
             let matcher = RowMatcher::new(ids, &rows);
             let operation = matcher.compute_lock().to_operation(vector.sender);
             assert_eq!(Lock::from_operation(&operation), Some(matcher.compute_lock()));

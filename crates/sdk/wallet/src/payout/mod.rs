@@ -24,7 +24,7 @@ use clap::Args;
 
 use self::{ids::PayoutIds, journal::Journal, matching::RowMatcher, run::PayoutRun};
 use crate::{
-    output::{Output, escape_controls, print_progress},
+    output::{Output, print_progress},
     wallet::{NetworkArguments, Wallet},
 };
 
@@ -74,48 +74,38 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     );
     basalt_files::refuse_protected_file(&results_file)?;
 
-    let (mut journal, records) = Journal::open(&journal_path).with_context(describe_journal)?;
+    let (journal, records) = Journal::open(&journal_path).with_context(describe_journal)?;
+    let selection = identity::select_payout(&wallet, from, payout_id.as_deref(), records).await;
+    let state = selection.with_context(describe_journal)?;
     // Earlier releases ignored the id column.
-    let reads_ids = !journal.header.as_ref().is_some_and(journal::Header::is_legacy);
-    let read_file = || input::read_file(&wallet, file, from, &arguments.format, reads_ids);
+    let read_file = || input::read_file(&wallet, file, from, &arguments.format, !state.is_legacy());
     let content = wallet.parse_with_current_currencies(read_file).await?;
-    let selection =
-        identity::select_payout(&wallet, from, payout_id.as_deref(), &mut journal, records);
-    selection.await.with_context(describe_journal)?;
     input::check_recipients(&wallet, file, &content.rows).await?;
     // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
     let account = wallet.client.get_sender_account(&sender).await?;
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
-    let name = journal.header.as_ref().and_then(|header| header.payout_id.clone());
-    let name = &name.expect("a selected payout has a name");
-    let matcher = RowMatcher::new(PayoutIds::new(from, name, window_ms), &content.rows);
     let mut run = PayoutRun {
         wallet: &wallet,
-        sender: from,
-        name,
+        sender: &sender,
         journal,
-        matcher,
-        attempts: Default::default(),
+        matcher: RowMatcher::new(PayoutIds::new(from, &state.payout_id, window_ms), &content.rows),
+        state,
+        outcomes: Vec::new(),
+        batch_rows: Vec::new(),
         requires_equal_references: payout_id.is_none(),
         start_height: account.height,
-        paid_now: Default::default(),
+        new_credits: Default::default(),
         has_concurrent_run: false,
     };
-    let status = run.reconcile_rows().await?;
-    let unpaid_payments = status.unpaid_indexes.iter().map(|&index| &content.rows[index].payment);
-    let totals = input::check_funds(&wallet, &account, unpaid_payments)?;
+    run.match_rows()?;
+    let step = run.reconcile_rows().await?;
+    let totals = input::check_funds(&wallet, &account, run.iter_unsent_rows())?;
     if arguments.dry_run {
         return Ok(report::report_plan(&run, &content.skipped_lines, &totals));
     }
-    for skipped in &content.skipped_lines {
-        print_progress(format_args!(
-            "Skipped line {}: {}",
-            skipped.line,
-            escape_controls(&skipped.text)
-        ));
-    }
+    content.skipped_lines.iter().for_each(|line| print_progress(format_args!("{line}")));
     run.journal.create_file(&journal_path).with_context(describe_journal)?;
-    let error = run.send_rows(&sender, status).await.err();
+    let error = run.send_rows(step).await.err();
     Ok(report::report_results(&run, &results_file, error.map(|error| format!("{error:#}"))))
 }
 

@@ -11,9 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{input::SkippedLine, run::PayoutRun};
-use crate::output::{
-    ExitStatus, Output, escape_controls, format_csv, format_table, format_variant,
-};
+use crate::output::{ExitStatus, Output, format_csv, format_table, format_variant};
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,7 +45,7 @@ struct RowResult<'a> {
 
 fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
     let (wallet, rows) = (run.wallet, run.matcher.rows);
-    let results = rows.iter().zip(run.match_outcomes()).map(|(row, entry)| {
+    let results = rows.iter().zip(run.outcomes.iter().map(Option::as_ref)).map(|(row, entry)| {
         let (payment, status) = (&row.payment, entry.map(|entry| entry.status));
         let state = match status.map(|status| status.state) {
             None => PaymentState::NotSent,
@@ -55,7 +53,6 @@ fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
             Some(TransactionState::Declined) => PaymentState::Declined,
             Some(_) => PaymentState::Unknown,
         };
-        let payment_id = entry.and_then(|entry| entry.payment_id);
         RowResult {
             line: row.line,
             row_id: Some(&row.id[..]).filter(|id| !id.is_empty()),
@@ -71,9 +68,9 @@ fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
             decline_reason: status.and_then(|status| status.decline_reason),
             credit_height: status.and_then(|status| status.credit_height),
             id: entry.map(|entry| entry.id),
-            payment_id,
-            paid_now: payment_id.is_some_and(|id| run.paid_now.contains(&id))
-                && !run.has_concurrent_run,
+            payment_id: entry.and_then(|entry| entry.payment_id),
+            paid_now: !run.has_concurrent_run
+                && entry.is_some_and(|entry| run.new_credits.contains(&entry.id)),
         }
     });
     results.collect()
@@ -107,9 +104,7 @@ pub fn report_plan(
         ]
     });
     let mut text = format_table(["line", "id", "to", "amount", "state", "reference"], cells);
-    for skipped in skipped_lines {
-        text += &format!("Skipped line {}: {}\n", skipped.line, escape_controls(&skipped.text));
-    }
+    text.extend(skipped_lines.iter().map(|line| format!("{line}\n")));
     let unpaid_count = rows.iter().filter(|row| row.state != PaymentState::Credited).count();
     text += &describe_changed_references(&rows);
     text += &format!("{} valid row(s), {unpaid_count} to send\n", rows.len());
@@ -119,13 +114,13 @@ pub fn report_plan(
         totals_by_code.insert(&wallet.get_currency(currency).code, total);
     }
     let value = json!({
-        "payout_id": run.name, "row_count": rows.len(), "unpaid_count": unpaid_count,
+        "payout_id": run.state.payout_id, "row_count": rows.len(), "unpaid_count": unpaid_count,
         "totals": totals_by_code, "skipped_lines": skipped_lines, "rows": rows,
     });
     Output::new(text, &value)
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Report<'a> {
     payout_id: &'a str,
     credited: usize,
@@ -141,17 +136,23 @@ struct Report<'a> {
 
 /// Writes the rows to `results_file` and summarizes them. `error` is why the run stopped early.
 pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String>) -> Output {
-    let (payout_id, rows) = (run.name, &list_results(run));
-    let [credited, declined, not_sent, unknown] = [
-        PaymentState::Credited,
-        PaymentState::Declined,
-        PaymentState::NotSent,
-        PaymentState::Unknown,
-    ]
-    .map(|state| rows.iter().filter(|row| row.state == state).count());
-    let paid_now = rows.iter().filter(|row| row.paid_now).count();
-    let (paid_concurrently, already_paid) =
-        (run.paid_now.len() - paid_now, credited.saturating_sub(run.paid_now.len()));
+    let (payout_id, rows) = (&run.state.payout_id, &list_results(run));
+    let mut report =
+        Report { payout_id, rows, errors: Vec::from_iter(error), ..Default::default() };
+    for row in rows {
+        let is_new = row.id.is_some_and(|id| run.new_credits.contains(&id));
+        match row.state {
+            PaymentState::Credited if row.paid_now => report.paid_now += 1,
+            PaymentState::Credited if is_new => report.paid_concurrently += 1,
+            PaymentState::Credited => report.already_paid += 1,
+            PaymentState::Declined => report.declined += 1,
+            PaymentState::NotSent => report.not_sent += 1,
+            PaymentState::Unknown => report.unknown += 1,
+        }
+    }
+    let Report { paid_now, paid_concurrently, already_paid, declined, not_sent, unknown, .. } =
+        report;
+    report.credited = paid_now + paid_concurrently + already_paid;
     let paid_text = match paid_concurrently {
         0 => format!("{paid_now} paid now"),
         _ => format!("{paid_concurrently} paid by this or a concurrent run"),
@@ -161,40 +162,24 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
          {not_sent} not sent, {unknown} unknown\n"
     );
     text += &describe_changed_references(rows);
-    let mut errors = Vec::from_iter(error);
     match write_results(rows, results_file) {
         Ok(()) => text += &format!("The result of each row is in {}\n", results_file.display()),
-        Err(error) => errors.push(format!("cannot write the results: {error}")),
+        Err(error) => report.errors.push(format!("cannot write the results: {error}")),
     }
-    text.extend(errors.iter().map(|error| format!("error: {error}\n")));
-    if credited < rows.len() {
+    text.extend(report.errors.iter().map(|error| format!("error: {error}\n")));
+    if report.credited < rows.len() {
         text += "Run the same command again to continue. No row is paid twice.";
-    } else if run.paid_now.is_empty() {
+    } else if already_paid == rows.len() {
         text += &format!(
             "Payout {payout_id:?} is already paid, 0 sent. Only another --payout-id pays these rows again."
         );
     }
-    let exit_status = match (unknown, declined + not_sent + errors.len()) {
+    let exit_status = match (unknown, declined + not_sent + report.errors.len()) {
         (0, 0) => ExitStatus::Success,
         (0, _) => ExitStatus::Failure,
         _ => ExitStatus::OutcomeUnknown,
     };
-    Output::new(
-        text,
-        &Report {
-            payout_id,
-            credited,
-            paid_now,
-            paid_concurrently,
-            already_paid,
-            declined,
-            not_sent,
-            unknown,
-            errors,
-            rows,
-        },
-    )
-    .with_exit_status(exit_status)
+    Output::new(text, &report).with_exit_status(exit_status)
 }
 
 fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
