@@ -55,7 +55,7 @@ impl ChangeFile {
         self.approvals.push(Approval { consensus_key, signature });
     }
 
-    /// Aggregates the valid approvals of `validators`, which must hold over two-thirds of its stake.
+    /// Aggregates the valid approvals of `validators`, which must hold the required stake.
     pub fn aggregate_approvals(&self, validators: &ValidatorSet) -> Result<AggregateSignature> {
         let (scheme, digest) = (validators.scheme(), self.compute_digest());
         let verify_approval = |approval: &Approval| {
@@ -75,11 +75,11 @@ impl ChangeFile {
             self.approvals.par_iter().filter_map(verify_approval).collect();
         let (stake, total_stake) =
             (validators.sum_stake(shares.keys().copied()), validators.total_stake());
+        let required_stake = self.change.compute_required_stake(total_stake);
         ensure!(
-            stake >= validators.quorum_stake(),
-            "{} validators with stake {stake} of {total_stake} have approved, expected a stake of at least {}",
-            shares.len(),
-            validators.quorum_stake()
+            stake >= required_stake,
+            "{} validators with stake {stake} of {total_stake} have approved, expected a stake of at least {required_stake}",
+            shares.len()
         );
         let indexes = shares.keys().map(|id| id.as_index());
         Ok(AggregateSignature {

@@ -3,6 +3,7 @@
 use std::{fmt::Display, path::Path, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use basalt_chain::READY_REPLICA_COUNT;
 use basalt_files::{parse_amount, write_json};
 use basalt_genesis::Host;
 use basalt_types::{Amount, Change, Currency, Edit, EpochConfig, ValidatorId, ValidatorKeys};
@@ -151,8 +152,13 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     print_line!(
         "Wrote {}. It needs the approvals of stake {} of {}",
         output.display(),
-        validators.quorum_stake(),
+        file.change.compute_required_stake(validators.total_stake()),
         validators.total_stake()
     );
+    if file.change.requires_readiness() {
+        print_line!(
+            "They must include {READY_REPLICA_COUNT} replicas of each shard, or all if it has fewer"
+        );
+    }
     Ok(())
 }

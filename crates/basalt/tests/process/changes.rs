@@ -38,6 +38,15 @@ async fn collects_approvals_in_copies_and_keeps_backups_and_receipts_verifiable(
     workspace.assert_failure(&submit("a.json"), "1 validators with stake");
     workspace.assert_failure(&submit("edited.json"), "0 validators with stake");
     workspace.assert_failure(&submit("a.json other.json"), "has another change");
+    let total_stake = network.ledger.spec.genesis_validators().total_stake();
+    for (name, edits, expected) in [
+        ("version.json", "--activate-version 4", (5 * total_stake).div_ceil(6)),
+        ("forced.json", "--activate-version 4 --force-version", 2 * total_stake / 3 + 1),
+    ] {
+        let output = workspace.run_command(&propose(name, edits));
+        assert!(output.contains(&format!("approvals of stake {expected} of")), "{output}");
+        workspace.assert_failure(&submit(name), &format!("at least {expected}"));
+    }
     let output = workspace.run_command(&submit("a.json b.json"));
     assert!(output.contains("until about height"), "{output}");
     let last_line = output.lines().last().unwrap();

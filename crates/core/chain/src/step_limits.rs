@@ -15,7 +15,7 @@ pub(crate) const ONLINE_WINDOW_BLOCKS: u64 = 32;
 /// One step moves at most one part in this many of the stake.
 const STEP_DIVISOR: u64 = 10;
 /// A new protocol version needs the approval of this many replicas of each shard that has as many.
-const READY_REPLICA_COUNT: usize = 3;
+pub const READY_REPLICA_COUNT: usize = 3;
 
 /// Returns the stake that validators lose from `current` to `next`.
 pub(crate) fn sum_retired_stake(current: &EpochConfig, next: &EpochConfig) -> u64 {
@@ -131,9 +131,7 @@ impl ChainState {
         spec: &ChainSpec,
         signed: &SignedChange,
     ) -> Result<(), ChangeError> {
-        let needs_readiness =
-            |edit: &Edit| matches!(edit, Edit::ActivateVersion { is_forced: false, .. });
-        if !signed.change.edits.iter().any(needs_readiness) {
+        if !signed.change.requires_readiness() {
             return Ok(());
         }
         let (config, is_ready) = (self.epochs().get_config(spec), |id: &ValidatorId| {
@@ -142,7 +140,7 @@ impl ChainState {
         let ready_stake: u64 =
             config.iter_validators().filter(is_ready).map(|id| config.get_stake(id)).sum();
         let total_stake = config.sum_total_stake();
-        if 6 * ready_stake < 5 * total_stake {
+        if ready_stake < signed.change.compute_required_stake(total_stake) {
             return Err(ChangeError::ReadyStake { ready_stake, total_stake });
         }
         spec.iter_shards().try_for_each(|shard| {

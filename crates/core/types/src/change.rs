@@ -88,6 +88,20 @@ impl Change {
     pub fn to_payload(&self) -> SigningPayload {
         SigningPayload::Change { change_hash: self.compute_hash() }
     }
+
+    /// Returns whether the approvals must show that the network is ready for a new version.
+    pub fn requires_readiness(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::ActivateVersion { is_forced: false, .. }))
+    }
+
+    /// Returns the least stake, of `total_stake`, that must approve the change.
+    pub fn compute_required_stake(&self, total_stake: u64) -> u64 {
+        if self.requires_readiness() {
+            total_stake - total_stake / 6
+        } else {
+            crate::validator_set::compute_quorum_stake(total_stake)
+        }
+    }
 }
 
 /// A change with the approvals of more than two-thirds of stake.

@@ -35,6 +35,10 @@ pub struct ValidatorSet {
     scheme: OnceLock<Arc<ValidatorScheme>>,
 }
 
+pub(crate) fn compute_quorum_stake(total_stake: u64) -> u64 {
+    total_stake.strict_mul(2) / 3 + 1
+}
+
 impl ValidatorSet {
     pub(crate) fn new(config: Arc<EpochConfig>, genesis_scheme: Arc<ValidatorScheme>) -> Self {
         Self {
@@ -92,7 +96,7 @@ impl ValidatorSet {
 
     /// The smallest stake that exceeds two-thirds of the total.
     pub fn quorum_stake(&self) -> u64 {
-        self.total_stake.strict_mul(2) / 3 + 1
+        compute_quorum_stake(self.total_stake)
     }
 
     /// Iterates over the ids that are not retired, in ascending order.
