@@ -86,7 +86,11 @@ impl<'a> Route<'a> {
                         query.get_timeout(),
                         gateway.backend.query_peer(peer, request.clone()),
                     );
-                    reply.await.ok().flatten().and_then(|bytes| decode(&bytes).ok())
+                    tokio::select! {
+                        biased;
+                        reply = reply => reply.ok().flatten().and_then(|bytes| decode(&bytes).ok()),
+                        () = gateway.wait_for_failed_probe(peer) => None,
+                    }
                 }
                 Err(problem) => {
                     self.record_problem(problem);

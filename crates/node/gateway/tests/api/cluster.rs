@@ -32,6 +32,7 @@ pub struct Network {
     /// The observers that validators can query.
     pub connected_observers: Vec<usize>,
     pub barrier_height: Option<Height>,
+    pub is_stalled: bool,
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
     pub isolated_nodes: BTreeSet<usize>,
@@ -114,9 +115,12 @@ impl Backend for TestBackend {
     }
 
     fn get_health(&self) -> NodeHealth {
+        let is_ready = self.state.read().0 > Height(0);
+        let network = self.network.lock();
         NodeHealth {
-            is_ready: self.state.read().0 > Height(0),
-            is_isolated: self.network.lock().isolated_nodes.contains(&self.node),
+            is_ready,
+            is_stalled: network.is_stalled,
+            is_isolated: network.isolated_nodes.contains(&self.node),
             ..NodeHealth::default()
         }
     }

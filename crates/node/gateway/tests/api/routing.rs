@@ -1,9 +1,10 @@
 //! Failover between replicas, and replicas that give false replies.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountResponse, BlockResponse, ChunkResponse, Disposition, ErrorCode, Problem, routes,
+    AccountResponse, BlockResponse, ChunkResponse, Disposition, ErrorCode, Problem,
+    StatementResponse, routes,
 };
 use basalt_mempool::AdmissionError;
 use basalt_types::encoding::{decode, encode};
@@ -194,4 +195,19 @@ async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
         let queried_nodes = std::mem::take(&mut cluster.network.lock().queried_nodes);
         assert_eq!(queried_nodes.iter().filter(|&&queried| queried == 1).count(), 1);
     }
+}
+
+#[tokio::test]
+async fn stalled_node_abandons_the_replicas_that_fail_its_probe() {
+    let cluster = start_gateways();
+    cluster.network.lock().is_stalled = true;
+    let reply_lock = cluster.network.lock().reply_lock.clone();
+    let suspension = reply_lock.write().await;
+    let path = "/v1/accounts/BP95-1/statement?min_height=1&to_height=99";
+    // The timeouts of the three replicas would add up to 24 s.
+    let response = cluster.get_json::<StatementResponse>(OBSERVER, path);
+    let response = tokio::time::timeout(Duration::from_secs(23), response).await.unwrap();
+    assert_eq!(get_error_code(response), ErrorCode::ShardUnavailable);
+    drop(suspension);
+    cluster.get_json::<StatementResponse>(OBSERVER, path).await.unwrap();
 }
