@@ -107,6 +107,11 @@ async fn replaces_a_validator_under_load() {
 
     // The peers release the retired validator, and the observer has learned the joiner's address.
     wait_for_peer_count(&network.ledger.file.nodes[leaving].api_url, 0).await;
+    wait_until("the retired validator reports its removal", async || {
+        let status = network.ledger.nodes[leaving].get_node_status().await;
+        status.is_ok_and(|status| matches!(&*status.phase, "released" | "retired"))
+    })
+    .await;
     network.stop_node(leaving).await;
     let observer_url = &network.ledger.file.nodes[VALIDATOR_COUNT].api_url;
     let observer_addresses = format!("{}/addresses.json", network.get_home(VALIDATOR_COUNT));

@@ -62,6 +62,16 @@ pub enum NodeRole {
     Observer,
 }
 
+impl NodeRole {
+    /// Returns `None` for an observer.
+    pub fn find_validator_id(&self) -> Option<ValidatorId> {
+        match self {
+            Self::Validator { id, .. } => Some(*id),
+            Self::Observer => None,
+        }
+    }
+}
+
 impl Home {
     /// Refers to the home at `path` without accessing it.
     pub fn new(path: impl Into<PathBuf>) -> Self {

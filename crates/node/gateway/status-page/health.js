@@ -21,6 +21,8 @@ const PHASE_PROBLEMS = {
   rejoining: "This node does not vote until it has checked its disk against its peers.",
   resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
   isolated: "The other validators do not receive this node's messages, so it refuses transactions.",
+  retired: "This validator was removed and lacks current blocks. Its peers may have released it.",
+  released: "This validator was removed, and no shard depends on it. Stop the node.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",
 };
 
@@ -122,8 +124,9 @@ export function assessHealth(view) {
     return { label: "No answer", className: "error", problems, notices: [], isStale: true };
   }
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
-  const isHalted = node.phase === "stalled" || headAgeMs > haltMs || !blocks.length;
-  const isStale = isHalted || ["syncing_blocks", "halted"].includes(node.phase);
+  const isRemoved = ["retired", "released"].includes(node.phase);
+  const isHalted = !isRemoved && (node.phase === "stalled" || headAgeMs > haltMs || !blocks.length);
+  const isStale = isHalted || isRemoved || ["syncing_blocks", "halted"].includes(node.phase);
   const isMember = (id) => id in validators && !validators[id].is_retired;
   const missingValidators = listMissingValidators(view, isStale).filter(isMember);
   const totalStake = sumValues(validators.map((validator) => validator.stake));
@@ -142,6 +145,7 @@ export function assessHealth(view) {
   ];
   const [, label, className] = [
     [isHalted, "Halted", "error"],
+    [isRemoved, "Node removed", "secondary"],
     [isStale, "Node behind", "error"],
     [stalledShards.length, "Shard stalled", "error"],
     [problems.length, "Degraded", "secondary"],

@@ -22,6 +22,7 @@ use tokio::sync::{
 };
 
 use crate::event_loop::{AdmissionResults, ClientRequest};
+use crate::membership::Retirement;
 
 /// Exceeds the gateway's own timeouts.
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -49,6 +50,10 @@ pub(crate) enum Phase {
     Isolated,
     /// The node has found a duplicate process or a fork, and waits for its operator.
     Halted,
+    /// A removed validator gets no blocks. It may have missed the one that released it.
+    Retired,
+    /// The validator is removed, and no shard depends on it any longer.
+    Released,
     Voting,
     Observing,
 }
@@ -68,6 +73,15 @@ impl Phase {
             _ if status.is_awaiting_time_step => Self::Resuming,
             VotingState::Voting => Self::Voting,
             VotingState::Observing => Self::Observing,
+        }
+    }
+
+    /// Returns the phase of a validator that is removed, if `retirement` is present.
+    pub fn apply_retirement(self, retirement: Option<Retirement>) -> Self {
+        match (retirement, self) {
+            (Some(Retirement::Released), _) => Self::Released,
+            (Some(Retirement::Pending), Self::Stalled | Self::SyncingBlocks) => Self::Retired,
+            _ => self,
         }
     }
 
@@ -220,6 +234,19 @@ mod tests {
             assert!(
                 !Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1)).is_ready()
             );
+        }
+    }
+
+    #[test]
+    fn is_released_only_if_the_head_shows_it() {
+        for (phase, retirement, expected) in [
+            (Phase::Stalled, None, Phase::Stalled),
+            (Phase::Observing, Some(Retirement::Pending), Phase::Observing),
+            (Phase::Stalled, Some(Retirement::Pending), Phase::Retired),
+            (Phase::SyncingBlocks, Some(Retirement::Pending), Phase::Retired),
+            (Phase::Stalled, Some(Retirement::Released), Phase::Released),
+        ] {
+            assert_eq!(phase.apply_retirement(retirement), expected);
         }
     }
 

@@ -20,6 +20,7 @@ use tokio::{
     task::JoinHandle,
 };
 
+use crate::membership::find_retirement;
 use crate::{
     MessageFilter, NodeError,
     allocator::configure_allocator,
@@ -163,7 +164,10 @@ impl RunningNode {
             "node started"
         );
 
+        let validator = home.role.find_validator_id();
         let reporter = Reporter {
+            validator,
+            retirement: validator.and_then(|id| find_retirement(node.head(), id)),
             gateway,
             metrics,
             phase: backend.phase.clone(),
@@ -238,10 +242,7 @@ fn start_gateway(
     api_runtime: &Handle,
 ) -> Result<Arc<Gateway>, NodeError> {
     let path = home.home.data_directory().join("index");
-    let validator = match home.role {
-        NodeRole::Validator { id, .. } => Some(id),
-        NodeRole::Observer => None,
-    };
+    let validator = home.role.find_validator_id();
     let setup = GatewaySetup {
         spec: spec.clone(),
         backend: backend.clone(),

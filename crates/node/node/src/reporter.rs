@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use basalt_api::StoredHistory;
 use basalt_gateway::Gateway;
 use basalt_protocol::{Event, HaltCause, HistoryStatus, NodeStatus};
+use basalt_types::ValidatorId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::{debug, error, info, warn};
 
+use crate::membership::{Retirement, find_retirement};
 use crate::{backend::Phase, metrics::ProtocolMetrics};
 
 /// Number of heights between two progress lines at the info level.
@@ -20,6 +22,8 @@ pub(crate) struct Reporter {
     pub metrics: ProtocolMetrics,
     pub phase: Arc<Mutex<Phase>>,
     pub status: Option<NodeStatus>,
+    pub validator: Option<ValidatorId>,
+    pub retirement: Option<Retirement>,
     pub block_interval: Duration,
     pub head_advanced_at: Instant,
     /// Notified once the node has halted.
@@ -33,6 +37,7 @@ impl Reporter {
         match event {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
+                self.retirement = self.validator.and_then(|id| find_retirement(&head, id));
                 self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_chain_head(head.clone());
                 self.gateway.report_block(block, head.ledger().clone())
@@ -64,10 +69,21 @@ impl Reporter {
             return;
         }
         let phase =
-            Phase::from_status(status, self.head_advanced_at.elapsed(), self.block_interval);
+            Phase::from_status(status, self.head_advanced_at.elapsed(), self.block_interval)
+                .apply_retirement(self.retirement);
         self.metrics.record_readiness(phase.is_ready());
         if std::mem::replace(&mut *self.phase.lock(), phase) != phase {
             info!(phase = <&str>::from(phase), height = status.height.0, "phase changed");
+            match phase {
+                Phase::Retired => warn!(
+                    "this validator was removed and lacks current blocks; peers refuse its \
+                     connections once they have released it"
+                ),
+                Phase::Released => {
+                    info!("this validator was removed, and no shard depends on it; stop the node")
+                }
+                _ => {}
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use basalt_chain::ChainHead;
-use basalt_config::{LoadedHome, NodeRole};
+use basalt_config::LoadedHome;
 use basalt_files::{KeySeed, save_epochs};
 use basalt_network::{Network, Priority, ValidatorEndpoint};
 use basalt_protocol::Message;
@@ -95,6 +95,22 @@ fn list_released_validators(head: &ChainHead) -> BTreeSet<PeerId> {
         .filter(|&id| head.placement().iter_followed_shards(id).next().is_none())
         .map(PeerId::from)
         .collect()
+}
+
+/// The state of a removed validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Retirement {
+    /// A shard may still depend on it.
+    Pending,
+    Released,
+}
+
+/// Returns `None` unless `validator` is removed at `head`.
+pub(crate) fn find_retirement(head: &ChainHead, validator: ValidatorId) -> Option<Retirement> {
+    head.validators().config().retired.contains(&validator).then(|| {
+        let is_released = list_released_validators(head).contains(&validator.into());
+        if is_released { Retirement::Released } else { Retirement::Pending }
+    })
 }
 
 fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
@@ -199,8 +215,13 @@ impl Membership {
 
     fn poll(&mut self, network: &Network, head: &ChainHead, observers: &SharedObservers) {
         self.heard_peers.clear();
-        let (latest, released) =
+        let (latest, mut released) =
             (self.home.spec.get_latest_validators(), list_released_validators(head));
+        if self.find_own_id().is_some_and(|id| released.contains(&id.into())) {
+            // Every validator would refuse this node's dials.
+            released
+                .extend((0..latest.validator_count() as u16).map(ValidatorId).map(PeerId::from));
+        }
         let is_new_epoch =
             std::mem::replace(&mut self.validators, latest).epoch() != self.validators.epoch();
         if is_new_epoch {
@@ -247,10 +268,7 @@ impl Membership {
     }
 
     fn find_own_id(&self) -> Option<ValidatorId> {
-        match self.home.role {
-            NodeRole::Validator { id, .. } => Some(id),
-            NodeRole::Observer => None,
-        }
+        self.home.role.find_validator_id()
     }
 
     fn find_key_index(&self, validators: &ValidatorSet) -> Option<usize> {
