@@ -23,6 +23,32 @@ the keys of a past epoch sign, and those keys no longer have a reason to stay se
 The skip heights are skew-binary. Clearing the lowest bit is simpler, but gives paths of `log2(height)^2 / 2` links instead of `3 log2(height)`.
 Links start in the latest epoch, and not at the header of an epoch proof, because that header may itself be a completed commit.
 
+## Blocks before version 3
+
+They have no skip links. Once their signers hold a third of stake or less, a read took one request per height.
+
+| Option | Result |
+|---|---|
+| Ranges of headers alone | Rejected. Each new client would download gigabytes per year of history |
+| Each client saves its progress | Rejected. The first read is as slow, and a stateless worker has no disk |
+| Trusted hashes in the epochs file alone | Rejected. Either the file is large or a read takes hundreds of round trips |
+| A trusted hash every 256 heights, and one range of headers | Chosen. The file already selects the history. The target's commit is still verified, so a forgery needs both that file and the retired keys, as before |
+
+Without a hash within 16,384 heights, the SDKs fail at once and name the command, because a timeout cannot say what is missing.
+
+A network of 0.2.0 with 4 validators ran to height 33,881, was upgraded, and rotated every key. A new process then proved a payment of height 261,
+with debug builds on loopback. The wallet looked up its transaction id, and Python its payment id.
+
+| Epochs file | Wallet | Python |
+|---|---|---|
+| No hashes, before the change | Timeout after 15.1 s | Not run |
+| No hashes | Refused in 0.23 s | Refused in 0.31 s |
+| 132 hashes, which `link-history` saved in 3.5 s | 0.15, 0.15, 0.14 s | 0.19, 0.20, 0.25 s |
+| Padded with random hashes to three years of blocks, 31 MB | 0.65 s | 1.14 s |
+
+At that rate the command takes about an hour per year of blocks. The receipt had 105 kB, because it includes each link with its commit. It
+verified with and without the epochs file. Its export, and a node that lacks the block, still take one request per height from the nearest hash.
+
 ## What cannot be removed
 
 A verifier that knows only set `e` and hears only liars sees the same bytes whether `e` is current or has leaked, timestamps included.

@@ -25,7 +25,6 @@ slow hosts, 75,000 transfers/s, and coalitions that withhold certificates or omi
 | Finding | Why it stays |
 |---|---|
 | Under load, or if the competing chunk is late too, a faulty producer still holds its shard two blocks longer than by silence | Its chunk cannot be told from an honest one that is two blocks late. Not waiting for those [costs throughput](chunk-pipelines.md#waiting). By the same ambiguity, a faulty next producer can replace a chunk that misses a second block. Both cost time only, and were derived from the code |
-| After most keys have turned over, a verified read of a block before version 3 follows one link per height | Against a mock on loopback, 1,000 heights took 1.6 s and 12,000 took 13.2 s, of a timeout of 15 s. The client keeps its progress, and gives no wrong answer. Comparing nodes instead would trust the few that have the history. A fix needs trusted hashes of old heights, for example in the epochs file |
 | Clocks that are wrong together for 10 minutes after a restart move the chain time without bound | The price of resuming without an operator |
 | A former replica deletes its history if every current replica falsely confirms it | Those replicas can destroy all later history too. The state stays recoverable |
 

@@ -226,7 +226,11 @@ validators. Verdicts are model-labelled, and payments were checked by balances. 
 | Without check digits, the API and Python report a paid id as unused under another sender | It is true of that sender. The wallet and the status page ask to check both |
 | One of 64 passes of `iter_events`, with a signal every 0.2 to 3 ms, lost a block; two raised a `RuntimeError` of `threading` and continued | The lost block's exception was raised in the caller, after `next` had returned |
 | One of three payments with a just replaced key was rejected after 19 s instead of 0.1 s | A signature that was sent must expire first |
-| With all validators paused, an observer did not answer within 20 s for a statement period that ended above its head | Not investigated |
+
+With all validators paused, an observer took 24 s or more to refuse a statement with `min_height`. The period was irrelevant: suspended
+replicas keep their connections, and each got its 8 s. A shorter timeout would also end slow reads from running replicas, so a stalled node now abandons
+the peers that fail its probe. On real processes the refusal took 9.2 s from the moment of the pause, and 1.6 s later on. A retired
+replica first added 8 s, because only members were probed.
 
 A payout of 100,000 rows ran three times on the release build of 5c0b283, with 8 validators, 2 shards and 125,000 accounts on a shared machine:
 

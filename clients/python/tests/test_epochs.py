@@ -2,6 +2,7 @@
 
 import json
 import time
+from urllib.parse import parse_qsl
 
 import pytest
 
@@ -13,6 +14,8 @@ from basalt_ledger import (
     ProofVerifier,
     UnavailableError,
 )
+from basalt_ledger.commits import BlockHeader
+from basalt_ledger.encoding import Reader
 
 
 @pytest.fixture
@@ -152,3 +155,45 @@ def test_exports_a_receipt_with_its_epochs_and_descendants(
     for proofs in ([], epochs["proofs"]):
         receipt = ProofVerifier(Genesis(vectors["genesis"], proofs)).verify_receipt(text)
         assert receipt.id == response["id"]
+
+
+@pytest.mark.parametrize(
+    ("trusted_height", "is_forged", "expected"),
+    [
+        (None, False, 6),
+        (5, False, 5),
+        (None, True, "block hash differs"),
+        (5, True, "block hash differs"),
+        (20_000, False, "basalt change link-history"),
+    ],
+)
+def test_follows_ranges_of_version_2_headers_from_the_nearest_trusted_hash(
+    vectors, start_mock_node, tmp_path, trusted_height, is_forged, expected
+):
+    """`expected` is a part of the error, or the height from which a range follows the links."""
+    chain = vectors["epochs"]["upgrade"]
+    blocks = dict(enumerate(chain["blocks"], 1)) | {20_000: chain["distant_block"]}
+    if is_forged:
+        blocks[4] = chain["forged_block"]
+
+    def list_headers(handler):
+        query = dict(parse_qsl(handler.path.partition("?")[2]))
+        heights = range(int(query["to_height"]), int(query["from_height"]) - 1, -1)
+        return {"headers": [blocks[height]["header"] for height in heights]}
+
+    routes = {"headers": list_headers, "blocks/20000": blocks[20_000]} | build_routes(chain)
+    node = start_mock_node(routes | {"head": chain["head"] | blocks[2]})
+    saved = {"version": 1, "proofs": chain["proofs"]}
+    if trusted_height:
+        header = BlockHeader.from_reader(Reader(bytes.fromhex(blocks[trusted_height]["header"])))
+        saved["block_hashes"] = {str(trusted_height): header.block_hash.hex()}
+    (tmp_path / "genesis.json").write_text(json.dumps(vectors["genesis"]))
+    (tmp_path / "genesis.epochs.json").write_text(json.dumps(saved))
+    with Client(Genesis.from_file(tmp_path / "genesis.json"), [node.url]) as client:
+        assert json.loads(client.export_epochs()) == saved
+        if isinstance(expected, str):
+            with pytest.raises(UnavailableError, match=expected):
+                client.get_head_height()
+        else:
+            assert client.get_head_height() == 2
+            assert node.paths[-1] == f"headers?from_height=3&to_height={expected - 1}"

@@ -107,6 +107,8 @@ class Client:
         """Return the verified epochs as the content of `genesis.epochs.json`."""
         self._verifier.check_conflict()
         document = {"version": EPOCHS_FILE_VERSION, "proofs": self._verifier.epoch_proofs}
+        if hashes := self.genesis.trusted_hashes:
+            document["block_hashes"] = {height: block_hash.hex() for height, block_hash in hashes}
         return json.dumps(document, indent=2)
 
     def get_head_height(self) -> int:

@@ -1,5 +1,6 @@
 """Block headers with their commits, and the epochs whose validators sign them."""
 
+from bisect import bisect_left
 from copy import deepcopy
 from dataclasses import dataclass
 from functools import lru_cache
@@ -141,7 +142,9 @@ class CommitVerifier:
 
     def copy_verifier(self) -> Self:
         """Return a verifier with the same epochs and no links."""
-        verifier = type(self)(deepcopy(self._genesis))
+        # The trusted hashes are many and never change, so the copy shares them.
+        hashes = self._genesis.trusted_hashes
+        verifier = type(self)(deepcopy(self._genesis, {id(hashes): hashes}))
         for proof in self.epoch_proofs:
             verifier.add_epoch(proof)
         return verifier
@@ -151,12 +154,20 @@ class CommitVerifier:
         descendant, has_honest_signer = self._verify_cached_commit(header, commit)
         if not has_honest_signer:
             self._check_link(descendant)
+        self._link_ancestors(descendant)
+        return descendant
+
+    def follow_link(self, header: BlockHeader) -> None:
+        """Like `verify_descendant`, for a `header` that is linked and so needs no commit."""
+        self._check_link(header)
+        self._link_ancestors(header)
+
+    def _link_ancestors(self, descendant: BlockHeader) -> None:
         if len(self._linked_hashes) >= MAX_LINKED_HASHES:
             self._linked_hashes.clear()
         self._linked_hashes[descendant.height - 1] = descendant.parent_hash
         if descendant.skip_hash != ZERO_HASH:
             self._linked_hashes[compute_skip_height(descendant.height)] = descendant.skip_hash
-        return descendant
 
     def _link_legacy_header(self, proof: Json) -> None:
         """Link a header that precedes version 3, if over a third of the latest stake has signed it.
@@ -172,13 +183,21 @@ class CommitVerifier:
 
     def find_next_link(self, height: int) -> int:
         """Return the lowest linked height from `height` on, or else one of the latest epoch."""
-        linked_heights = (linked for linked in self._linked_hashes if linked >= height)
+        linked_heights = [linked for linked in self._linked_hashes if linked >= height]
+        linked_heights += self._find_trusted_hash(height)
         return min(linked_heights, default=max(self._sets[-1].first_height, height + 1))
 
+    def _find_trusted_hash(self, min_height: int) -> dict[int, bytes]:
+        """Return the lowest trusted hash from `min_height` on by its height, if there is one."""
+        index = bisect_left(self._genesis.trusted_hashes, (min_height, b""))
+        return dict(self._genesis.trusted_hashes[index : index + 1])
+
     def _check_link(self, header: BlockHeader) -> None:
-        if header.height not in self._linked_hashes:
-            raise RetiredKeysError(header.height)
-        if header.block_hash != self._linked_hashes[header.height]:
+        height = header.height
+        expected = self._find_trusted_hash(height).get(height) or self._linked_hashes.get(height)
+        if expected is None:
+            raise RetiredKeysError(height)
+        if header.block_hash != expected:
             raise ProofError("the block hash differs from the proved value")
 
     def verify_header(self, proof: Json) -> int:

@@ -22,6 +22,9 @@ from .node_pool import MAX_COMPARED_NODES, NodePool
 T = TypeVar("T")
 
 MAX_LISTED_EPOCHS = 64
+MAX_LISTED_HEADERS = 256
+# Number of parent links that fit the default read timeout at a round trip of 100 ms.
+MAX_PARENT_LINKS = 16_384
 # The latest known epoch is trusted for this long without asking several nodes again.
 TRUST_PERIOD_SECONDS = 60
 
@@ -55,21 +58,44 @@ class EpochFollower:
                     raise
             except RetiredKeysError as error:
                 try:
-                    await self.link_height(self._verifier, error.height)
+                    await self.link_height(self._verifier, error.height, uses_ranges=True)
                 except UnavailableError as cause:
                     raise ProofError(f"{error}: {cause}") from None
 
-    async def link_height(self, verifier: CommitVerifier, height: int) -> list[str]:
+    async def link_height(
+        self, verifier: CommitVerifier, height: int, *, uses_ranges: bool = False
+    ) -> list[str]:
         """Link `height` in `verifier`, and return the encoded descendants that this took.
 
         It starts from the successor if that suffices, and otherwise from the latest epoch.
+        With `uses_ranges`, it fetches headers before version 3 in bulk, and does not return them.
         """
         descendants: list[str | None] = []
         while (next_height := verifier.find_next_link(height)) != height:
             next_height = next_height if descendants else height + 1
             request = partial(self._fetch_descendant, verifier, next_height)
-            descendants.append(await self._poll_nodes(request, 1))
+            descendants.append(descendant := await self._poll_nodes(request, 1))
+            if not uses_ranges or not descendant or next_height == height + 1:
+                continue
+            if BlockHeader.from_reader(Reader(bytes.fromhex(descendant))).version < 3:
+                if next_height - height > MAX_PARENT_LINKS:
+                    raise ProofError(
+                        f"{RetiredKeysError(height)}: genesis.epochs.json needs the hashes that "
+                        "`basalt change link-history` adds"
+                    )
+                heights = range(next_height - 1, height, -1)[:MAX_LISTED_HEADERS]
+                await self._poll_nodes(partial(self._follow_links, verifier, heights), 1)
         return list(filter(None, descendants))
+
+    async def _follow_links(self, verifier: CommitVerifier, heights: range, node: Node) -> None:
+        listing = await node.fetch_json("headers", from_height=heights[-1], to_height=heights[0])
+        headers = [
+            BlockHeader.from_reader(Reader(bytes.fromhex(item))) for item in listing["headers"]
+        ]
+        if [header.height for header in headers] != list(heights):
+            raise ProofError(f"expected the headers of heights {heights[0]} to {heights[-1]}")
+        for header in headers:
+            verifier.follow_link(header)
 
     async def _fetch_descendant(
         self, verifier: CommitVerifier, height: int, node: Node

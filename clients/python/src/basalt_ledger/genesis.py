@@ -3,7 +3,7 @@
 import json
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -32,7 +32,16 @@ class AddedCurrency:
 class Genesis:
     """The definition of a chain."""
 
-    def __init__(self, document: dict[str, Any], epoch_proofs: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        document: dict[str, Any],
+        epoch_proofs: Sequence[str] = (),
+        block_hashes: Mapping[str, str] | None = None,
+    ) -> None:
+        self.trusted_hashes = sorted(
+            (int(height), bytes.fromhex(digits)) for height, digits in (block_hashes or {}).items()
+        )
+        """Heights and hashes of final blocks before version 3, in ascending order."""
         self.epoch_proofs = list(epoch_proofs)
         """The trusted proofs of later validator sets, in hexadecimal."""
         if document["version"] not in GENESIS_VERSIONS:
@@ -67,7 +76,7 @@ class Genesis:
         epochs = json.loads(epochs_path.read_bytes())
         if epochs["version"] != EPOCHS_FILE_VERSION:
             raise ValueError(f"{epochs_path} has version {epochs['version']}, expected 1")
-        return cls(document, epochs["proofs"])
+        return cls(document, epochs["proofs"], epochs.get("block_hashes"))
 
     def add_currency(self, currency: AddedCurrency) -> None:
         """Record a currency of a verified epoch. Several verifiers may share this genesis."""

@@ -1,6 +1,7 @@
 //! `basalt change`: the commands that change the validators and currencies.
 
 mod file;
+mod link_history;
 mod propose;
 mod submit;
 
@@ -25,6 +26,8 @@ pub enum ChangeCommand {
     Submit(submit::SubmitArguments),
     /// Show the validators, the currencies and the pending change, and save the epoch proofs beside the genesis
     Status(NetworkArguments),
+    /// Verify the blocks before version 3, and save the hashes that reads of them need beside the genesis
+    LinkHistory(NetworkArguments),
 }
 
 #[derive(Args)]
@@ -77,6 +80,7 @@ impl ChangeCommand {
             Self::Propose(arguments) => propose::propose_change(arguments).await,
             Self::Approve(arguments) => approve_change(&arguments),
             Self::Submit(arguments) => submit::submit_change(arguments).await,
+            Self::LinkHistory(arguments) => link_history::link_history(&arguments).await,
             Self::Status(arguments) => show_validators(&arguments).await,
         }
     }

@@ -341,6 +341,13 @@ async fn version_2_network_killed_under_load_continues_under_version_3() {
     };
     assert!(statuses.iter().any(spans_switch), "no credit was in flight");
 
+    for _ in 0..2 {
+        network.workspace.run_command(&format!("change link-history {NETWORK}"));
+    }
+    let block = network.get_json(0, "/v1/blocks/256", |_| true).await;
+    let epochs = read_json(&network.workspace, "bundle/genesis.epochs.json");
+    assert_eq!(epochs["block_hashes"], serde_json::json!({"256": block["hash"]}));
+
     // A repeat pays nothing, however old its id is by now.
     let payment = &network.expected["payments"][0];
     let repeat = network.workspace.run_command(&format!(

@@ -156,6 +156,14 @@ pub struct BlockRangeResponse {
     pub blocks: Vec<BlockSummary>,
 }
 
+/// Consecutive block headers, without commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeaderRangeResponse {
+    /// Descending from `to_height`, so each one is the parent of the preceding one.
+    #[schema(value_type = Vec<String>)]
+    pub headers: Vec<Encoded<BlockHeader>>,
+}
+
 /// The sum of one batch's transfers to one account in one currency.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CreditJson {

@@ -29,8 +29,8 @@ mod verifier;
 pub use account::{AccountResponse, describe_balances};
 pub use chain::{
     BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,
-    CreditJson, ExecutedTransaction, HeadResponse, IncludedChunkJson, ReceiptBatchJson,
-    ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse,
+    CreditJson, ExecutedTransaction, HeadResponse, HeaderRangeResponse, IncludedChunkJson,
+    ReceiptBatchJson, ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse,
 };
 pub use encoded::Encoded;
 pub use epochs::{
@@ -54,8 +54,8 @@ pub use proof::{
     TransactionProof,
 };
 pub use query::{
-    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, PaymentStatusQuery, ReadQuery,
-    StatementOrder, StatementQuery, TransactionQuery, WaitStage,
+    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, HeaderRangeQuery, PaymentStatusQuery,
+    ReadQuery, StatementOrder, StatementQuery, TransactionQuery, WaitStage,
 };
 pub use status::{
     BatchItem, BatchResponse, StatusRequest, StatusResponse, TransactionResponse, TransactionState,

@@ -112,6 +112,27 @@ pub struct BlockRangeQuery {
     pub limit: Option<u32>,
 }
 
+/// Parameters for reading consecutive headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HeaderRangeQuery {
+    /// The lowest height. The answer has only the highest 256 of a longer range.
+    #[param(value_type = u64, example = 1)]
+    pub from_height: Height,
+    /// The highest height, which must be finalized.
+    #[param(value_type = u64, example = 1)]
+    pub to_height: Height,
+}
+
+impl HeaderRangeQuery {
+    /// Iterates over the heights of the answer, in its order.
+    pub fn iter_heights(self) -> impl Iterator<Item = Height> {
+        let heights = self.from_height.0.max(1)..=self.to_height.0;
+        heights.rev().take(crate::limits::MAX_RANGE_BLOCKS as usize).map(Height)
+    }
+}
+
 /// The order of the entries of a statement.
 #[derive(
     Clone,

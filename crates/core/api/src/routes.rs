@@ -40,6 +40,8 @@ pub const HEAD: &str = "/v1/head";
 pub const BLOCKS: &str = "/v1/blocks";
 /// `GET` -> [`crate::BlockResponse`], or a binary `FinalizedBlock`.
 pub const BLOCK: &str = "/v1/blocks/{height}";
+/// `GET` [`crate::HeaderRangeQuery`] -> [`crate::HeaderRangeResponse`].
+pub const HEADERS: &str = "/v1/headers";
 /// `GET` [`crate::ReadQuery`] -> [`crate::ShardListResponse`].
 pub const SHARDS: &str = "/v1/shards";
 /// `GET` -> [`crate::ChunkResponse`], or a binary `Chunk`.

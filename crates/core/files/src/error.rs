@@ -51,6 +51,8 @@ pub enum FileErrorKind {
     Version { version: u16, expected: u16 },
     #[error("the proof at index {index} is invalid for this chain: {cause}")]
     EpochProof { index: usize, cause: String },
+    #[error("block_hashes differs from the verified block at height {height}")]
+    BlockHash { height: u64 },
     #[error("the genesis has chain id {chain_id}, expected {expected}")]
     ChainId { chain_id: Hash, expected: Hash },
 }

@@ -2,7 +2,10 @@
 //! verification of certificates against them.
 
 use std::sync::{Arc, OnceLock, PoisonError, RwLock, RwLockReadGuard};
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use crate::bls::{BlsScheme, ValidatorScheme};
 use crate::{
@@ -19,8 +22,8 @@ struct ProvenEpoch {
     validators: Arc<ValidatorSet>,
 }
 
-/// The description of a chain, shared by all components of one verifier. Only the list of known
-/// epochs changes, and it only grows.
+/// The description of a chain, shared by all components of one verifier. Only the known epochs
+/// and the trusted hashes change, and they only grow.
 pub struct ChainSpec {
     genesis: Genesis,
     chain_id: Hash,
@@ -30,6 +33,8 @@ pub struct ChainSpec {
     later_epochs: RwLock<Vec<ProvenEpoch>>,
     /// The currencies that `later_epochs` add, in order. Execution reads them without a lock.
     added_currencies: [OnceLock<Currency>; MAX_CURRENCY_COUNT],
+    /// Hashes of final blocks, from which verifiers follow parent links.
+    trusted_hashes: RwLock<Arc<BTreeMap<Height, Hash>>>,
 }
 
 impl fmt::Debug for ChainSpec {
@@ -72,6 +77,7 @@ impl ChainSpec {
             placement,
             later_epochs: RwLock::default(),
             added_currencies: Default::default(),
+            trusted_hashes: RwLock::default(),
         })
     }
 
@@ -83,6 +89,7 @@ impl ChainSpec {
             placement: self.placement.clone(),
             later_epochs: RwLock::default(),
             added_currencies: Default::default(),
+            trusted_hashes: RwLock::default(),
             ..*self
         }
     }
@@ -90,7 +97,11 @@ impl ChainSpec {
     /// Returns a copy that knows the epochs through `epoch`, and learns later ones by itself.
     pub fn clone_through_epoch(&self, epoch: u32) -> Self {
         let epochs = self.read_epochs().iter().take(epoch as usize).cloned().collect();
-        let copy = Self { later_epochs: RwLock::new(epochs), ..self.clone_without_epochs() };
+        let copy = Self {
+            later_epochs: RwLock::new(epochs),
+            trusted_hashes: RwLock::new(self.get_trusted_hashes()),
+            ..self.clone_without_epochs()
+        };
         copy.record_currencies(copy.get_latest_validators().config());
         copy
     }
@@ -138,6 +149,19 @@ impl ChainSpec {
         let epochs = self.read_epochs();
         let later = epochs.iter().skip(known_epoch as usize).take(max_count);
         later.map(|epoch| EpochProof::clone(&epoch.proof)).collect()
+    }
+
+    /// Trusts, like the genesis, that the final block at `height` has `hash`. Returns false, and
+    /// changes nothing, if another hash is trusted there.
+    #[must_use]
+    pub fn add_trusted_hash(&self, height: Height, hash: Hash) -> bool {
+        let mut hashes = self.trusted_hashes.write().unwrap_or_else(PoisonError::into_inner);
+        *Arc::make_mut(&mut hashes).entry(height).or_insert(hash) == hash
+    }
+
+    /// Returns the hashes of [`Self::add_trusted_hash`].
+    pub fn get_trusted_hashes(&self) -> Arc<BTreeMap<Height, Hash>> {
+        self.trusted_hashes.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Returns the validators of the latest known epoch.

@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 
 use basalt_api::{EpochQuery, ErrorCode, ProofError, ProofVerifier, limits::MAX_LISTED_EPOCHS};
 use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Height};
-use futures::TryFutureExt;
 use reqwest::StatusCode;
 
 use crate::client::{HEDGE_DELAY, build_call_options};
@@ -107,10 +106,7 @@ impl Client {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         let request = |node| async move { self.epochs.fetch_epochs(&node).await };
         self.pool.poll_nodes(MAX_COMPARED_NODES, options, request).await?;
-        self.epochs.check_conflict().map_err(|error| ClientError::Unavailable {
-            api_url: "several nodes".to_owned(),
-            last_error: error.into(),
-        })?;
+        self.epochs.check_conflict().map_err(ClientError::from_several_nodes)?;
         Ok(self.spec.get_latest_validators().epoch())
     }
 
@@ -137,10 +133,8 @@ impl Client {
                     }
                 }
                 Err(error @ ProofError::RetiredKeys { height }) => {
-                    let proofs = &self.verifier.proofs;
-                    let fetch = |height| self.fetch_descendant(proofs, height).map_ok(drop);
-                    let link = proofs.link_height(height, fetch);
-                    link.await
+                    self.link_height(&self.verifier.proofs, height)
+                        .await
                         .map_err(|cause| NodeError::InvalidResponse(format!("{error}: {cause}")))?;
                 }
                 result => return Ok(result?),
@@ -148,7 +142,7 @@ impl Client {
         }
     }
 
-    async fn renew_trust(&self) -> Result<(), NodeError> {
+    pub(crate) async fn renew_trust(&self) -> Result<(), NodeError> {
         let mut updated_at = self.epochs_updated_at.lock().await;
         // The monotonic clock stops while a machine is suspended.
         if !updated_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < TRUST_PERIOD)) {

@@ -69,6 +69,10 @@ impl From<Rejection> for ClientError {
 }
 
 impl ClientError {
+    pub(crate) fn from_several_nodes(error: NodeError) -> Self {
+        Self::Unavailable { api_url: "several nodes".to_owned(), last_error: error.into() }
+    }
+
     /// Returns the most specific error code that a node gave for a failed read.
     pub fn get_code(&self) -> Option<ErrorCode> {
         let Self::Unavailable { last_error, .. } = self else { return None };

@@ -32,6 +32,7 @@ mod epochs;
 mod error;
 mod events;
 mod head;
+mod links;
 mod lookup;
 mod node_client;
 mod node_error;

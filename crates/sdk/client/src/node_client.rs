@@ -5,10 +5,10 @@ use std::{fmt, sync::Arc, time::Duration};
 use basalt_api::{
     AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
     ChangeRequest, ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery,
-    EventsQuery, HeadQuery, HeadResponse, NodeStatusResponse, PaymentKey, PaymentResponse,
-    PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse,
-    StatementQuery, StatementResponse, StatusResponse, SubmitRequest, TransactionQuery,
-    TransactionResponse, ValidatorListResponse,
+    EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
+    NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
+    ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse,
+    StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse, ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -177,6 +177,14 @@ impl NodeClient {
         query: BlockRangeQuery,
     ) -> Result<BlockRangeResponse, NodeError> {
         parse_json(&fetch_bytes(self.build_get(routes::BLOCKS).query(&query)).await?)
+    }
+
+    /// Reads consecutive headers, the highest first.
+    pub async fn list_headers(
+        &self,
+        query: HeaderRangeQuery,
+    ) -> Result<HeaderRangeResponse, NodeError> {
+        fetch_json(self.build_get(routes::HEADERS).query(&query)).await
     }
 
     /// Reads a block with its commit.

@@ -4,6 +4,7 @@
 //! the commit of a block that honest validators precommitted but never finalized. Such a header needs
 //! a hash link from a *descendant*, which is either linked itself or signed by over a third of the
 //! latest stake. One of those signers is honest, and precommits only a block whose ancestors are final.
+//! A trusted hash of the [`basalt_types::ChainSpec`] counts as a link.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,16 +58,27 @@ impl ProofVerifier {
         if !self.has_current_signers(height, commit, &latest) {
             self.check_link(latest.epoch(), header)?;
         }
+        self.link_ancestors(latest.epoch(), header);
+        Ok(())
+    }
+
+    /// Like [`Self::verify_descendant`], for a `header` that is linked and so needs no commit.
+    pub fn follow_link(&self, header: &BlockHeader) -> Result<(), ProofError> {
+        let latest_epoch = self.spec.get_latest_validators().epoch();
+        self.check_link(latest_epoch, header).map(|()| self.link_ancestors(latest_epoch, header))
+    }
+
+    fn link_ancestors(&self, latest_epoch: u32, header: &BlockHeader) {
+        let height = header.height;
         let linked_hashes = &mut self.headers.lock().linked_hashes;
         if linked_hashes.len() >= MAX_LINKED_HASHES {
             linked_hashes.retain(|&(_, height), _| height.0.is_multiple_of(KEPT_LINK_INTERVAL));
         }
-        linked_hashes.insert((latest.epoch(), height.saturating_sub(1)), header.parent_hash);
+        linked_hashes.insert((latest_epoch, height.saturating_sub(1)), header.parent_hash);
         if header.skip_hash != Hash::default() {
             let skip_height = BlockHeader::compute_skip_height(height);
-            linked_hashes.insert((latest.epoch(), skip_height), header.skip_hash);
+            linked_hashes.insert((latest_epoch, skip_height), header.skip_hash);
         }
-        Ok(())
     }
 
     /// Links `header` if it precedes version 3 and over a third of the latest stake has signed it.
@@ -93,27 +105,32 @@ impl ProofVerifier {
     ) -> Result<Hash, E> {
         let mut successor = Some(height.next());
         loop {
-            let next_height = match self.find_link(height) {
+            let latest = self.spec.get_latest_validators();
+            let next_height = match self.find_link(latest.epoch(), height) {
                 Some((linked_height, hash)) if linked_height == height => return Ok(hash),
                 Some((linked_height, _)) => linked_height,
-                None => self.spec.get_latest_validators().first_height().max(height.next()),
+                None => latest.first_height().max(height.next()),
             };
             fetch_descendant(successor.take().unwrap_or(next_height)).await?;
         }
     }
 
     /// Returns the lowest linked height from `min_height` on, with the hash of its block.
-    fn find_link(&self, min_height: Height) -> Option<(Height, Hash)> {
-        let epoch = self.spec.get_latest_validators().epoch();
+    fn find_link(&self, epoch: u32, min_height: Height) -> Option<(Height, Hash)> {
+        let trusted_hashes = self.spec.get_trusted_hashes();
+        let trusted = trusted_hashes.range(min_height..).next();
         let range = (epoch, min_height)..=(epoch, Height(u64::MAX));
         let headers = self.headers.lock();
-        headers.linked_hashes.range(range).next().map(|(&(_, height), &hash)| (height, hash))
+        let linked =
+            headers.linked_hashes.range(range).next().map(|((_, height), hash)| (height, hash));
+        let (&height, &hash) = trusted.into_iter().chain(linked).min_by_key(|link| link.0)?;
+        Some((height, hash))
     }
 
     fn check_link(&self, latest_epoch: u32, header: &BlockHeader) -> Result<(), ProofError> {
         let height = header.height;
-        let linked_hash = self.headers.lock().linked_hashes.get(&(latest_epoch, height)).copied();
-        let linked_hash = linked_hash.ok_or(ProofError::RetiredKeys { height })?;
+        let link = self.find_link(latest_epoch, height).filter(|link| link.0 == height);
+        let (_, linked_hash) = link.ok_or(ProofError::RetiredKeys { height })?;
         check_field("block hash", header.compute_hash() == linked_hash)
     }
 

@@ -5,14 +5,19 @@ use axum::{Json, extract::State};
 use basalt_api::limits::MAX_RANGE_BLOCKS;
 use basalt_api::{
     BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse,
-    Encoded, ErrorCode, HeadQuery, HeadResponse, IncludedChunkJson, routes, schema,
+    Encoded, ErrorCode, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
+    IncludedChunkJson, routes, schema,
 };
 use basalt_types::{BlockBody, ChainSpec, FinalizedBlock, Height, IncludedChunk};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query, resolve_wait_timeout};
 use crate::Gateway;
 use crate::concurrency::report_internal_error;
+
+/// Number of blocks that one request for headers loads at a time, from the disk or from peers.
+const CONCURRENT_BLOCK_LOADS: usize = 8;
 
 /// Get the genesis, whose hash is the chain id
 #[utoipa::path(get, path = routes::GENESIS, tag = "chain",
@@ -103,6 +108,23 @@ fn summarize_block(
             validators.iter_validators().filter(|id| !signers.contains(id.as_index())).collect()
         }),
     }
+}
+
+/// List consecutive headers, to follow their parent links
+#[utoipa::path(get, path = routes::HEADERS, tag = "chain", params(HeaderRangeQuery),
+    responses((status = 200, description = "The headers", body = HeaderRangeResponse)),
+)]
+pub(super) async fn list_headers(
+    State(gateway): GatewayState,
+    Query(query): Query<HeaderRangeQuery>,
+) -> ApiResult<Json<HeaderRangeResponse>> {
+    gateway.select_head(Some(query.to_height)).await?;
+    let _permit = gateway.limits.listings.acquire().await?;
+    let headers = stream::iter(query.iter_heights())
+        .map(|height| gateway.load_block(height))
+        .buffered(CONCURRENT_BLOCK_LOADS)
+        .map_ok(|finalized| Encoded(finalized.block.header.clone()));
+    Ok(Json(HeaderRangeResponse { headers: headers.try_collect().await? }))
 }
 
 /// Get a finalized block

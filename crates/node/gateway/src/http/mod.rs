@@ -75,6 +75,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(chain::get_head))
         .routes(describe!(chain::list_blocks))
         .routes(describe!(chain::get_block))
+        .routes(describe!(chain::list_headers))
         .routes(describe!(epochs::list_epochs))
         .routes(describe!(epochs::list_validators))
         .routes(describe!(epochs::list_currencies))

@@ -9,9 +9,9 @@ use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
 use basalt_types::*;
 use serde_json::{Value, json};
 
-use crate::mock_chain::MockChain;
+use crate::mock_chain::{FinalizedHeight, MockChain};
 use crate::mock_node::{
-    Behavior::{Honest, ListsEpochsSlowly},
+    Behavior::{Honest, LacksBlock, ListsEpochsSlowly},
     MockNetwork, RECIPIENT, SENDER, create_sender,
 };
 
@@ -122,6 +122,99 @@ async fn refuses_a_block_of_an_ended_epoch_that_the_later_chain_lacks() {
         let error = client.get_block(Height(2)).await.unwrap_err().to_string();
         assert!(error.contains("retired keys could have forged it"), "{error}");
     }
+}
+
+/// Makes the latest block an empty one of version 2.
+fn convert_to_version_2(chain: &mut MockChain) {
+    let body = &mut Arc::make_mut(&mut chain.heights.last_mut().unwrap().block.block).body;
+    (body.version, body.chunks) = (ProtocolVersion::V2, Vec::new());
+    let body_hash = body.compute_hash();
+    chain.edit_latest_header(|header| {
+        (header.version, header.skip_hash) = (ProtocolVersion::V2, Hash::default());
+        header.body_hash = body_hash;
+    });
+}
+
+/// Returns a chain with `block_count` headers of version 2, after which every key is rotated.
+fn build_upgraded_network(block_count: u64, timestamp_ms: u64) -> Arc<MockNetwork> {
+    let network = MockNetwork::new();
+    let mut chain = network.chain.lock();
+    for _ in 0..block_count {
+        convert_to_version_2(&mut chain);
+        chain.edit_latest_header(|header| {
+            header.timestamp_ms = timestamp_ms;
+        });
+        chain.finalize_blocks(1);
+    }
+    chain.first_skip_height = Height(block_count);
+    chain.edit_latest_header(|header| header.skip_hash = Hash::default());
+    start_epoch(&mut chain, rotate_keys(&[0, 1, 2, 3]));
+    drop(chain);
+    network
+}
+
+#[tokio::test]
+async fn follows_ranges_of_version_2_headers_and_refuses_forged_ones() {
+    let [honest, forged] = [1, 2].map(|timestamp_ms| build_upgraded_network(270, timestamp_ms));
+    // Only a range has the header of the missing block.
+    let client = honest.create_client(&[LacksBlock(100)]).await;
+    assert_eq!(client.get_block(Height(2)).await.unwrap().header.timestamp_ms, 1);
+    forged.chain.lock().heights[200..].clone_from_slice(&honest.chain.lock().heights[200..]);
+    let client = create_client(copy_spec(&honest, 1), &[&forged]).await;
+    assert_error(client.get_block(Height(150)).await, Some("block hash differs"));
+    let client = create_client(copy_spec(&honest, 1), &[&forged, &honest]).await;
+    assert_eq!(client.get_block(Height(150)).await.unwrap().header.timestamp_ms, 1);
+}
+
+#[tokio::test]
+async fn links_from_the_nearest_trusted_hash() {
+    let [honest, forged] = [1, 2].map(|timestamp_ms| build_upgraded_network(12, timestamp_ms));
+    // The forger lacks the current keys, which sign the later blocks.
+    forged.chain.lock().heights.truncate(12);
+    let client = create_client(copy_spec(&honest, 1), &[&forged, &honest]).await;
+    client.add_trusted_hash(Height(8)).await.unwrap();
+    honest.chain.lock().heights.truncate(8);
+    for (network, expected) in [(&honest, None), (&forged, Some("block hash differs"))] {
+        let client = create_client(client.spec().clone_through_epoch(1), &[network]).await;
+        for height in [8, 2] {
+            assert_error(client.get_block(Height(height)).await, expected);
+        }
+    }
+}
+
+/// Returns a signed header of version 2, at a height from which a client follows no links to 2.
+fn build_distant_block(chain: &MockChain) -> FinalizedHeight {
+    let mut chain = chain.clone();
+    convert_to_version_2(&mut chain);
+    chain.edit_latest_header(|header| {
+        header.height = Height(20_000);
+    });
+    chain.heights.pop().unwrap()
+}
+
+#[tokio::test]
+async fn names_the_command_if_no_trusted_hash_is_near() {
+    let network = build_upgraded_network(4, 1);
+    let (spec, distant) = (copy_spec(&network, 1), build_distant_block(&network.chain.lock()));
+    let header = distant.block.block.header.clone();
+    assert!(spec.add_trusted_hash(header.height, header.compute_hash()));
+    network.chain.lock().heights.resize(header.height.0 as usize, distant);
+    let client = create_client(spec, &[&network]).await;
+    assert_error(client.get_block(Height(2)).await, Some("`basalt change link-history`"));
+}
+
+fn build_upgrade_vectors() -> Value {
+    let chain = build_upgraded_network(6, 1).chain.lock().clone();
+    let describe_block = |block: &FinalizedBlock| json!({"header": Encoded(block.block.header.clone()), "commit": Encoded(block.commit.clone())});
+    let proofs = chain.ledger.spec().list_epoch_proofs(0, 1);
+    let forged = build_upgraded_network(6, 2).chain.lock().heights[3].block.clone();
+    json!({
+        "proofs": Vec::from_iter(proofs.into_iter().map(Encoded)),
+        "head": chain.get_head(),
+        "blocks": Vec::from_iter(chain.heights.iter().map(|at| describe_block(&at.block))),
+        "forged_block": describe_block(&forged),
+        "distant_block": describe_block(&build_distant_block(&chain).block),
+    })
 }
 
 #[tokio::test]
@@ -275,6 +368,7 @@ pub fn build_epoch_vectors() -> Value {
         "headers": Vec::from_iter(cases),
         "blocks": Vec::from_iter(blocks),
         "receipts": Vec::from_iter(receipt_cases),
+        "upgrade": build_upgrade_vectors(),
         "plain_receipts": plain_cases,
         "fork": {"proofs": list_proofs(&fork), "head": fork.get_head()},
     })

@@ -25,6 +25,8 @@ pub struct MockChain {
     pub mempool: Vec<Arc<VerifiedTransaction>>,
     /// Number of validators, out of 4, that sign the following blocks.
     pub signer_count: usize,
+    /// The following blocks have no skip link to a lower height.
+    pub first_skip_height: Height,
 }
 
 #[derive(Clone)]
@@ -67,7 +69,13 @@ impl MockChain {
         let config =
             TestConfig { shard_count: 2, accounts_per_shard, parameters, ..TestConfig::default() };
         let ledger = TestLedger::new(&config);
-        let mut chain = Self { ledger, heights: Vec::new(), mempool: Vec::new(), signer_count: 3 };
+        let mut chain = Self {
+            ledger,
+            heights: Vec::new(),
+            mempool: Vec::new(),
+            signer_count: 3,
+            first_skip_height: Height(0),
+        };
         chain.finalize_blocks(1);
         chain
     }
@@ -122,6 +130,7 @@ impl MockChain {
         let chunks = BTreeMap::from_iter(latest).into_values().collect();
         let skip_height = BlockHeader::compute_skip_height(block.block.header.height);
         let skip_hash = match skip_height.0 as usize {
+            _ if skip_height < self.first_skip_height => Hash::default(),
             0 => *self.ledger.spec().chain_id(),
             height => self.heights[height - 1].block.block.header.compute_hash(),
         };

@@ -117,6 +117,7 @@ impl MockNetwork {
                 .route(routes::EPOCHS, get(list_epochs))
                 .route(routes::ACCOUNT, get(get_account))
                 .route(routes::BLOCK, get(get_block))
+                .route(routes::HEADERS, get(list_headers))
                 .route(routes::CHUNK, get(get_chunk))
                 .route(routes::TRANSACTION, get(get_transaction))
                 .route(routes::TRANSACTIONS, post(submit_transaction))
@@ -249,6 +250,18 @@ async fn get_block(State((network, behavior)): Node, Path(height): Path<usize>) 
     }
     let chain = network.chain.lock();
     Ok(encode(&chain.heights.get(height - 1).ok_or(MockError(ErrorCode::NotRetained))?.block))
+}
+
+async fn list_headers(
+    State((network, _)): Node,
+    Query(query): Query<HeaderRangeQuery>,
+) -> Reply<Json<HeaderRangeResponse>> {
+    let chain = network.chain.lock();
+    let find_header = |height: Height| {
+        Some(Encoded(chain.heights.get(height.0 as usize - 1)?.block.block.header.clone()))
+    };
+    let headers = query.iter_heights().map(find_header).collect::<Option<_>>();
+    Ok(Json(HeaderRangeResponse { headers: headers.ok_or(MockError(ErrorCode::NotRetained))? }))
 }
 
 async fn get_chunk(
