@@ -43,8 +43,3 @@ pub use recovery::{
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
 pub use sync::departure::HistoryCopy;
 pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;
-pub(crate) fn is_variant_enabled(c: char) -> bool {
-    static X: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TAG").unwrap_or_default());
-    X.contains(c)
-}

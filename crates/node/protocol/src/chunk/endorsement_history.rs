@@ -37,8 +37,6 @@ pub(crate) struct EndorsementHistory {
     seat_counts: VecDeque<u16>,
     /// The latest block with a timely chunk of every shard.
     complete_height: Height,
-    pub failed: Vec<ValidatorId>,
-    first: std::collections::BTreeMap<ShardId, (Height, ValidatorId, u8)>,
 }
 
 impl EndorsementHistory {
@@ -46,30 +44,6 @@ impl EndorsementHistory {
     pub fn record_block(&mut self, parent: &ChainHead, block: &Block) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
         let silent = self.list_silent();
-        for shard in parent.spec().iter_shards() {
-            let e = self.first.entry(shard).or_insert((
-                block.header.height,
-                parent.duties().get_chunk_producer(shard),
-                0,
-            ));
-            if let Some(chunk) = block.body.find_chunk(shard) {
-                if chunk.header.get_execution_height() == e.0 && chunk.header.delay_blocks < 2 {
-                    let id = e.1;
-                    self.failed.retain(|&v| v != id);
-                }
-                self.first.remove(&shard);
-            } else if e.2 == 0
-                && block.header.height > e.0
-                && block.header.height.0 <= e.0.0 + 2
-                && parent.find_duties(e.0).is_some()
-                && !block.body.chunks.is_empty()
-            {
-                e.2 = 1;
-                let id = e.1;
-                self.failed.retain(|&v| v != id);
-                self.failed.insert(0, id);
-            }
-        }
         for chunk in &block.body.chunks {
             self.record_length(chunk.seat_count);
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
@@ -99,7 +73,7 @@ impl EndorsementHistory {
     }
 
     fn record_length(&mut self, seat_count: u16) {
-        if crate::is_variant_enabled('e') || seat_count <= MAX_INDEPENDENT_SEATS {
+        if seat_count <= MAX_INDEPENDENT_SEATS {
             self.seat_counts.truncate(LENGTH_SAMPLE_COUNT - 1);
             self.seat_counts.push_front(seat_count);
         }

@@ -195,12 +195,7 @@ pub(super) fn start_transfer_build(
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
     let byte_budget =
         plan.byte_budget.min(allowance.get_max_witness_bytes()).min(max_witness_bytes);
-    let budget_divisor = if crate::is_variant_enabled('c') { 1 } else { budget_divisor };
-    let byte_budget = if crate::is_variant_enabled('C') {
-        byte_budget.min(plan.byte_budget / budget_divisor)
-    } else {
-        byte_budget / budget_divisor
-    };
+    let byte_budget = byte_budget / budget_divisor;
     plan.byte_budget /= budget_divisor;
     let BuildInput { view, batches, candidates } = source.select_input(byte_budget);
     let setup = ChunkSetup {

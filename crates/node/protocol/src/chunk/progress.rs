@@ -117,7 +117,7 @@ impl Progress {
         shard: ShardId,
     ) -> Decision {
         let is_predecessor = height.height().next() == context.chain.height();
-        if !is_predecessor && (!context.chain.is_loaded() || context.chain.refuses_second_delay()) {
+        if !is_predecessor && !context.chain.is_loaded() {
             return Decision::Compete;
         }
         let has_evidence = self.evidence.is_some();

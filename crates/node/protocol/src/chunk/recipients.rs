@@ -57,8 +57,7 @@ impl Recipients {
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
         let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
-        let committee =
-            extend_committee(chain, shard, choose_committee(chain, shard, &uncounted), &uncounted);
+        let committee = extend_committee(chain, shard, choose_committee(chain, shard, &uncounted));
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
         let has_quorum = committee
@@ -186,25 +185,10 @@ fn choose_committee(
 }
 
 /// Returns a longer committee than `chosen` if recent certificates have needed far more seats.
-fn extend_committee(
-    chain: &HeightContext,
-    shard: ShardId,
-    chosen: Committee,
-    uncounted: &BTreeSet<ValidatorId>,
-) -> Committee {
+fn extend_committee(chain: &HeightContext, shard: ShardId, chosen: Committee) -> Committee {
     let duties = chain.head.duties();
     let shortest_count = duties.get_quorum_table().round_up_size(0).seat_count;
     let seat_count = chain.endorsement_history.estimate_sufficient_seats();
-    if seat_count > basalt_types::MAX_INDEPENDENT_SEATS {
-        let extended = duties.draw_committee(shard, seat_count);
-        return if chain.config.fixed_seat_count.is_none()
-            && find_sufficient_size(duties, &extended, |id| !uncounted.contains(&id)).is_some()
-        {
-            extended
-        } else {
-            chosen
-        };
-    }
     let seat_count = seat_count.min(shortest_count.saturating_mul(MAX_EXTENDED_LENGTH_RATIO));
     let is_needed = chain.config.fixed_seat_count.is_none()
         && seat_count / MAX_HEALTHY_LENGTH_RATIO >= shortest_count

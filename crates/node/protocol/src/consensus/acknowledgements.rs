@@ -149,20 +149,7 @@ impl AcknowledgementPool {
             };
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
-            let mut all = [&self.late_signers[..], &self.stalling_signers].concat();
-            let mut record = build_record(&all);
-            if crate::is_variant_enabled('p') {
-                let v = context.chain.head.validators();
-                let mut stake = record.sum_timely_stake(v);
-                for &id in &context.chain.endorsement_history.failed {
-                    let s = v.get_validator(id).stake;
-                    if record.is_timely(id.as_index()) && stake - s >= v.quorum_stake() {
-                        stake -= s;
-                        all.push(id);
-                    }
-                }
-                record = build_record(&all);
-            }
+            let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
             let has_quorum = record.sum_timely_stake(context.chain.head.validators())
                 >= context.chain.head.validators().quorum_stake();
             // Which of the stalling signers arrive late is then a matter of chance.

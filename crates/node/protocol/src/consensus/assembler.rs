@@ -158,9 +158,7 @@ fn is_expected_sender(
     let (shard, height) = (chunk.header.shard, chunk.header.height);
     let duties = chain.head.find_duties(height).filter(|_| shard.0 < chain.spec.shard_count());
     duties.is_some_and(|duties| {
-        if height < chain.head.height() && chain.refuses_second_delay() {
-            false
-        } else if height < chain.height() {
+        if height < chain.height() {
             duties.get_aggregators(shard).contains(&from)
                 || duties.may_produce(from, shard)
                 || chain.head.duties().may_produce(from, shard)

@@ -191,7 +191,6 @@ impl Consensus {
                     || !is_in_region_of(id, collectors)
             });
         recipients.sort_by_key(|&id| (!collectors.contains(&id), !is_in_region_of(id, &[own_id])));
-        let others = Vec::from_iter(covered.iter().copied());
         covered.retain(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));
         let responsive =
             Vec::from_iter(collectors.iter().copied().filter(|&id| context.is_responsive(id)));
@@ -199,11 +198,6 @@ impl Consensus {
             covered.into_iter().partition(|&id| is_in_region_of(id, &responsive));
         let message = HeightMessage::Certificate(certificate.clone());
         let is_backup = collectors.iter().take(2).any(|&id| id == own_id);
-        if crate::is_variant_enabled('s') && own_id != proposer {
-            spare = others;
-            spare.retain(|id| !needed.contains(id));
-        }
-        let is_backup = is_backup || crate::is_variant_enabled('s');
         match kind {
             VoteKind::Prevote(_) if is_backup => {
                 let (send_at, message) =

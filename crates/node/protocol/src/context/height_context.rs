@@ -155,14 +155,6 @@ impl HeightContext {
         })
     }
 
-    pub fn refuses_second_delay(&self) -> bool {
-        crate::is_variant_enabled('k')
-            && self
-                .recent_blocks
-                .back()
-                .is_some_and(|recent| recent.finalized.block.body.has_late_chunk())
-    }
-
     /// Returns whether the next block may include a chunk of `shard` with `execution_height`.
     pub fn is_includable(&self, shard: ShardId, execution_height: Height) -> bool {
         self.head.find_duties(execution_height).is_some()

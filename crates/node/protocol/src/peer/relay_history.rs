@@ -78,7 +78,7 @@ impl RelayHistory {
 
     /// Returns whether this node relays only small payloads of `producer` at `height`.
     pub fn is_restricted(&self, producer: ValidatorId, height: Height) -> bool {
-        self.find_waste(producer, height).is_some_and(|r| r || crate::is_variant_enabled('r'))
+        self.find_waste(producer, height) == Some(true)
     }
 
     fn find_waste(&self, producer: ValidatorId, height: Height) -> Option<bool> {

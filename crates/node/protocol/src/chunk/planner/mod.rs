@@ -282,14 +282,8 @@ impl Planner {
         let [min_budget, max_budget] = [max_bytes / MIN_BUDGET_DIVISOR, max_bytes]
             .map(|bytes| bytes as f64 / self.operation_bytes);
         self.update_budget(timers, observation, (min_budget, max_budget));
-        let operation_budget = if crate::is_variant_enabled('B') {
-            max_budget
-        } else if crate::is_variant_enabled('b') {
-            self.operation_budget
-        } else {
-            self.operation_budget.min(self.backoff_limit)
-        }
-        .clamp(min_budget, max_budget);
+        let operation_budget =
+            self.operation_budget.min(self.backoff_limit).clamp(min_budget, max_budget);
         let byte_budget = (operation_budget * self.operation_bytes).round() as usize;
         let latest_size = self.recent_sizes.front().copied().unwrap_or(0);
         let expected_bytes = byte_budget
