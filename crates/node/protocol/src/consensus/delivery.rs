@@ -6,8 +6,8 @@
 //! | Message | Usual path | If that fails |
 //! |---|---|---|
 //! | Proposal | The group's fastest member forwards it, to the largest stakes first | A backup, drawn by stake and unknown to that relay, forwards it after 25 ms without a copy. The proposer chooses new relays after 400 ms. A voter requests it 180 ms after it is due |
-//! | Prevote certificate | Each collector sends it to the other collectors and its region, to the largest stakes first | The proposer covers the other regions, and another collector the proposer's: at once if the region's collector has not just answered a ping, and otherwise after 200 ms |
-//! | Commit certificate | The same, to the next chunk producers first | The same, always at once |
+//! | Prevote certificate | Each collector sends it to the other collectors and its region, to the largest stakes first | The proposer covers the other regions, and another collector the proposer's: at once if the region's collector has not just answered a ping, and otherwise after 200 ms. After 350 ms without a commit, every collector covers all regions |
+//! | Commit certificate | The same, to the next chunk producers first | The same, always at once. Every collector covers all regions if the commit took over 350 ms |
 //! | Timeout certificate | The same as for prevotes | About 32 voters pass it to the next proposer, whose proposal contains it |
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
@@ -33,6 +33,9 @@ const BACKUP_DELAY_MS: u32 = 25;
 /// Time from a prevote certificate to its copies for regions whose collectors are responsive. The
 /// height is usually final by then.
 const SPARE_DELAY_MS: u32 = 200;
+/// Time from a prevote certificate after which a collector without the commit covers all regions. A
+/// loaded network takes about 250 ms.
+const COMMIT_TIMEOUT_MS: u32 = 350;
 /// The CPU time of sending one small message.
 const CERTIFICATE_SEND_TIME: Duration = Duration::from_micros(100);
 
@@ -145,7 +148,7 @@ impl Relay {
     }
 }
 
-/// Copies of a prevote certificate that matter only if a responsive collector is faulty.
+/// Copies of a prevote certificate that matter only if another collector is faulty.
 pub(super) struct SpareCopies {
     send_at: Duration,
     recipients: Vec<ValidatorId>,
@@ -158,7 +161,7 @@ impl Consensus {
         self.round_state.relay.poll(context);
         let is_due =
             |copies: &mut SpareCopies| context.timers.poll_deadline(copies.send_at).is_ready();
-        if let Some(copies) = self.spare_copies.take_if(is_due) {
+        for copies in Vec::from_iter(self.spare_copies.extract_if(.., is_due)) {
             context.send_at_height(copies.recipients, copies.message);
         }
         if self.pinged_round.replace(expected_round) != Some(expected_round) {
@@ -171,7 +174,7 @@ impl Consensus {
 
     /// Sends `certificate` to the other `collectors`, and to this collector's region and those without
     /// one. Because collectors may fail, the first of them, which is the proposer, afterwards covers
-    /// the other regions, and the others cover the proposer's.
+    /// the other regions, and the others cover the proposer's. Once the commit is overdue, each covers all.
     pub(super) fn broadcast_certificate(
         &mut self,
         context: &mut Context,
@@ -184,29 +187,42 @@ impl Consensus {
             let get_region = |id| head.topology().get_region_index(id);
             others.iter().any(|&other| get_region(other) == get_region(id))
         };
-        let (mut recipients, mut covered): (Vec<_>, Vec<_>) =
+        let (mut recipients, others): (Vec<_>, Vec<_>) =
             order_recipients(&context.chain, kind).into_iter().partition(|&id| {
                 collectors.contains(&id)
                     || is_in_region_of(id, &[own_id])
                     || !is_in_region_of(id, collectors)
             });
         recipients.sort_by_key(|&id| (!collectors.contains(&id), !is_in_region_of(id, &[own_id])));
-        covered.retain(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));
+        let (covered, mut remaining): (Vec<_>, Vec<_>) = others
+            .into_iter()
+            .partition(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));
         let responsive =
             Vec::from_iter(collectors.iter().copied().filter(|&id| context.is_responsive(id)));
         let (mut spare, mut needed): (Vec<_>, Vec<_>) =
             covered.into_iter().partition(|&id| is_in_region_of(id, &responsive));
+        if !collectors.iter().take(2).any(|&id| id == own_id) {
+            remaining.append(&mut spare);
+        }
         let message = HeightMessage::Certificate(certificate.clone());
-        let is_backup = collectors.iter().take(2).any(|&id| id == own_id);
         match kind {
-            VoteKind::Prevote(_) if is_backup => {
-                let (send_at, message) =
-                    (context.timers.compute_deadline(SPARE_DELAY_MS), message.clone());
-                self.spare_copies = Some(SpareCopies { send_at, recipients: spare, message });
+            VoteKind::Prevote(_) => {
+                let stages = [(SPARE_DELAY_MS, spare), (COMMIT_TIMEOUT_MS, remaining)];
+                self.spare_copies = Vec::from(stages.map(|(delay_ms, recipients)| SpareCopies {
+                    send_at: context.timers.compute_deadline(delay_ms),
+                    recipients,
+                    message: message.clone(),
+                }));
+                self.commit_deadline = Some(context.timers.compute_deadline(COMMIT_TIMEOUT_MS));
             }
-            VoteKind::Precommit(_) if is_backup => needed.append(&mut spare),
+            VoteKind::Precommit(_) => {
+                needed.append(&mut spare);
+                if self.commit_deadline.is_some_and(|time| context.timers.has_passed(time)) {
+                    needed.append(&mut remaining);
+                }
+            }
             // A certificate of timeouts needs no spare copies, because the proposal contains it.
-            _ => {}
+            VoteKind::Timeout => {}
         }
         // The transport serves regions in turn, so these copies would delay the first ones.
         let delay = CERTIFICATE_SEND_TIME * recipients.len() as u32;

@@ -113,7 +113,9 @@ pub(crate) struct Consensus {
     pub candidates: Candidates,
     collector: Collector,
     standby: Option<Standby>,
-    spare_copies: Option<SpareCopies>,
+    spare_copies: Vec<SpareCopies>,
+    /// When the commit is overdue that should follow the prevotes which this collector has sent.
+    commit_deadline: Option<Duration>,
     /// The latest round whose collectors this node has pinged as its proposer.
     pinged_round: Option<Round>,
     /// When the latest justified proposal arrived.
@@ -148,7 +150,8 @@ impl Consensus {
             candidates: Candidates::default(),
             collector: Collector::default(),
             standby: Standby::new(&context.chain),
-            spare_copies: None,
+            spare_copies: Vec::new(),
+            commit_deadline: None,
             pinged_round: None,
             proposal_received_at: None,
         };

@@ -97,6 +97,27 @@ fn proposer_covers_collectors_that_answer_pings_and_withhold_prevotes() -> TestR
 }
 
 #[test]
+fn last_collector_covers_all_others_that_withhold_certificates() -> TestResult {
+    let mut simulation = start_network()?;
+    for _ in 0..BLOCK_COUNT {
+        let duties = simulation.head().following_duties().clone();
+        let honest_collector = PeerId::from(*duties.get_collectors(Round(0)).last().unwrap());
+        let height = duties.height();
+        simulation.set_interceptor(build_filter(move |from, _, message| match message {
+            Message::AtHeight(_, HeightMessage::Certificate(certificate))
+                if certificate.vote.height == height && from != honest_collector =>
+            {
+                None
+            }
+            _ => Some(Duration::ZERO),
+        }));
+        let record = &finalize_blocks(&mut simulation, 3)?[1];
+        assert_eq!((record.head.height(), record.finalized.commit.round), (height, Round(0)));
+    }
+    Ok(())
+}
+
+#[test]
 fn skipped_round_repeats_no_acknowledgement() -> TestResult {
     let mut simulation = start_network()?;
     simulation.inject_fault(FaultKind::Outage(Outage::Kill), (0..16).map(PeerId), 3600 * SECOND);
