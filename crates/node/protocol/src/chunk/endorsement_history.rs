@@ -15,7 +15,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use basalt_chain::{ChainHead, Committee, Duties};
-use basalt_types::{Block, Height, MAX_INDEPENDENT_SEATS, ShardId, ValidatorId};
+use basalt_types::{Block, Height, ShardId, ValidatorId};
 
 use super::recipients::find_sufficient_size;
 
@@ -33,7 +33,8 @@ const LENGTH_PERCENTILE: usize = 85;
 pub(crate) struct EndorsementHistory {
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
-    /// The seats of the latest certificates with independent seats, newest first.
+    /// The seats of the latest certificates, newest first. A draw without replacement has more than
+    /// any draw of independent seats.
     seat_counts: VecDeque<u16>,
     /// The latest block with a timely chunk of every shard.
     complete_height: Height,
@@ -73,13 +74,11 @@ impl EndorsementHistory {
     }
 
     fn record_length(&mut self, seat_count: u16) {
-        if seat_count <= MAX_INDEPENDENT_SEATS {
-            self.seat_counts.truncate(LENGTH_SAMPLE_COUNT - 1);
-            self.seat_counts.push_front(seat_count);
-        }
+        self.seat_counts.truncate(LENGTH_SAMPLE_COUNT - 1);
+        self.seat_counts.push_front(seat_count);
     }
 
-    /// Returns a number of independent seats that has sufficed for most recent chunks. It is a tenth
+    /// Returns a number of seats that has sufficed for most recent chunks. It is a tenth
     /// below their lengths, so that it falls unless committees keep growing beyond it.
     pub fn estimate_sufficient_seats(&self) -> u16 {
         let mut seat_counts = Vec::from(self.seat_counts.clone());
@@ -114,7 +113,7 @@ mod tests {
     #[test]
     fn sufficient_seats_follow_the_longest_15_percent_of_certificates() {
         for (long_count, long_seat_count, expected) in
-            [(9, 200, 54), (10, 200, 180), (64, u16::MAX, 54)]
+            [(9, 200, 54), (10, 200, 180), (10, 9000, 8100)]
         {
             let mut history = EndorsementHistory::default();
             (0..100).for_each(|_| history.record_length(60));

@@ -193,10 +193,8 @@ pub(super) fn start_transfer_build(
         recipients.members.len(),
     );
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
-    let byte_budget =
-        plan.byte_budget.min(allowance.get_max_witness_bytes()).min(max_witness_bytes);
-    let byte_budget = byte_budget / budget_divisor;
-    plan.byte_budget /= budget_divisor;
+    plan.byte_budget = plan.byte_budget.min(max_witness_bytes) / budget_divisor;
+    let byte_budget = plan.byte_budget.min(allowance.get_max_witness_bytes());
     let BuildInput { view, batches, candidates } = source.select_input(byte_budget);
     let setup = ChunkSetup {
         recipients,

@@ -17,7 +17,7 @@
 //!   the producer's ping: It is *unreachable*. Its seats are not counted, and it is sent nothing.
 //! - The 85th percentile of the last 64 certificates' lengths, less a tenth, is at least twice the
 //!   shortest size and over 1.25 times the chosen one: That length, up to three times the shortest
-//!   size.
+//!   size. A length of the draw without replacement applies if it has full spare seats.
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: Growth, by as many seats as probably make up the quorum if up to a
 //!   fifth of them fail, or the second time a third. Only endorsements of this chunk count.
@@ -25,7 +25,7 @@
 use std::collections::BTreeSet;
 
 use basalt_chain::{Committee, Duties, Prefix};
-use basalt_types::{Bitmap, CommitteeSize, SeatDraw, ShardId, ValidatorId};
+use basalt_types::{Bitmap, CommitteeSize, MAX_INDEPENDENT_SEATS, SeatDraw, ShardId, ValidatorId};
 
 use crate::context::{Context, height_context::HeightContext};
 
@@ -57,7 +57,10 @@ impl Recipients {
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
         let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
-        let committee = extend_committee(chain, shard, choose_committee(chain, shard, &uncounted));
+        let committee = match chain.config.fixed_seat_count {
+            Some(seat_count) => chain.head.duties().draw_committee(shard, seat_count),
+            None => choose_committee(chain, shard, |id| !uncounted.contains(&id)),
+        };
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
         let has_quorum = committee
@@ -155,15 +158,11 @@ fn find_economical_size(
         .map(|prefix| prefix.size)
 }
 
-fn choose_committee(
-    chain: &HeightContext,
+fn choose_cheapest_committee(
+    duties: &Duties,
     shard: ShardId,
-    uncounted: &BTreeSet<ValidatorId>,
+    is_counted: impl Fn(ValidatorId) -> bool + Copy,
 ) -> Committee {
-    let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
-    if let Some(seat_count) = chain.config.fixed_seat_count {
-        return duties.draw_committee(shard, seat_count);
-    }
     let shorten_committee = |longest: Committee| {
         let size = find_sufficient_size(duties, &longest, is_counted)?;
         Some(duties.draw_committee(shard, size.seat_count))
@@ -184,16 +183,24 @@ fn choose_committee(
         .unwrap_or(committee)
 }
 
-/// Returns a longer committee than `chosen` if recent certificates have needed far more seats.
-fn extend_committee(chain: &HeightContext, shard: ShardId, chosen: Committee) -> Committee {
+/// Returns the cheapest committee, or a longer one if recent certificates have needed far more seats.
+fn choose_committee(
+    chain: &HeightContext,
+    shard: ShardId,
+    is_counted: impl Fn(ValidatorId) -> bool + Copy,
+) -> Committee {
     let duties = chain.head.duties();
-    let shortest_count = duties.get_quorum_table().round_up_size(0).seat_count;
+    let cheapest = choose_cheapest_committee(duties, shard, is_counted);
     let seat_count = chain.endorsement_history.estimate_sufficient_seats();
+    if seat_count > MAX_INDEPENDENT_SEATS {
+        let extended = duties.draw_committee(shard, seat_count);
+        return find_sufficient_size(duties, &extended, is_counted).map_or(cheapest, |_| extended);
+    }
+    let shortest_count = duties.get_quorum_table().round_up_size(0).seat_count;
     let seat_count = seat_count.min(shortest_count.saturating_mul(MAX_EXTENDED_LENGTH_RATIO));
-    let is_needed = chain.config.fixed_seat_count.is_none()
-        && seat_count / MAX_HEALTHY_LENGTH_RATIO >= shortest_count
-        && seat_count - seat_count / 5 > chosen.size.seat_count;
-    if is_needed { duties.draw_committee(shard, seat_count) } else { chosen }
+    let is_needed = seat_count / MAX_HEALTHY_LENGTH_RATIO >= shortest_count
+        && seat_count - seat_count / 5 > cheapest.size.seat_count;
+    if is_needed { duties.draw_committee(shard, seat_count) } else { cheapest }
 }
 
 #[cfg(test)]
