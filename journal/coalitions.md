@@ -120,3 +120,25 @@ all misses of a payload. The producer now signs them. All three together left 13
 
 The table's crashes and combinations are of commit 34d9e56, and its single attacks of 5c0b283, which only restructures that code. Its crash at 20% is about 9% lower than without the limit on an unused budget
 (`test-limits.md`), on three seeds.
+
+## Failed rounds and short committees
+
+The simulator reproduced the loss on 25 machines with 25 hosts of 3 cores and log-normal stakes. Its failed rounds came from `withheld-votes`: only the proposer covered another
+region's collector, so two faulty collectors could leave a region without certificates. Commit c68c275 has the prototypes. Figures are for 20% of stake over 50 s, on seed 1 or on seeds 1 and 2.
+
+| Change | `all-flooding` | `all-delaying` | Kept |
+|---|---|---|---|
+| None | 21,900 in 44 blocks | 21,200 | |
+| Every collector covers all regions | 24,100 in 50 blocks; 23,400 | 21,300; 20,900 | Yes, once the commit is 350 ms overdue, so that a healthy network sends no more |
+| That, and first committees follow certificates of the draw without replacement too | 24,100; 23,700, with a p99 of 17.7 for 27.0 s and 16.5 for 19.6 s | 21,600; 22,600 | Yes |
+| Both, and proposers mark producers of failed turns as late | 24,800; 24,700 | 23,900; 22,400 | No: a faulty producer can make its successor's turn fail |
+| That marking alone | 24,300 | | |
+| No temporary limit; no smaller competitor; no budget at all | 23,100; 22,300; 23,900 | | No: the first two together lower 42 saturated hosts from 7,900 to 6,100 |
+
+A competing chunk also no longer halves the relay allowance. The simulator does not scale the allowance, so that has no measurement of its own.
+
+Saturated hosts gained nothing: `all-flooding` left 7,900 with or without the collectors' change, 8,100 to 8,400 with the marking, and 7,900 if one wasted payload restricted its producer.
+The guess that validators which do not endorse could simply be treated as crashed was not pursued, because the combinations leave only 9,400 to 17,800 even if they endorse every chunk.
+
+On 25 machines, the kept changes together with the other commits up to 4b60df6 raised the rate from 5,480 to 5,860 of 6,250/s, and shortened the block interval from 1.23 to 1.02 s. These are single runs
+on different machines. Before the attack, that network had a credit p99 of 1.64 s over 20 s without faults.

@@ -28,6 +28,9 @@ slow hosts, 75,000 transfers/s, and coalitions that withhold certificates or omi
 | Clocks that are wrong together for 10 minutes after a restart move the chain time without bound | The price of resuming without an operator |
 | A former replica deletes its history if every current replica falsely confirms it | Those replicas can destroy all later history too. The state stays recoverable |
 
+The first finding was tried once more (commit c68c275): proposers and producers dropped a chunk that had missed a block with other late chunks. At 90,000/s offered, three seeds fell from
+70,500-73,200 to 60,500-67,700/s. A lost region and stragglers lost nothing. The rule is not adopted. The second finding has since been fixed by [saved hashes](client-epochs.md).
+
 A failed export can leave a forged chunk at a height that its shard omitted. Verification and restores follow the blocks and never read it. A new base fails until
 a node offers a snapshot above that height.
 
