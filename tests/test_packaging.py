@@ -7,14 +7,15 @@ from pathlib import Path
 REPOSITORY_ROOT = Path(__file__).parent.parent
 
 
-def read_release_profile(manifest_path):
-    return tomllib.loads((REPOSITORY_ROOT / manifest_path).read_text())["profile"]["release"]
+def test_binary_manifest_enables_overflow_checks_and_aborts_without_a_warning():
+    command = ["cargo", "tree", "--package=basalt", "--edges=normal", "--prefix=none"]
+    tree = subprocess.run(command, cwd=REPOSITORY_ROOT, text=True, capture_output=True, check=True)
+    assert "profile" not in tree.stderr
 
-
-def test_packaged_release_profile_equals_that_of_the_workspace():
-    command = ["cargo", "tree", "--quiet", "--package=basalt", "--edges=normal", "--prefix=none"]
-    lines = subprocess.check_output(command, cwd=REPOSITORY_ROOT, text=True).splitlines()
-    member_names = {line.split()[0] for line in lines if line.startswith("basalt-")}
-    expected = read_release_profile("Cargo.toml")
-    expected["package"] |= {name: {"overflow-checks": True} for name in member_names}
-    assert read_release_profile("crates/basalt/Cargo.toml") == expected
+    manifest = tomllib.loads((REPOSITORY_ROOT / "Cargo.toml").read_text())
+    profile = manifest["profile"]["release"]
+    assert manifest["package"]["name"] == "basalt"
+    assert (profile["panic"], profile["overflow-checks"]) == ("abort", True)
+    expected = {line.split()[0] for line in tree.stdout.splitlines() if line.startswith("basalt-")}
+    actual = {name for name, settings in profile["package"].items() if settings["overflow-checks"]}
+    assert actual == expected

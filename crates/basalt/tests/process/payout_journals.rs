@@ -21,7 +21,7 @@ use crate::{
 async fn install_journal(network: &Network, name: &str) -> String {
     let (workspace, ledger) = (&network.workspace, &network.ledger);
     let path =
-        format!("{}/../sdk/wallet/fixtures/{name}.payout-journal", env!("CARGO_MANIFEST_DIR"));
+        format!("{}/crates/sdk/wallet/fixtures/{name}.payout-journal", env!("CARGO_MANIFEST_DIR"));
     let parse_line = |line: &str| serde_json::from_str(line.split_once(' ').unwrap().1).unwrap();
     let mut records: Vec<Value> =
         fs::read_to_string(path).unwrap().lines().map(parse_line).collect();

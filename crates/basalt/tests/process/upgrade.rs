@@ -28,7 +28,11 @@ const COMMON_BALANCES: [u64; 4] = [99_997, 99_997, 100_006, 100_000];
 const COMMON_TRANSACTION_COUNT: usize = 5;
 
 fn extract_fixture(workspace: &Workspace, fixture: Fixture, member: &str) {
-    let path = format!("{}/tests/fixtures/{}", env!("CARGO_MANIFEST_DIR"), fixture.file_name);
+    let path = format!(
+        "{}/crates/basalt/tests/fixtures/{}",
+        env!("CARGO_MANIFEST_DIR"),
+        fixture.file_name
+    );
     let mut command = Command::new("tar");
     command.args(["-xpf", &path, member]).current_dir(workspace.resolve_path(""));
     assert!(command.status().unwrap().success());

@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::Command};
 
 use super::{Process, Workspace, wait_until};
 
-const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-test-nginx");
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/scripts/run-test-nginx");
 
 /// A reverse proxy with TLS and basic authentication. Dropping it stops nginx.
 pub struct Nginx {
