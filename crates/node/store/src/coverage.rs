@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 
 use basalt_types::{Chunk, Height};
 
-use crate::run_map::{Run, RunMap};
-use crate::{RecordLog, Result, subtract_ranges};
+use crate::run_map::{Run, RunMap, iter_gaps};
+use crate::{RecordLog, Result};
 
 /// Maximum number of chunks that one call reads.
 const MAX_CHUNK_READS: usize = 64;
@@ -18,7 +18,7 @@ pub(crate) struct ChunkCoverage(RunMap<Height, ()>);
 
 impl ChunkCoverage {
     pub fn new() -> Self {
-        Self(RunMap::new())
+        Self(RunMap::new(None))
     }
 
     /// See [`crate::ShardStore::find_chunk_gaps`].
@@ -29,7 +29,7 @@ impl ChunkCoverage {
     ) -> Result<Option<Vec<RangeInclusive<Height>>>> {
         chunks.list_corrupt_keys().into_iter().for_each(|height| self.0.remove(height));
         let stored_ranges = (self.0.list_gaps(heights.clone()).into_iter())
-            .flat_map(|unknown| subtract_ranges(unknown.clone(), chunks.list_gaps(unknown)));
+            .flat_map(|unknown| iter_gaps(unknown.clone(), chunks.iter_gaps(unknown)));
         for (read_count, stored) in stored_ranges.enumerate() {
             if read_count == MAX_CHUNK_READS {
                 return Ok(None);

@@ -37,6 +37,11 @@ pub trait FileSystem: Send + Sync {
     fn is_read_only(&self) -> bool {
         false
     }
+    /// Creates an unnamed file that is deleted when it is closed. Without one, the store keeps all
+    /// its keys in memory.
+    fn create_scratch_file(&self) -> io::Result<Option<Arc<dyn File>>> {
+        Ok(None)
+    }
 }
 
 /// An open file.
@@ -133,6 +138,13 @@ impl FileSystem for DiskFileSystem {
 
     fn is_read_only(&self) -> bool {
         self.is_read_only
+    }
+
+    fn create_scratch_file(&self) -> io::Result<Option<Arc<dyn File>>> {
+        if self.is_read_only {
+            return Ok(None);
+        }
+        Ok(Some(Arc::new(tempfile::tempfile_in(&self.root)?)))
     }
 }
 

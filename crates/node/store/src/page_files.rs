@@ -5,12 +5,12 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use basalt_runtime::{PageWriter, PaymentSet, StoredPage, SubtreeDescriptor};
 use basalt_types::PaymentSetSummary;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::format::Magic;
@@ -24,23 +24,25 @@ const EXTENSION: &str = ".pages";
 /// The number of a page's file, and its position there.
 pub(crate) type PageLocation = (u32, Extent);
 
-/// File numbers, as runs. A snapshot refers to mostly consecutive files.
-#[derive(Default)]
-pub(crate) struct FileSet(Box<[RangeInclusive<u32>]>);
+/// The first and last number of each run of files. A snapshot refers to mostly consecutive files.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FileSet(Box<[(u32, u32)]>);
 
 impl FileSet {
     pub fn new(numbers: BTreeSet<u32>) -> Self {
         let numbers = Vec::from_iter(numbers);
         let runs = numbers.chunk_by(|left, right| left + 1 == *right);
-        Self(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
+        Self(runs.map(|run| (run[0], run[run.len() - 1])).collect())
     }
 
     pub fn remove_from(&self, numbers: &mut BTreeSet<u32>) {
-        self.0.iter().for_each(|run| numbers.extract_if(run.clone(), |_| true).for_each(drop));
+        self.0
+            .iter()
+            .for_each(|&(first, last)| numbers.extract_if(first..=last, |_| true).for_each(drop));
     }
 
     fn iter_numbers(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().cloned().flatten()
+        self.0.iter().flat_map(|&(first, last)| first..=last)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A map from keys to values, stored as numbered append-only segment files.
 //!
-//! Memory holds only the [group](crate::segment_groups) of each run of consecutive keys. The position
-//! of a record in a sealed segment comes from that segment's index file.
+//! A [paged map](crate::paged_map) holds the [group](crate::segment_groups) of each run of consecutive
+//! keys. The position of a record in a sealed segment comes from that segment's index file.
 //!
 //! New and backfilled records go to separate segments. A backfill thus never delays a write of the
 //! current height, and no segment is kept long for a few keys that are newer than the others.
@@ -17,7 +17,7 @@ use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
 use crate::record_file::{Extent, RecordFile, RecordWriter};
-use crate::run_map::RunMap;
+use crate::run_map::{Run, RunMap, iter_gaps, iter_runs};
 use crate::segment::{LoadedSegment, SegmentFiles};
 use crate::segment_groups::SegmentGroups;
 use crate::volume::Volume;
@@ -42,7 +42,7 @@ pub(crate) struct SegmentLimits {
 pub struct RecordLog<K, V> {
     files: SegmentFiles,
     limits: SegmentLimits,
-    /// Never held during I/O, and acquired after a writer.
+    /// Held during no I/O but that of the scratch file, and acquired after a writer.
     index: RwLock<Index<K>>,
     /// The index files of recently read segments.
     cached_extents: Mutex<LruCache<u32, BTreeMap<K, Extent>>>,
@@ -96,7 +96,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             files: SegmentFiles { volume: volume.clone(), directory: directory.into() },
             limits,
             index: RwLock::new(Index {
-                segments: RunMap::new(),
+                segments: RunMap::new(volume.scratch_file.clone().filter(|_| K::IS_HISTORY)),
                 corrupt_keys: BTreeMap::new(),
                 sealed_segments: SegmentGroups(BTreeMap::new()),
                 active_segments: BTreeMap::new(),
@@ -325,9 +325,14 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().segments.get(*key).is_some()
     }
 
+    /// Locks the index for one run at a time, so that a long scan does not delay puts.
+    fn iter_runs(&self, range: impl RangeBounds<K>) -> impl Iterator<Item = Run<K, u32>> {
+        iter_runs(range, |start| self.index.read().segments.find_first_run(start))
+    }
+
     /// Returns the keys in `range` in ascending order. An inverted range is empty.
     pub fn list_keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
-        self.index.read().segments.iter_runs(range).flat_map(|run| run.iter_keys()).collect()
+        self.iter_runs(range).flat_map(|run| run.iter_keys()).collect()
     }
 
     /// Iterates over the keys in `range` in ascending order, without holding a lock.
@@ -376,16 +381,14 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         {
             self.seal_segment(&mut writer)?;
         }
-        let index = self.index.read();
-        let mut obsolete = index.sealed_segments.0.clone();
-        let runs: Vec<_> = index.segments.iter_runs(..).collect();
+        let mut obsolete = self.index.read().sealed_segments.0.clone();
         // `is_needed` runs without the index lock, so that it may read this log.
-        drop((index, writer));
-        for run in runs {
+        for run in self.iter_runs(..) {
             if obsolete.contains_key(&run.value) && run.iter_keys().any(|key| is_needed(&key)) {
                 obsolete.remove(&run.value);
             }
         }
+        drop(writer);
         if obsolete.is_empty() {
             return Ok(());
         }
@@ -434,9 +437,17 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     }
 }
 
-impl<V> RecordLog<Height, V> {
+impl<V: BorshSerialize + BorshDeserialize> RecordLog<Height, V> {
     /// Returns the maximal ranges of `heights` that have no record, in ascending order.
     pub fn list_gaps(&self, heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
-        self.index.read().segments.list_gaps(heights)
+        self.iter_gaps(heights).collect()
+    }
+
+    /// The lazy form of [`Self::list_gaps`].
+    pub fn iter_gaps(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = RangeInclusive<Height>> {
+        iter_gaps(heights.clone(), self.iter_runs(heights).map(|run| run.first..=run.last))
     }
 }

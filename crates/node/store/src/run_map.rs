@@ -1,13 +1,19 @@
 //! An ordered map that stores consecutive keys with equal values as one entry.
 
-use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::sync::Arc;
 
 use basalt_types::{ChunkPointer, Height, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::paged_map::{PageValue, PagedMap};
+use crate::scratch_file::ScratchFile;
+
 /// A key of a [`crate::RecordLog`]. Keys of a type without neighbors take one entry each.
 pub trait LogKey: Copy + Ord + BorshSerialize + BorshDeserialize {
+    /// Whether the log grows with the chain's history. Other logs keep all their keys in memory.
+    const IS_HISTORY: bool = false;
+
     /// Returns the smallest key above this one.
     fn get_successor(self) -> Option<Self> {
         None
@@ -20,6 +26,8 @@ pub trait LogKey: Copy + Ord + BorshSerialize + BorshDeserialize {
 }
 
 impl LogKey for Height {
+    const IS_HISTORY: bool = true;
+
     fn get_successor(self) -> Option<Self> {
         self.0.checked_add(1).map(Height)
     }
@@ -64,17 +72,36 @@ impl<K: LogKey, V> Run<K, V> {
     }
 }
 
-/// Maximal runs, by their last key.
-pub(crate) struct RunMap<K, V>(BTreeMap<K, (K, V)>);
+/// Iterates over the runs within `range`, given the [`RunMap::find_first_run`] of a map that may
+/// change between the calls.
+pub(crate) fn iter_runs<K: LogKey, V: Copy>(
+    range: impl RangeBounds<K>,
+    find_first_run: impl Fn(Bound<K>) -> Option<Run<K, V>>,
+) -> impl Iterator<Item = Run<K, V>> {
+    let (mut start, end) = (range.start_bound().cloned(), range.end_bound().cloned());
+    std::iter::from_fn(move || {
+        let run = find_first_run(start)?.intersect_range(start, end)?;
+        start = Bound::Excluded(run.last);
+        Some(run)
+    })
+}
 
-impl<K: LogKey, V: Copy + Eq> RunMap<K, V> {
-    pub fn new() -> Self {
-        Self(BTreeMap::new())
+/// Maximal runs, by their last key.
+pub(crate) struct RunMap<K, V>(PagedMap<K, (K, V)>);
+
+impl<K: LogKey, V: Copy + Eq + PageValue> RunMap<K, V> {
+    /// Without `scratch_file`, all runs stay in memory.
+    pub fn new(scratch_file: Option<Arc<ScratchFile>>) -> Self {
+        Self(PagedMap::new(scratch_file))
+    }
+
+    /// Returns the first run with a key that satisfies the lower bound `start`.
+    pub fn find_first_run(&self, start: Bound<K>) -> Option<Run<K, V>> {
+        self.0.find_first(start).map(|(last, (first, value))| Run { first, last, value })
     }
 
     fn find_run(&self, key: K) -> Option<Run<K, V>> {
-        let (&last, &(first, value)) = self.0.range(key..).next()?;
-        (first <= key).then_some(Run { first, last, value })
+        self.find_first_run(Bound::Included(key)).filter(|run| run.first <= key)
     }
 
     pub fn get(&self, key: K) -> Option<V> {
@@ -91,7 +118,7 @@ impl<K: LogKey, V: Copy + Eq> RunMap<K, V> {
         let [lower, higher] = [first.get_predecessor(), last.get_successor()]
             .map(|key| self.find_run(key?).filter(|run| run.value == value));
         if let Some(lower) = lower {
-            self.0.remove(&lower.last);
+            self.0.remove(lower.last);
         }
         self.0.insert(
             higher.map_or(last, |run| run.last),
@@ -101,18 +128,19 @@ impl<K: LogKey, V: Copy + Eq> RunMap<K, V> {
 
     pub fn remove(&mut self, key: K) {
         let Some(run) = self.find_run(key) else { return };
-        self.0.remove(&run.last);
+        self.0.remove(run.last);
         let lower = run.intersect_range(Bound::Unbounded, Bound::Excluded(key));
         let higher = run.intersect_range(Bound::Excluded(key), Bound::Unbounded);
-        self.0
-            .extend(lower.into_iter().chain(higher).map(|run| (run.last, (run.first, run.value))));
+        for run in lower.into_iter().chain(higher) {
+            self.0.insert(run.last, (run.first, run.value));
+        }
     }
 
     /// Maps the keys in `range` that have `old_value`, none of whose runs may cross its ends, to
     /// `new_value`.
     pub fn replace_value(&mut self, range: RangeInclusive<K>, old_value: V, new_value: V) {
         for run in Vec::from_iter(self.iter_runs(range).filter(|run| run.value == old_value)) {
-            self.0.remove(&run.last);
+            self.0.remove(run.last);
             self.insert_run(Run { value: new_value, ..run });
         }
     }
@@ -129,29 +157,32 @@ impl<K: LogKey, V: Copy + Eq> RunMap<K, V> {
     }
 
     pub fn retain_values(&mut self, is_retained: impl Fn(V) -> bool) {
-        self.0.retain(|_, (_, value)| is_retained(*value));
+        let mut start = Bound::Unbounded;
+        while let Some(run) = self.find_first_run(start) {
+            start = Bound::Excluded(run.last);
+            if !is_retained(run.value) {
+                self.0.remove(run.last);
+            }
+        }
     }
 
     /// Iterates over the runs within `range` in ascending order. An inverted range is empty.
     pub fn iter_runs(&self, range: impl RangeBounds<K>) -> impl Iterator<Item = Run<K, V>> {
-        let (start, end) = (range.start_bound().cloned(), range.end_bound().cloned());
-        self.0.range((start, Bound::Unbounded)).map_while(move |(&last, &(first, value))| {
-            Run { first, last, value }.intersect_range(start, end)
-        })
+        iter_runs(range, |start| self.find_first_run(start))
     }
 
     pub fn get_last_key(&self) -> Option<K> {
-        self.0.keys().next_back().copied()
+        self.0.find_last(Bound::Unbounded).map(|(last, _)| last)
     }
 
     /// Returns the largest key below `key`.
     pub fn find_lower_key(&self, key: K) -> Option<K> {
         let adjacent = key.get_predecessor().filter(|&lower| self.get(lower).is_some());
-        adjacent.or_else(|| self.0.range(..key).next_back().map(|(&last, _)| last))
+        adjacent.or_else(|| self.0.find_last(Bound::Excluded(key)).map(|(last, _)| last))
     }
 }
 
-impl<V: Copy + Eq> RunMap<Height, V> {
+impl<V: Copy + Eq + PageValue> RunMap<Height, V> {
     /// Returns the maximal ranges of `heights` that have no key, in ascending order.
     pub fn list_gaps(&self, heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
         subtract_ranges(heights.clone(), self.iter_runs(heights).map(|run| run.first..=run.last))
@@ -163,19 +194,34 @@ pub fn subtract_ranges(
     heights: RangeInclusive<Height>,
     ranges: impl IntoIterator<Item = RangeInclusive<Height>>,
 ) -> Vec<RangeInclusive<Height>> {
-    let (mut gaps, mut next_height, end) = (Vec::new(), Some(*heights.start()), *heights.end());
-    for range in ranges.into_iter().filter(|range| !range.is_empty()) {
-        let bounds = next_height.zip(range.start().get_predecessor());
-        gaps.extend(bounds.map(|(first, last)| first..=last.min(end)));
-        next_height = range.end().get_successor().map(|height| height.max(*heights.start()));
-    }
-    gaps.extend(next_height.map(|first| first..=end));
-    gaps.retain(|gap| !gap.is_empty());
-    gaps
+    iter_gaps(heights, ranges).collect()
+}
+
+/// The lazy form of [`subtract_ranges`].
+pub(crate) fn iter_gaps(
+    heights: RangeInclusive<Height>,
+    ranges: impl IntoIterator<Item = RangeInclusive<Height>>,
+) -> impl Iterator<Item = RangeInclusive<Height>> {
+    let (start, end) = heights.into_inner();
+    let mut ranges = ranges.into_iter().filter(|range| !range.is_empty());
+    let mut next_height = Some(start);
+    std::iter::from_fn(move || {
+        loop {
+            let first = next_height.take()?;
+            let Some(range) = ranges.next() else { return Some(first..=end) };
+            next_height = range.end().get_successor().map(|height| height.max(start));
+            if let Some(last) = range.start().get_predecessor() {
+                return Some(first..=last.min(end));
+            }
+        }
+    })
+    .filter(|gap| !gap.is_empty())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::{RngExt, SeedableRng};
 
     use super::*;
@@ -184,7 +230,7 @@ mod tests {
     fn equals_an_ordinary_map_and_stores_only_maximal_runs() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         for offset in [0, u64::MAX - 15] {
-            let (mut runs, mut model) = (RunMap::new(), BTreeMap::new());
+            let (mut runs, mut model) = (RunMap::new(None), BTreeMap::new());
             for _ in 0..2000 {
                 let [key, first, last] = [(); 3].map(|()| offset + random.random_range(0..16));
                 match random.random_range(0..3) {
@@ -201,7 +247,7 @@ mod tests {
                         .filter(|entry| (first..last).contains(&entry.0)))
                 );
                 let expected_runs = entries.chunk_by(|left, right| (left.0 + 1, left.1) == *right);
-                assert_eq!(runs.0.len(), expected_runs.count());
+                assert_eq!(runs.iter_runs(..).count(), expected_runs.count());
                 let expected_lower = model.range(..first).next_back().map(|(&key, _)| Height(key));
                 assert_eq!(runs.find_lower_key(Height(first)), expected_lower);
                 let gaps = runs.list_gaps(Height(first)..=Height(last));

@@ -1,6 +1,6 @@
 //! The history and snapshots of one shard, and the recovery of its state from them.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use basalt_runtime::{
@@ -125,8 +125,8 @@ impl ShardStore {
         &self,
         heights: RangeInclusive<Height>,
     ) -> Vec<RangeInclusive<Height>> {
-        let gaps = self.credit_details.list_gaps(heights).into_iter();
-        gaps.flat_map(|gap| subtract_ranges(gap.clone(), self.chunks.list_gaps(gap))).collect()
+        let gaps = self.credit_details.iter_gaps(heights);
+        gaps.flat_map(|gap| subtract_ranges(gap.clone(), self.chunks.iter_gaps(gap))).collect()
     }
 
     /// Scrubs the next records of each log, and the next snapshot part. A snapshot with a corrupt
@@ -135,7 +135,10 @@ impl ShardStore {
         self.chunks.scrub_records()?;
         self.credit_details.scrub_records()?;
         let mut position = self.scrub_position.lock();
-        let mut summaries = self.snapshots.list_complete().into_iter();
+        let first_summary = self.snapshots.find_earliest(Bound::Included(position.0));
+        let mut summaries = std::iter::successors(first_summary, |summary| {
+            self.snapshots.find_earliest(Bound::Excluded(summary.last_chunk.height))
+        });
         let next_part = summaries.find_map(|summary| {
             let height = summary.last_chunk.height;
             let end = (height, count_snapshot_parts(&summary));
@@ -153,7 +156,10 @@ impl ShardStore {
 
     fn quarantine_snapshot(&self, height: Height) -> Result<()> {
         // A load also fails if another thread has pruned its snapshot.
-        if self.snapshots.list_complete().iter().all(|summary| summary.last_chunk.height != height)
+        if self
+            .snapshots
+            .find_latest(height)
+            .is_none_or(|summary| summary.last_chunk.height != height)
         {
             return Ok(());
         }
@@ -165,7 +171,7 @@ impl ShardStore {
     /// Loads the newest valid snapshot at or below `through`, quarantining corrupt ones, and applies
     /// each stored chunk that continues it, up to `through`. Returns `None` without such a snapshot.
     pub fn load_state(&self, spec: &ChainSpec, through: Height) -> Result<Option<ShardState>> {
-        let summaries = self.snapshots.list_complete().into_iter().rev();
+        let summaries = self.snapshots.iter_descending();
         for summary in summaries.filter(|summary| summary.last_chunk.height <= through) {
             if let Some(mut state) = self.load_snapshot(summary)? {
                 self.replay_chunks(spec, &mut state, through)?;
@@ -204,8 +210,7 @@ impl ShardStore {
         cached: Option<SubtreeReplay>,
         through: Height,
     ) -> Result<Option<SubtreeReplay>> {
-        let mut summaries = self.snapshots.list_complete().into_iter();
-        let Some(summary) = summaries.rfind(|summary| summary.last_chunk.height <= through) else {
+        let Some(summary) = self.snapshots.find_latest(through) else {
             return Ok(None);
         };
         let (usable_heights, mut read_result) = (summary.last_chunk.height..=through, Ok(()));

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
+use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
 use basalt_runtime::{
@@ -22,6 +23,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::format::Magic;
 use crate::page_files::{FileSet, PageFiles};
+use crate::paged_map::PagedMap;
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
@@ -131,8 +133,8 @@ pub struct SnapshotStore {
     volume: Arc<Volume>,
     directory: String,
     pages: PageFiles,
-    /// The summary and the page files of each complete snapshot. Never held during I/O.
-    complete: RwLock<BTreeMap<Height, (ShardSummary, FileSet)>>,
+    /// The summary and the page files of each complete snapshot. Locked for one entry at a time.
+    complete: RwLock<PagedMap<Height, (ShardSummary, FileSet)>>,
     /// The recently used complete snapshots. Never held during I/O.
     open: Mutex<LruCache<Height, Arc<OpenSnapshot>>>,
     download: Mutex<Option<PartialSnapshot>>,
@@ -143,7 +145,8 @@ pub struct SnapshotStore {
 impl SnapshotStore {
     /// Opens or creates `directory` and quarantines corrupt files. The caller must sync its parent.
     pub(crate) fn open(volume: &Arc<Volume>, directory: &str) -> Result<Self> {
-        let (mut complete, mut open) = (BTreeMap::new(), LruCache::new(MAX_OPEN_SNAPSHOTS));
+        let mut complete = PagedMap::new(volume.scratch_file.clone());
+        let mut open = LruCache::new(MAX_OPEN_SNAPSHOTS);
         let names = volume.open_directory(directory)?;
         let mut discard_pages: DiscardFile = Volume::remove_file;
         for path in names.iter().map(|name| format!("{directory}/{name}")) {
@@ -183,8 +186,13 @@ impl SnapshotStore {
 
     /// The caller must exclude other changes to complete snapshots.
     fn discard_unused_pages(&self, released: &FileSet, discard_file: DiscardFile) -> Result<()> {
-        let remove_referenced = |unused: &mut _| {
-            self.complete.read().values().for_each(|(_, files)| files.remove_from(unused))
+        let remove_referenced = |unused: &mut BTreeSet<u32>| {
+            let mut entries = self.iter_entries(Bound::Unbounded);
+            while !unused.is_empty()
+                && let Some((_, files)) = entries.next()
+            {
+                files.remove_from(unused);
+            }
         };
         self.pages.discard_unused_files(released, remove_referenced, discard_file)
     }
@@ -212,9 +220,51 @@ impl SnapshotStore {
         replaced.map_or(Ok(()), |(_, files)| self.discard_unused_pages(&files, Volume::remove_file))
     }
 
+    /// Iterates over the complete snapshots up to `end`, newest first, without holding a lock.
+    fn iter_entries(
+        &self,
+        mut end: Bound<Height>,
+    ) -> impl Iterator<Item = (ShardSummary, FileSet)> {
+        std::iter::from_fn(move || {
+            let (height, entry) = self.complete.read().find_last(end)?;
+            end = Bound::Excluded(height);
+            Some(entry)
+        })
+    }
+
+    /// Iterates over the summaries of all complete snapshots, in descending order of height.
+    pub fn iter_descending(&self) -> impl Iterator<Item = ShardSummary> {
+        self.iter_entries(Bound::Unbounded).map(|(summary, _)| summary)
+    }
+
+    /// Returns the summary of the newest complete snapshot at or below `height`.
+    pub fn find_latest(&self, height: Height) -> Option<ShardSummary> {
+        self.iter_entries(Bound::Included(height)).next().map(|(summary, _)| summary)
+    }
+
+    /// Returns the summary of the oldest complete snapshot that satisfies the lower bound `start`.
+    pub(crate) fn find_earliest(&self, start: Bound<Height>) -> Option<ShardSummary> {
+        self.complete.read().find_first(start).map(|(_, (summary, _))| summary)
+    }
+
+    /// Returns whether a complete snapshot has `summary`.
+    pub fn contains(&self, summary: &ShardSummary) -> bool {
+        self.find_latest(summary.last_chunk.height) == Some(*summary)
+    }
+
+    /// Returns the heights of all complete snapshots in ascending order.
+    pub fn list_heights(&self) -> Vec<Height> {
+        let mut heights =
+            Vec::from_iter(self.iter_descending().map(|summary| summary.last_chunk.height));
+        heights.reverse();
+        heights
+    }
+
     /// Returns the summaries of all complete snapshots, in ascending order of height.
     pub fn list_complete(&self) -> Vec<ShardSummary> {
-        self.complete.read().values().map(|&(summary, _)| summary).collect()
+        let mut summaries = Vec::from_iter(self.iter_descending());
+        summaries.reverse();
+        summaries
     }
 
     /// Durably stores `state`, replacing a snapshot at the same height. That also moves the
@@ -341,7 +391,7 @@ impl SnapshotStore {
     }
 
     fn open_snapshot(&self, height: Height) -> Result<Option<Arc<OpenSnapshot>>> {
-        if !self.complete.read().contains_key(&height) {
+        if self.find_latest(height).is_none_or(|summary| summary.last_chunk.height != height) {
             return Ok(None);
         }
         let mut snapshot = self.open.lock().get(&height).cloned();
@@ -367,7 +417,7 @@ impl SnapshotStore {
 
     fn discard_snapshot(&self, height: Height, discard_file: DiscardFile) -> Result<()> {
         let _guard = self.write_lock.lock();
-        let released = self.complete.write().remove(&height).map(|(_, files)| files);
+        let released = self.complete.write().remove(height).map(|(_, files)| files);
         let removed = self.open.lock().pop(&height);
         discard_file(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?;
         self.volume.sync_directory(&self.directory)?;

@@ -10,6 +10,7 @@ use basalt_types::Hash;
 
 use crate::file_system::get_parent;
 use crate::format::{Checksummer, FILE_HEADER_BYTES, decode_file_header};
+use crate::scratch_file::ScratchFile;
 use crate::{
     FORMAT_VERSION, File, FileSystem, FileSystemLock, MAX_RECORD_BYTES, Result, StoreError,
 };
@@ -31,6 +32,7 @@ pub(crate) struct Volume {
     first_write_error: OnceLock<StoreError>,
     is_opening: AtomicBool,
     corrupt_record_count: AtomicU64,
+    pub scratch_file: Option<Arc<ScratchFile>>,
     _lock: Option<FileSystemLock>,
 }
 
@@ -54,12 +56,16 @@ impl Volume {
             ErrorKind::WouldBlock => StoreError::Locked { path },
             _ => build_io_error("lock", path, &error),
         })?;
+        let path = file_system.describe_path("");
+        let scratch_file = (file_system.create_scratch_file())
+            .map_err(|error| build_io_error("create a scratch file in", path.clone(), &error))?;
         Ok(Arc::new(Self {
             file_system,
             chain_checksummer: Checksummer::default().with_context(&chain_id.0),
             first_write_error: OnceLock::new(),
             is_opening: AtomicBool::new(true),
             corrupt_record_count: AtomicU64::new(0),
+            scratch_file: scratch_file.map(|file| ScratchFile::new(file, path)),
             _lock: lock,
         }))
     }

@@ -111,8 +111,8 @@ impl PastPaymentCache {
         payment_id: PaymentId,
     ) -> Result<Option<PastSet>, StoreError> {
         let (snapshots, shard) = (replica.get_store().snapshots(), replica.shard);
-        let mut summaries = snapshots.list_complete().into_iter();
-        let summary = summaries.rfind(|summary| !summary.payments.is_pruned(payment_id));
+        let mut summaries = snapshots.iter_descending();
+        let summary = summaries.find(|summary| !summary.payments.is_pruned(payment_id));
         let Some(chunk_height) = summary.map(|summary| summary.last_chunk.height) else {
             return Ok(None);
         };

@@ -71,7 +71,7 @@ pub(crate) fn load_head(
     store: &Store,
 ) -> Result<(ChainHead, Option<FinalizedBlock>), StoreError> {
     let mut latest = (ChainHead::from_genesis(spec.clone()), None);
-    for height in store.checkpoints().list_keys(..).into_iter().rev() {
+    for height in store.checkpoints().iter_keys_descending(Height(0)..=Height(u64::MAX)) {
         if let (Some(state), Some(finalized)) =
             (store.checkpoints().get(&height)?, store.blocks().get(&height)?)
             && finalized.block.header.epoch <= spec.get_latest_validators().epoch()

@@ -51,7 +51,7 @@ fn write_snapshot(
     summary: ShardSummary,
     mut frozen: Option<FrozenState>,
 ) -> Result<(), StoreError> {
-    if stored.snapshots().list_complete().contains(&summary) {
+    if stored.snapshots().contains(&summary) {
         return Ok(());
     }
     if frozen.is_none() {

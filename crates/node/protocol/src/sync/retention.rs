@@ -108,9 +108,9 @@ fn prune_store(
         stored.subtree_roots().prune(|&height| height >= first_height)?;
     }
     // A restart replays the blocks after the newest checkpoint, and peers get the second-newest.
-    let checkpoint_heights = store.checkpoints().list_keys(..);
-    first_needed =
-        first_needed.min(checkpoint_heights.iter().rev().nth(1).copied().unwrap_or_default());
+    let mut checkpoint_heights =
+        store.checkpoints().iter_keys_descending(Height(0)..=Height(u64::MAX));
+    first_needed = first_needed.min(checkpoint_heights.nth(1).unwrap_or_default());
     store.checkpoints().prune(|&height| height >= first_needed)?;
     // The recovery of a shard reads the headers of the chunks after its snapshot from the blocks.
     let oldest_cycles = spec.iter_shards().filter_map(|shard| cycles.find_oldest(shard));
@@ -134,12 +134,7 @@ fn prune_snapshots(
     cycle_height: Option<Height>,
     config: &ProtocolConfig,
 ) -> Result<Option<Height>, StoreError> {
-    let heights: Vec<_> = stored
-        .snapshots()
-        .list_complete()
-        .iter()
-        .map(|summary| summary.last_chunk.height)
-        .collect();
+    let heights = stored.snapshots().list_heights();
     let (older, recent) = heights.split_at(heights.len().saturating_sub(RECENT_SNAPSHOT_COUNT));
     let window_blocks = config.get_snapshot_window_blocks();
     let mut kept = older.to_vec();

@@ -162,8 +162,9 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(read_history(store, request)?.map(|records| Message::History { shard, records }))
         }
         Request::SnapshotOffer { shard } => {
-            let summary =
-                store.get_shard(shard).and_then(|stored| stored.snapshots().list_complete().pop());
+            let summary = store
+                .get_shard(shard)
+                .and_then(|stored| stored.snapshots().iter_descending().next());
             Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
         }
         Request::SnapshotPart { shard, height, index } => {
@@ -211,7 +212,7 @@ fn read_blocks(store: &Store, first_height: Height, min_skipped_blocks: u64) -> 
     // The second-newest checkpoint precedes the newest snapshot of every running shard, so the
     // requester gets the blocks of all chunks that it will replay.
     let checkpoint_height =
-        store.checkpoints().list_keys(first_height..).into_iter().rev().take(2).next_back();
+        store.checkpoints().iter_keys_descending(first_height..=Height(u64::MAX)).take(2).last();
     if let Some(height) = checkpoint_height
         && (height.count_blocks_since(first_height) >= min_skipped_blocks
             || !store.blocks().contains(&first_height))

@@ -101,11 +101,13 @@ pub(crate) fn read_history(
             HistoryRecords::CreditDetails(request.read_records(stored.credit_details())?)
         }
         (HistoryKind::Snapshots, Some(stored)) => {
-            let summaries = stored.snapshots().list_complete();
             let summary = request.ranges.iter().find_map(|&(first, last)| {
-                summaries.iter().rfind(|one| (first..=last).contains(&one.last_chunk.height))
+                stored
+                    .snapshots()
+                    .find_latest(last)
+                    .filter(|summary| summary.last_chunk.height >= first)
             });
-            HistoryRecords::Snapshot(summary.copied().map(Box::new))
+            HistoryRecords::Snapshot(summary.map(Box::new))
         }
     }))
 }

@@ -125,9 +125,10 @@ impl Scope {
         let gaps = store.blocks().list_gaps(heights.clone());
         scan.add_requests(HistoryKind::Blocks, None, &gaps);
         scan.add_status(HistoryKind::Blocks, None, heights.clone(), &gaps);
-        let mut gaps = store.checkpoints().list_gaps(heights);
         let interval_blocks = self.config.snapshot_interval_blocks.get();
-        gaps.retain(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks);
+        let gaps: Vec<_> = (store.checkpoints().iter_gaps(heights))
+            .filter(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks)
+            .collect();
         scan.add_requests(HistoryKind::Checkpoints, None, &gaps);
         Ok(Some(scan))
     }
@@ -135,8 +136,7 @@ impl Scope {
     fn scan_shard(&self, stored: &ShardStore, mut scan: Scan) -> Result<Option<Scan>, StoreError> {
         let (shard, retention_start) = (self.shard, self.get_retention_start());
         let applied_height = self.applied_height.unwrap_or_default();
-        let summaries = stored.snapshots().list_complete();
-        let snapshots: Vec<_> = summaries.iter().map(|summary| summary.last_chunk.height).collect();
+        let snapshots = stored.snapshots().list_heights();
         // The state at `retention_start` needs a snapshot at or below it, and the chunks from there.
         let (older, newer) =
             snapshots.split_at(snapshots.partition_point(|&height| height <= retention_start));

@@ -191,7 +191,7 @@ impl Verifier<'_> {
 
     /// Returns whether the head, a snapshot, the next stored chunk or a block refers to `pointer`.
     fn is_finalized_chunk(&self, stored: &ShardStore, pointer: ChunkPointer) -> Result<bool> {
-        let mut summaries = stored.snapshots().list_complete();
+        let mut summaries = Vec::from_iter(stored.snapshots().find_latest(pointer.height));
         summaries.push(self.head.ledger().shards()[stored.shard().as_index()]);
         if summaries.iter().any(|summary| summary.last_chunk == pointer) {
             return Ok(true);
@@ -213,9 +213,7 @@ impl Verifier<'_> {
     /// Returns whether `summary` is requested, authentic and not stored.
     fn is_missing_snapshot(&self, stored: &ShardStore, summary: &ShardSummary) -> Result<bool> {
         let height = summary.last_chunk.height;
-        if !self.request.contains_height(height)
-            || stored.snapshots().list_complete().contains(summary)
-        {
+        if !self.request.contains_height(height) || stored.snapshots().contains(summary) {
             return Ok(false);
         }
         if height == Height(0) {
