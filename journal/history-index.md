@@ -25,12 +25,26 @@ No file format changed. A log now takes 47,067 bytes of heap with 1,000 segments
 On a disk, with the dev profile and a busy machine, one log of 5, 30 and 60 days took 208, 173 and 186 kB after 200 reads. It opened in
 59, 103 and 274 ms, and a random read took 92, 99 and 104 µs.
 
-Memory is still not constant: a snapshot's summary takes 329 bytes and a checkpoint 60 (measured over 1,266 each), which is 0.46 MB a day.
-A gap in a log's keys costs one run, as a checkpoint does. Three options were considered and not built:
+Memory was still not constant: a snapshot's summary took 329 bytes and a checkpoint 60 (measured over 1,266 each), which is 0.46 MB a day.
+A gap in a log's keys costs one run, as a checkpoint does. Three options were considered:
 
 - Spilling runs to a scratch file would bound the gaps too, but `contains` and `list_gaps` would do I/O under the lock that puts need.
 - Reading summaries from the snapshot files would leave about 60 bytes each, and every backfill scan would have to change.
 - A catalog file of the groups would make a start independent of history. It is a new format that must stay consistent across a power loss.
+
+The first was then built, for summaries too: a B+ tree that evicts its pages to an unnamed file, which each start derives again.
+No format changes, and a power loss cannot affect it. Scans lock the tree for one entry at a time, and the path to the newest key
+stays in memory. Answering from the segments' index files was rejected, because the scan for gaps, every 5 s, would read them all.
+
+`sparse_history` in the store's tests omits every second height of two logs, and has a snapshot every 400:
+
+| Heights | Snapshots | Heap after reading all keys |
+|---|---|---|
+| 200,000 | 500 | 227,245 bytes |
+| 1,000,000 | 2,500 | 226,189 bytes |
+
+Temporary lists still follow the history: a scan holds 8 bytes per snapshot of one shard, a start one directory's file names, and the
+API its lists of snapshots and checkpoints. Scans and pruning still visit every run, and their CPU time was not measured.
 
 ## Sorted files against embedded stores
 
