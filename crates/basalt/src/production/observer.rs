@@ -46,7 +46,7 @@ impl ObserverCommand {
             create_key_files(&home, &KeySeed::generate(), None)?;
         }
         let network_key = KeySeed::read_file(&home.network_key_path())?.to_secret_key();
-        join.install_chain(&spec, &observer.shards, archive)?;
+        join.install_chain(&spec, &observer.shards, false)?;
 
         let mut config = NodeConfig { observer: Some(observer), ..NodeConfig::default() };
         // Observers dial the validators, so nothing needs to reach this listener.

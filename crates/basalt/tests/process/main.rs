@@ -4,6 +4,7 @@
 
 #[cfg(target_os = "linux")]
 mod abuse;
+mod archive;
 mod audit;
 mod back_ends;
 mod changes;
