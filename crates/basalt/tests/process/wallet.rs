@@ -113,6 +113,8 @@ fn check_periods(workspace: &Workspace, account: &str, funding: &Value) {
         let text = workspace.run_command(&format!("statement {account} {period} {NETWORK}"));
         let marks = ["UNFINISHED", "Closing balance"].map(|mark| text.contains(mark));
         assert_eq!(marks, [period.contains("2999"), !period.contains("2999")], "{text}");
+        let is_before_genesis = period == "--to-date 2000-01-01";
+        assert_eq!(text.contains("no blocks: the period ends before"), is_before_genesis, "{text}");
         let statement = run_json(workspace, &format!("statement {account} {period}"));
         let [opening, closing] =
             ["opening_balances", "closing_balances"].map(|name| &statement[name]["USD"]);

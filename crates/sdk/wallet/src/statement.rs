@@ -76,6 +76,17 @@ impl StatementArguments {
     }
 }
 
+/// The API reports a period without blocks as a `to_height` below `from_height`.
+fn format_heights(from_height: Height, to_height: Height) -> String {
+    if from_height <= to_height {
+        format!("heights {from_height} to {to_height}")
+    } else if to_height == Height(0) {
+        "no blocks: the period ends before height 1".into()
+    } else {
+        format!("no blocks: the period starts after height {to_height}")
+    }
+}
+
 fn format_balances(
     wallet: &Wallet,
     name: &str,
@@ -154,11 +165,11 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
             amount.insert(0, if entry.direction == Direction::Debit { '-' } else { '+' });
             cells
         });
-        let StatementResponse { from_height, to_height, .. } = statement;
         let (notice, last_name) =
             if statement.is_unfinished { (&notice[..], "Current") } else { ("", "Closing") };
         format!(
-            "Account {account}, heights {from_height} to {to_height}\n{notice}{}{}{}",
+            "Account {account}, {}\n{notice}{}{}{}",
+            format_heights(statement.from_height, statement.to_height),
             format_balances(&wallet, "Opening", statement.opening_balances.as_ref()),
             format_table(header, rows),
             format_balances(&wallet, last_name, statement.closing_balances.as_ref()),
@@ -225,6 +236,17 @@ impl<'a> StatementPages<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn never_prints_an_inverted_range_of_heights() {
+        for (from_height, to_height, expected) in [
+            (7, 7, "heights 7 to 7"),
+            (1, 0, "no blocks: the period ends before height 1"),
+            (8, 7, "no blocks: the period starts after height 7"),
+        ] {
+            assert_eq!(format_heights(Height(from_height), Height(to_height)), expected);
+        }
+    }
 
     #[test]
     fn a_date_covers_one_whole_day_in_utc() {
