@@ -43,6 +43,19 @@ stays in memory. Answering from the segments' index files was rejected, because 
 | 200,000 | 500 | 227,245 bytes |
 | 1,000,000 | 2,500 | 226,189 bytes |
 
+The tree is hand-written, so a review compared it with redb 5.0 on an unsynced file with a 256 KiB cache. Each inserted 100,000
+ascending keys, redb with one non-durable commit per key, and then read them in a scattered order. They ran alternately, three
+times, on a busy machine.
+
+| | Paged map | redb |
+|---|---|---|
+| Insert, under the lock that reads need | 0.19-0.48 µs | 17-22 µs |
+| Read | 3.6-6.0 µs | 6.4-8.5 µs |
+| After a write fails for a full disk | Keeps the page in memory | 955 of 1,000 reads fail until it is reopened |
+
+The last row decided: `contains` and `list_gaps` cannot fail, so with redb a full disk would abort a node instead of stopping it with
+an error. `scratch_file` in the store's tests covers a full and a corrupt scratch file, and the restart after each.
+
 Temporary lists still follow the history: a scan holds 8 bytes per snapshot of one shard, a start one directory's file names, and the
 API its lists of snapshots and checkpoints. Scans and pruning still visit every run, and their CPU time was not measured.
 

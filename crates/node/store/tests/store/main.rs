@@ -4,6 +4,7 @@ mod disk;
 mod format;
 mod payment_pages;
 mod record_log;
+mod scratch_file;
 mod snapshots;
 mod support;
 mod vote_log;
