@@ -57,3 +57,29 @@ chunk downloads from the same address, and timed out once in 4 of those 5 runs. 
 | Invalid signatures | 431 | 3.45 s | 320 |
 
 The two socket cases did not make version 1 fail within 20 s. Its listen backlog of 128 probably slowed the flood.
+
+## Abuse of release 0.2.0
+
+```sh
+basalt-faults abuse --binary target/release/basalt --dir abuse    # about 7 minutes, on Linux
+```
+
+Each case starts 8 validators with 2 shards of 625,000 accounts, here on a busy 32-core virtual machine. One client
+abuses a validator for 20 s. From the same address, an honest client sends it 200 transfers/s and reads health, metrics,
+an account, events and a snapshot part, without retries. Its credit p99 without abuse is 1.03 to 1.25 s.
+None of its requests fails.
+
+| Abuse | Peak MB | Honest credit p99 |
+|---|---|---|
+| 200 unread downloads of a chunk with 56,000 transactions | 709 | 1.15 s |
+| 256 unread event streams | 683 | 1.31 s |
+| 16 declared bodies of 4 MiB | 165 | 1.06 s |
+| 4,100 long polls | 239 | 1.08 s |
+| 8,200 idle sockets | 266 | 1.06 s |
+| The same with 4,096 file descriptors | 198 | 1.04 s |
+| 16 connections that send 4 MiB of nested JSON | 211 | 1.03 s |
+| 1,600 declines/s from 800 accounts with 1,020 nonce ranges | 690 | 1.63 s |
+| 10,000 declines/s from 1,000 accounts | 384 | 1.54 s |
+| Full batches of invalid signatures on 48 connections | 440 | 1.05 s |
+
+The three peaks above 600 MB include the 50,000 transfers/s that prepare those cases.

@@ -100,3 +100,14 @@ Host wait covers both rates, and only the third pair is near a quiet host.
 
 Neither commit held 54,000/s. In the third pair, version 2 used 11% more CPU time for the same transfers. We did not
 establish the cause; payment ids and the second witness add work to every member.
+
+## Blocks of 500 ms, on release 0.2.0
+
+With 500 ms blocks, one run on 32 AMD EPYC cores had a credit p50 of 0.43 s, a p99 of 0.68 s and a maximum of 0.75 s.
+Every chunk was included, every credit was in the block of its debit, and the audit passed.
+
+```sh
+basalt localnet --dir net --validators 64 --shards 16 --accounts 1000000 --block-interval-ms 500
+# In another terminal:
+basalt load --network net/network.json --workload skewed --rate 10000 --seconds 30
+```

@@ -197,3 +197,52 @@ with failed rounds, and 72% of the chunks were late. The cause is not diagnosed.
 
 On one machine, three runs alternating with 0.1.0 gave a credit p99 of 1.27, 1.22 and 1.24 s at 10,000/s, against 2.27, 2.23 and 2.22 s. At 30,000/s they gave 2.10, 2.04 and 2.15 s, against 2.56, 2.44 and
 2.53 s. The machine's CPU time at 10,000/s was 5 to 11% higher.
+
+## Roofline at an MTU of 1500
+
+The machines have 4 cores, and the measured figures are from commit 5c0b283.
+
+With plain UDP (the `bare_sender` example of `basalt-network`), a machine carries about 150 MB/s each way. A
+megabyte in full packets costs 14 ms of CPU, and an isolated small packet 75 µs. From those costs, the minimum for one
+machine and second at 55,000/s is calculated as:
+
+| Resource | Work | CPU, ms |
+|---|---|---|
+| Packets | 22 MB each way | 310 |
+| Validation and replicas | 40,000 transfers at 7 µs | 280 |
+| Block certificates | 8 validators at 27 ms | 220 |
+| Small messages | 720 | 50 |
+| Sum | | 860 |
+
+A machine uses about 2,400 ms at 78,600/s, with QUIC, acknowledgements, the API and disks. Over half of its time goes to
+the network thread, the kernel and the tunnel. Machines with only the minimum costs and evenly shared work would carry
+about 350,000/s. The limit today is the slowest machines: under overload they are 84% busy, and the median one 73%.
+
+## Faults on a quarter of the network
+
+Commit 4b60df6 ran with 200 validators and 16 shards on 25 machines, at 6,250 transfers/s. The results do not predict the full
+network, whose committees grow more under faults.
+
+| Case | Target | Result |
+|---|---|---|
+| `region-one-way:50` | p99 5 s, none over 10 s | 4.40 s; the slowest took 6.7 s |
+| `hot-stragglers:45`, where the hot shard sends 1,900/s | p99 4 s | 3.22 s |
+
+## Steps of a height
+
+These are from `healthy:600` on commit 5c0b283.
+
+A transfer waits up to 1 s for the next chunk, and then for that height's steps. Chunks leave about 200 ms before their height starts.
+Times count from that start and are rounded up to 25 ms. A floor counts only the delays between regions, for chunks that leave at the start.
+
+| Step | Floor, ms | p50, ms | p99, ms |
+|---|---|---|---|
+| A committee member has validated the witness | | 25 | 150 |
+| A chunk is certified | | 125 | 225 |
+| The block is proposed | 234 | 225 | 425 |
+| A voter has the proposal | 277 | 300 | 475 |
+| It has the prevotes | 333 | 375 | 575 |
+| The block is final | 385 | 475 | 675 |
+
+With the lead, finality is about 290 ms above its floor. Most of that is waiting for a core: a machine's eight validators copy witnesses,
+validate them and verify the block at the same moments, although the machine is only 41% busy over the second.

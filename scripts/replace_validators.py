@@ -3,7 +3,8 @@
 
 Run it at the same time on every machine of a network from `basalt testnet`, before any other
 change. Each replaced validator gets a successor on its machine. Secret keys stay where they are:
-the machines exchange descriptors and change files, which each serves from DIR/changes over HTTP.
+the machines exchange descriptors and change files, which each serves from DIR/changes over HTTP,
+on the port below the network's --base-port.
 """
 
 import argparse

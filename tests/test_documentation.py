@@ -8,7 +8,7 @@ import pytest
 REPOSITORY_ROOT = Path(__file__).parent.parent
 PAGES = [
     path
-    for pattern in ("*.md", "docs/*.md", "journal/*.md", "clients/*/*.md")
+    for pattern in ("*.md", "docs/*.md", "journal/*.md", "clients/*/*.md", "scripts/*/*.md")
     for path in sorted(REPOSITORY_ROOT.glob(pattern))
 ]
 

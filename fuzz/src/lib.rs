@@ -1,5 +1,18 @@
 //! Fuzz targets for every decoder of peer, disk and API input. `scripts/fuzz` runs them under
 //! libFuzzer, and `tests/mutation.rs` runs them on deterministic mutations of their seeds.
+//!
+//! Further targets cover operator input, and compare the Ed25519 implementations. A target fails on
+//! a violated property, a panic, or an input that grows the heap by over 4 MiB plus 64 bytes per
+//! input byte.
+//!
+//! ```sh
+//! cargo test -p basalt-fuzz                     # 2,000 seeded mutations per target
+//! scripts/fuzz --seconds 600 witness block      # coverage-guided
+//! BASALT_FUZZ_TARGET=witness target/fuzz/*/release/libfuzzer FILE    # reproduce one input
+//! ```
+//!
+//! `scripts/fuzz` saves a failing input in `fuzz/artifacts/TARGET/`. After fixing the bug, move that
+//! file to `fuzz/regressions/TARGET/` under a descriptive name, and `scripts/test` will replay it.
 
 mod chain;
 mod gateway;

@@ -1,1 +1,1 @@
-"""Measures a test network on many machines under load and faults. See docs/load.md."""
+"""Measures a test network on many machines under load and faults. See README.md."""

@@ -29,7 +29,10 @@ MISSING_ROW_CAUSE = "the file has no such row. Restore the row, and add any corr
 
 
 class Payout:
-    """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement."""
+    """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement.
+
+    It keeps no journal: every run reads the statement from a majority of the sender's replicas.
+    """
 
     def __init__(
         self, network_file: Path, sender: str, payout_id: str, rows: Sequence[Row]

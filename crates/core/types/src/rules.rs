@@ -2,7 +2,8 @@
 //!
 //! A chain follows the version of its genesis from height 0. It activates a later version at its
 //! first finalized header of that version, the switch block. That block has no chunks, so every
-//! chunk follows the version of the state after its parent block.
+//! chunk follows the version of the state after its parent block. Before it, an older block on which
+//! validators had locked can still become final. Each version's headers have their own hash domain.
 
 use std::fmt;
 use std::io::{self, Read, Write};

@@ -4,6 +4,10 @@
 //! finalized height, asks replicas through `routing`, and verifies their replies against this node's
 //! finalized headers. `replica` answers from the state, the store and the history `index`, on this
 //! node if it stores the shard and otherwise on a peer.
+//!
+//! Clients take turns in the queues for 8 concurrent downloads, 512 statements and block ranges,
+//! 8 disk reads, 1 replay and 1,024 queries to peers. A request that has waited for 2 s, or 8 s in
+//! the first two queues, gets `overloaded`.
 
 mod backend;
 mod barrier;

@@ -5,6 +5,9 @@
 //! [`CheckedBatch`], and [`Mempool::insert`].
 //! The pool refuses work that it cannot serve within a few heights. A refusal precedes the debit,
 //! so the client may submit the same bytes again.
+//!
+//! Half of each chunk goes to the senders that need the fewest witness bytes, and half to the
+//! transactions that arrived first. A transfer that will probably be declined ranks last.
 
 mod admission;
 mod backlog;

@@ -7,9 +7,13 @@
 //! - Large messages are fragmented, so a message of higher priority overtakes them.
 //! - An idle TCP connection has no timer and no I/O buffer besides that of rustls. The kernel detects
 //!   silent peers.
+//! - Votes overtake witnesses, witnesses overtake transactions, and sync data comes last.
+//! - A node adapts to a lowered MTU, and listens on IPv6 too if a validator's address is an IPv6
+//!   literal. QUIC handshakes start at up to 200 a second in its first 30 s, and 40 a second later.
 //!
 //! What a faulty peer can do, and its limit:
 //!
+//! - Send unread QUIC data: It holds 8 MiB of memory, besides the bounded message queues.
 //! - Report overflows: Only peers that reported an overflow themselves are slowed.
 //! - Misreport its loss: The region's loss rate weighs peers by stake and counts at most 8% for
 //!   each. Peers with about half of a region's stake can stop its repair packets.

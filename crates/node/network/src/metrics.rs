@@ -69,16 +69,29 @@ impl NetworkMetrics {
             ("sent_bytes", "Payload bytes sent", &self.sent.bytes.family),
             ("received_messages", "Messages received", &self.received.messages.family),
             ("received_bytes", "Payload bytes received", &self.received.bytes.family),
-            ("disconnections", "Established connections that ended", &self.disconnections),
+            (
+                "disconnections",
+                "Established connections that ended: closed, timeout (4 to 6 s without an \
+                 acknowledgement), replaced, malformed, lossy (almost all data was lost) or evicted \
+                 (too much buffered data)",
+                &self.disconnections,
+            ),
         ] {
             registry.register(name, help, family.clone());
         }
-        registry.register("dropped_messages", "Unsent messages", self.dropped_messages.clone());
-        registry.register("connected_peers", "Connected peers", self.connected_peers.clone());
+        let help = "Unsent messages. The cause is usually expired while a peer is down";
+        registry.register("dropped_messages", help, self.dropped_messages.clone());
+        let help = "Connected validators and observers";
+        registry.register("connected_peers", help, self.connected_peers.clone());
         for (name, help, counter) in [
             ("dials", "Outbound connection attempts", &self.dials),
             ("handshake_failures", "Failed TLS handshakes", &self.handshake_failures),
-            ("cross_region_bytes", "IP bytes sent to other regions", &self.cross_region_bytes),
+            (
+                "cross_region_bytes",
+                "IP bytes sent to other regions, without failed dials. Over TCP, headers are \
+                 estimated and retransmissions are excluded",
+                &self.cross_region_bytes,
+            ),
             ("quic_sent_packets", "QUIC packets sent", &self.quic_sent_packets),
             ("quic_lost_packets", "QUIC packets lost", &self.quic_lost_packets),
             ("quic_repair_packets", "Repair packets sent", &self.quic_repair_packets),

@@ -3,6 +3,10 @@
 //! A node has three groups of threads. The network runtime runs the peer connections and the event
 //! loop, which owns the state machine. Each lane of jobs has its own threads. The API runtime runs
 //! the gateway. Thread niceness orders them, so clients cannot delay validation or voting.
+//!
+//! Jobs run on prioritized lanes: chunk building and certificates first, then witness validation,
+//! then admission. Each kind of disk write has its own thread. Nodes that share a machine keep that
+//! order only within one control group and session.
 
 mod allocator;
 mod backend;

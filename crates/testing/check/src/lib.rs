@@ -3,6 +3,10 @@
 //! The crate shares no code with the node. It reads histories and the JSON API, and replays the
 //! chunks in its own ledger model. It verifies no hashes or signatures; `basalt audit` does.
 //!
+//! It needs about 500 bytes of memory per recorded transfer, and downloads as much per replayed one.
+//! For a large run, let each load machine check its histories against different `--shards`. Supply
+//! and listings are then not checked.
+//!
 //! - P1: A reported outcome never changes, and is on the chain at its heights. Reported blocks and
 //!   every reachable node's head are on one hash-linked chain.
 //! - P2: Seeds and bias levels follow from the reveals, and each chunk's seats from its seed. Its

@@ -1,7 +1,13 @@
 //! A deterministic simulator of the production [`basalt_protocol::Node`] and its store.
 //!
 //! One thread runs a whole network in virtual time. Every choice follows from a seed, so a seed and
-//! a commit reproduce a run. `docs/simulation.md` describes the faults and the checks.
+//! a commit reproduce a run. `docs/simulation.md` describes the checks. A seed draws a subset of
+//! these faults:
+//!
+//! - Processes are killed, paused, duplicated or slowed, lose power with torn writes, or have their
+//!   clocks moved.
+//! - Disks become corrupt, old, empty, full or slow.
+//! - Links are partitioned in one or both directions, or lose, duplicate, reorder and delay messages.
 //!
 //! ```
 //! use basalt_sim::{Scenario, Simulation};

@@ -1,4 +1,7 @@
 //! Runs a range of simulator seeds.
+//!
+//! `--load` instead runs a scaled reference network: 20 hosts of 8 validators, each with the work of
+//! a reference machine. One simulated transfer has the cost of 32, and rates are stated for 64 shards.
 
 use std::panic::catch_unwind;
 use std::process::ExitCode;

@@ -9,6 +9,9 @@
 //! that is already full takes no credits. If a credited source's chunk is included later than its
 //! destination's, all credits of that destination wait for its next chunk. Producers therefore skip
 //! the offers of a shard that the last block lacks or includes later than their own.
+//!
+//! While the network is congested, waiting for batches would only make more chunks late. A shard
+//! whose own certificate was slow then takes none, until a certificate arrives within 400 ms again.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::{sync::Arc, time::Duration};

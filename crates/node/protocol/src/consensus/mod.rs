@@ -18,6 +18,11 @@
 //!   little about the network's delay, so only every fourth round adds to them as well.
 //! - The rounds of proposers that do not answer pings time out together, as the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
+//! - Proposals spread through relays.
+//! - The smallest validators, with at most 1/16 of stake together, vote only if a block needs them.
+//!
+//! With 1 s blocks, the first round times out 400 ms after its proposal is due, or 1,300 ms if it
+//! has one.
 
 mod acknowledgements;
 mod assembler;
