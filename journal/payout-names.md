@@ -118,6 +118,13 @@ counts like a field, on both sides, if the amount is whole and the digits after 
 `2027-01 salary`, `2027 bonus` and `13th salary` pass, and `100,3 days` needs `100.00`. An amount with a decimal point beside a text is
 read as the header says, even in `salary 1,250.00`: it has the form of `invoice 17,950.50`, which spreadsheets export.
 
+That exception was a wrong payment: `salary 1,250.00` paid 250.00. And only some characters ended a word, so `12,50salary` paid 12.00.
+Now there is one search. It joins each run of fields around the amount, whole or with only the adjacent digits of the outer two. Digits
+that `-`, `/`, `:` or `.` join stay together, so `2027-10,950.50` and `BP95-1,950.50` pass.
+
+**Cost.** `invoice 17,950.50`, `INV-17,950.50` and `12,13th salary` are refused too, as they have the same form. The documented order of columns is
+unaffected. Quotes are no way out, because Python's reader does not report them.
+
 ## An unnamed payout that is rerun under a name
 
 A finished payout of 0.1.0 or 0.2.0 is paid again if its journal is lost, it gets a name, and its references were converted or its
@@ -131,6 +138,7 @@ payments pruned. No rule can refuse only that. After a payment with the referenc
 | Either, with an option that states that the file is new | Every payroll would need it for ever, so it would say no more than the new name does |
 | Either, for some weeks or until the first named payout | Matches on time or on other payouts, and a later rerun still pays |
 | Normalize references | The patterns of 0.2.0, which missed 13 of 36 conversions |
+| Refuse equal recipient and amount, unless the old payment's reference is in the file too | The converted copy and next month's file both lack it |
 | Require the name in each reference | An old file with the reference `2027-01` passes under that name |
 
 So the rule stays: a name is the user's statement that the payout is new, and the old command, which has none, is refused. That refusal

@@ -16,8 +16,10 @@ NUMBER_WITH_COMMA = re.compile(
     r"[1-9]\d{0,2}(,\d{3})+(\.\d+)?"
     r"|(\d+|[1-9]\d{0,2}([. '\u2019\xa0\u202f]\d{3})+),(?P<fraction>\d+)"
 )
-WORD_BOUNDARY = re.compile(r"[\s;|]")
+# A number, date, time or account id, such as 2027-10.
+DIGIT_RUN = r"\d(?:[-/:.'\u2019\d]*\d)?"
 POINT_ADVICE = "write it with a decimal point and no comma, such as 1250.00"
+ORDER_ADVICE = "if that is meant, correct the row. Otherwise make the amount the first column"
 
 
 def read_rows(genesis: Genesis, path: Path) -> list[Row]:
@@ -59,23 +61,29 @@ def _parse_row(genesis: Genesis, header: list[str], fields: list[str]) -> Row:
 def check_split_amount(fields: list[str], index: int, currency: str, decimals: int) -> None:
     """Raise `ValueError` if the amount at `index` also reads as a part of one that commas split.
 
-    The field count does not reveal that if the row has omitted other fields or separators.
+    The field count does not reveal that if the row has omitted other fields or separators. The
+    other parts may end or start a text, as in `salary 1,250.00`.
     """
-
-    def remove_symbol(text: str) -> str:
-        return re.sub(rf"{re.escape(currency)}|[A-Z]{{0,2}}\$|[€£¥]", "", text).strip()
-
     for first, last in product(range(index, -1, -1), range(index, len(fields))):
-        text = ",".join(fields[first : last + 1])
-        if NUMBER_WITH_COMMA.fullmatch(remove_symbol(text)):
-            advice = POINT_ADVICE if first == index else "make it the first column"
+        if text := _join_amount(fields[first : last + 1], index - first, currency, decimals):
+            advice = POINT_ADVICE if first == index else ORDER_ADVICE
             raise ValueError(f"the amount also reads as {text}; {advice}")
-    if "." in (amount := fields[index]):
-        return
-    texts = [f"{amount},{WORD_BOUNDARY.split(field)[0]}" for field in fields[index + 1 :][:1]]
-    texts += [f"{WORD_BOUNDARY.split(field)[-1]},{amount}" for field in fields[:index][-1:]]
-    for text in texts:
-        # Texts often start or end with a year, which has too many digits for minor units.
-        match = NUMBER_WITH_COMMA.fullmatch(remove_symbol(text))
-        if match and len(match["fraction"] or "") <= decimals:
-            raise ValueError(f"the amount also reads as {text}; {POINT_ADVICE}")
+
+
+def _join_amount(fields: list[str], amount_index: int, currency: str, decimals: int) -> str | None:
+    """Return the amount that `fields` form, whole or without the text around their digits."""
+
+    def match_number(text: str) -> re.Match[str] | None:
+        symbol_pattern = rf"{re.escape(currency)}|[A-Z]{{0,2}}\$|[€£¥]"
+        return NUMBER_WITH_COMMA.fullmatch(re.sub(symbol_pattern, "", text).strip())
+
+    if match_number(text := ",".join(fields)):
+        return text
+    parts = fields.copy()
+    if amount_index > 0 and (match := re.search(f"{DIGIT_RUN}$", parts[0])):
+        parts[0] = match[0]
+    if amount_index < len(parts) - 1 and (match := re.match(DIGIT_RUN, parts[-1])):
+        parts[-1] = match[0]
+    # Texts often start or end with a year, so the comma must precede minor units or thousands.
+    match = match_number(text := ",".join(parts))
+    return text if match and len(match["fraction"] or "") <= decimals else None

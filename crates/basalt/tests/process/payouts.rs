@@ -53,7 +53,11 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount,reference\nBP95-1,1,250\n", "line 2: column amount has the value \"1\": the"),
         (b"to,amount,notes\n1,$5,000\n", "reads as $5,000"),
         (b"to,amount,id\n1,1200.00,50\n11,12,5\n", "reads as 12,5; write it with a decimal point"),
-        (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; make it the first column"),
+        (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; if that is meant, correct"),
+        (
+            b"to,reference,amount\nBP95-1,salary 1,250.00\n",
+            "line 2: column amount has the value \"250.00\": the amount also reads as 1,250.00",
+        ),
         (b"to,amount,reference\n120,12,50 salary\n", "reads as 12,50; write it with a decimal"),
         (b"id,to,amount\n11,12,5\n", "reads as 12,5"),
         (b"to,amount,name,notes\n1,1 200,5,Ann\n", "reads as 1 200,5"),

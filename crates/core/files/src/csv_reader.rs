@@ -20,10 +20,13 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, parse_amount};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
-const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
+/// These join digits into one number, date, time or account id, as in `2027-10`.
+const DIGIT_JOINERS: [char; 6] = ['-', '/', ':', '.', '\'', '’'];
 /// The header must end within this many bytes from the start of the file.
 const MAX_HEADER_OFFSET_BYTES: u64 = 16 << 10;
 const POINT_ADVICE: &str = "write it with a decimal point and no comma, such as 1250.00";
+const ORDER_ADVICE: &str = "if that is meant, correct the row. Otherwise make the amount the first \
+    column, or separate the fields with semicolons";
 
 /// A CSV file with an invalid structure or value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -275,8 +278,7 @@ impl CsvRow {
     /// by commas, as in `12,5` or `1,250.00`. That reading still needs a value for `key_column`, so
     /// it counts only if `is_key` accepts a remaining field on that side of the amount.
     ///
-    /// An amount without decimals also fails if it continues in the adjacent word of a longer text,
-    /// as in `12,50 salary`.
+    /// The other parts of that amount may end or start a text, as in `salary 1,250.00`.
     pub fn check_split_amount(
         &self,
         column: &str,
@@ -297,25 +299,17 @@ impl CsvRow {
         let max_last = index + fields[index..].windows(2).take_while(is_split).count();
         for first in (min_first..=index).rev() {
             for last in index.max(first + 1)..=max_last {
-                let text = fields[first..=last].join(",");
-                let number = text.trim_matches(CURRENCY_SYMBOLS);
                 let others = if key_index < index { &fields[..first] } else { &fields[last + 1..] };
-                if parse_amount(number, currency) != Err(AmountError::Malformed)
+                if let Some(text) = join_amount(&fields[first..=last], index - first, currency)
                     && others.iter().any(|field| is_key(field))
                 {
-                    let advice = match first == index {
-                        true => POINT_ADVICE,
-                        false => "make it the first column, or separate the fields with semicolons",
-                    };
+                    let advice = if first == index { POINT_ADVICE } else { ORDER_ADVICE };
                     let cause = format!("the amount also reads as {text}; {advice}");
                     return Err(self.build_error(column, cause));
                 }
             }
         }
-        find_split_word(&fields, index, currency).map_or(Ok(()), |text| {
-            Err(self
-                .build_error(column, format!("the amount also reads as {text}; {POINT_ADVICE}")))
-        })
+        Ok(())
     }
 
     /// Parses the value of `column` with [`FromStr`].
@@ -354,23 +348,30 @@ fn create_parser<R: Read>(separator: u8, input: R) -> csv::Reader<R> {
         .from_reader(input)
 }
 
-/// Returns the amount that the whole number at `index` forms with a word of a neighboring field.
-/// Texts often start or end with a year, so the comma must precede minor units or a group of thousands.
-fn find_split_word(fields: &[&str], index: usize, currency: &Currency) -> Option<String> {
-    let amount = Some(fields[index]).filter(|amount| !amount.contains('.'))?;
-    let is_boundary = |character: char| character.is_whitespace() || ";|".contains(character);
-    let next = fields.get(index + 1).and_then(|field| field.split_once(is_boundary));
-    let previous = fields[..index].last().and_then(|field| field.rsplit_once(is_boundary));
-    let pairs = [next.map(|(word, _)| (amount, word)), previous.map(|(_, word)| (word, amount))];
-    pairs.into_iter().flatten().find_map(|(left, right)| {
-        let text = format!("{left},{right}");
-        let digit_count = right.bytes().take_while(u8::is_ascii_digit).count();
-        let is_amount = match parse_amount(text.trim_matches(CURRENCY_SYMBOLS), currency) {
-            Ok(_) => digit_count <= currency.decimals.into() || right.contains('.'),
-            Err(error) => matches!(error, AmountError::Ambiguous { .. }),
-        };
-        (is_amount && !left.is_empty()).then_some(text)
-    })
+/// Returns the amount that `fields` form, either whole or without the text around their digits.
+/// The field at `amount_index` is always whole.
+fn join_amount(fields: &[&str], amount_index: usize, currency: &Currency) -> Option<String> {
+    let text = fields.join(",");
+    if parse_amount(&text, currency) != Err(AmountError::Malformed) {
+        return Some(text);
+    }
+    let is_text =
+        |character: char| !character.is_ascii_digit() && !DIGIT_JOINERS.contains(&character);
+    let (mut parts, last) = (fields.to_vec(), fields.len() - 1);
+    if amount_index > 0 {
+        parts[0] = parts[0].rsplit(is_text).next()?.trim_start_matches(DIGIT_JOINERS);
+    }
+    if amount_index < last {
+        parts[last] = parts[last].split(is_text).next()?.trim_end_matches(DIGIT_JOINERS);
+    }
+    let text = parts.join(",");
+    let digit_count = parts[last].bytes().take_while(u8::is_ascii_digit).count();
+    // Texts often start or end with a year, so the comma must precede minor units or thousands.
+    let is_amount = match parse_amount(&text, currency) {
+        Ok(_) => digit_count <= currency.decimals.into() || parts[last].contains('.'),
+        Err(error) => matches!(error, AmountError::Ambiguous { .. }),
+    };
+    is_amount.then_some(text)
 }
 
 /// Returns the separator and the number of records above the header.
