@@ -184,17 +184,22 @@ class CommitVerifier:
     def find_next_link(self, height: int) -> int:
         """Return the lowest linked height from `height` on, or else one of the latest epoch."""
         linked_heights = [linked for linked in self._linked_hashes if linked >= height]
-        linked_heights += self._find_trusted_hash(height)
+        if trusted := self._find_next_trusted_block(height):
+            linked_heights.append(trusted[0])
         return min(linked_heights, default=max(self._sets[-1].first_height, height + 1))
 
-    def _find_trusted_hash(self, min_height: int) -> dict[int, bytes]:
-        """Return the lowest trusted hash from `min_height` on by its height, if there is one."""
-        index = bisect_left(self._genesis.trusted_hashes, (min_height, b""))
-        return dict(self._genesis.trusted_hashes[index : index + 1])
+    def _find_next_trusted_block(self, min_height: int) -> tuple[int, bytes] | None:
+        """Return the height and the hash of the lowest trusted block from `min_height` on."""
+        blocks = self._genesis.trusted_hashes
+        index = bisect_left(blocks, (min_height, b""))
+        return blocks[index] if index < len(blocks) else None
 
     def _check_link(self, header: BlockHeader) -> None:
         height = header.height
-        expected = self._find_trusted_hash(height).get(height) or self._linked_hashes.get(height)
+        trusted = self._find_next_trusted_block(height)
+        expected = (
+            trusted[1] if trusted and trusted[0] == height else self._linked_hashes.get(height)
+        )
         if expected is None:
             raise RetiredKeysError(height)
         if header.block_hash != expected:
