@@ -38,6 +38,10 @@ An id is single-use for one sender, and each shard has its own registrar account
 would need a check across shards. The id now selects the registrar instead. Selecting it by public key, as the wallet did, fails when a retry
 generates a new key. A caller that names a registrar gets a look-up under all of them, which finds an executed opening but not one in flight.
 
+Plain HTTP still opened two accounts, so the API now refuses an opening whose id selects another registrar. That is no validity rule, so the answer is
+`not_accepted`, and an executed opening keeps its outcome. An expiry that can have been signed before version 3 is exempt, for the stored attempts of 0.2.0.
+Two ids, or two nonces, still open two accounts: one key may own several.
+
 ## Key files
 
 Secret key files had the same text as a public key. New files have a prefix. An old file cannot be classified for certain, but every public key is in the

@@ -120,7 +120,7 @@ model-labelled, each trial ran once, and payments were checked by balances.
 |---|---|
 | A payout of an earlier release, without its journal, under a name and with converted references, is paid again (reproduced for both releases) | It equals next month's payroll. The upgrade step finishes it with its journal, and the manual now says what to do without one |
 | A name with another height, as in `NAME@height-N`, paid again where there was no journal | No longer applies: the height suffix has been removed, and a payout on pruned history needs an archive |
-| Openings over plain HTTP from two registrar accounts open two accounts | Refusing that would be a new validity rule, which stored attempts of 0.2.0 break. No money moves, and both accounts have the owner's key |
+| Openings over plain HTTP from two registrar accounts open two accounts | Refusing that would be a new validity rule, which stored attempts of 0.2.0 break. No money moves, and both accounts have the owner's key. The API [refuses it now](old-payment-ids.md#openings) |
 | One in 16 old key files needs a prefix for `key show` and `--new-key` | It is a refusal that names the remedy, and the file still signs |
 | `localnet` under a clock that is 2 hours ahead moves the chain time | It confirms the machine's clock, as documented. `basalt node` does not |
 
@@ -155,7 +155,7 @@ model-labelled, each trial ran once, and payments were checked by balances.
 | Left as it is | Reason |
 |---|---|
 | A dry run under a new name would send the rows of a 0.2.0 payout whose payments are pruned, or whose reference is in NFD or upper case | Documented. Nothing distinguishes it from a new payout |
-| A name with another dash, a doubled space or quotes is another payout | The difference is visible |
+| A name with another dash, a doubled space or quotes is another payout | The difference is visible. A doubled space is refused now |
 | `11,12,50 EUR` and `11,1,250k` under `to,amount,reference` are read as 12.00 and 1.00 USD | The joined text is no valid amount in USD, so the row has one reading |
 | On an upgraded chain that is pruned beyond the upgrade, the refusal asks for history from height 1 | The history since the upgrade would suffice, but no retained block shows its height |
 
@@ -222,7 +222,7 @@ validators. Verdicts are model-labelled, and payments were checked by balances. 
 
 | Left as it is | Reason |
 |---|---|
-| A doubled space in a name, or another case without the journal, pays again | The difference is visible |
+| A doubled space in a name, or another case without the journal, paid again | Fixed later: both are [refused](payout-names.md#other-spellings-of-a-name) |
 | Without check digits, the API and Python report a paid id as unused under another sender | It is true of that sender. The wallet and the status page ask to check both |
 | One of 64 passes of `iter_events`, with a signal every 0.2 to 3 ms, lost a block; two raised a `RuntimeError` of `threading` and continued | The lost block's exception was raised in the caller, after `next` had returned |
 | One of three payments with a just replaced key was rejected after 19 s instead of 0.1 s | A signature that was sent must expire first |

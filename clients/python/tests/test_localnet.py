@@ -161,15 +161,19 @@ def test_retried_opening_opens_one_account(client, localnet):
     assert len({receipt.opened_account for receipt in client.submit_attempts(attempts)}) == 1
 
 
-def test_opening_that_another_registrar_sent_before_the_upgrade_is_not_repeated(localnet):
+def test_opening_that_another_registrar_sent_before_the_upgrade_is_not_repeated(
+    localnet, monkeypatch
+):
     key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
     with Client.from_network_file(localnet.network_file) as client:
-        genesis, opening = client.genesis, OpenAccount(key.public_key)
-        payment_id = UUID(bytes=client.generate_payment_id().bytes[:14] + bytes(2))
-        sender, expiry_height = genesis.get_registrar_account(1), client.choose_expiry_height()
-        transaction = Transaction(sender, 0, expiry_height, opening, payment_id)
-        attempt = transaction.sign(genesis.chain_id, genesis.currency_codes, key, 1)
+        genesis = client.genesis
+        payment_id = UUID(bytes=client.generate_payment_id().bytes[:14] + (1).to_bytes(2))
+        attempt = client.prepare_opening(key, key.public_key, payment_id=payment_id)
         expected = client.submit_attempt(attempt).opened_account
+        # The API refuses an unselected registrar account, so the selection changes instead.
+        monkeypatch.setattr(
+            type(genesis), "select_registrar", lambda *_: genesis.get_registrar_account(0)
+        )
         object.__setattr__(genesis, "version", 2)
         retry = client.prepare_opening(key, key.public_key, payment_id=payment_id)
         assert client.submit_attempt(retry).opened_account == expected

@@ -7,7 +7,7 @@ use std::time::Duration;
 use basalt_api::{Encoded, ErrorCode, Problem, ShardProof};
 use basalt_runtime::{LedgerState, build_shards_trie};
 use basalt_trie::Trie;
-use basalt_types::{FinalizedBlock, Height, ShardId, ShardSummary};
+use basalt_types::{ChainPosition, FinalizedBlock, Height, ShardId, ShardSummary};
 use tokio::sync::watch;
 
 /// Number of blocks kept in memory. It exceeds the credit delay of a shard that is not stalled.
@@ -80,6 +80,10 @@ impl ChainView {
 
     pub fn get_head_height(&self) -> Height {
         self.0.borrow().views.front().map_or(Height(0), |view| view.height())
+    }
+
+    pub fn get_head_position(&self) -> Option<ChainPosition> {
+        self.0.borrow().head.as_ref().map(|head| head.ledger.position())
     }
 
     pub fn find_recent_view(&self, height: Height) -> Option<Arc<BlockView>> {

@@ -1,6 +1,7 @@
 //! Routes that submit transactions and report their status.
 
-use axum::{Json, extract::State, http::StatusCode, response::Response};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, extract::State, http::StatusCode};
 use basalt_api::limits::MAX_STATUS_IDS;
 use basalt_api::{
     BatchItem, BatchRequest, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem,
@@ -156,7 +157,7 @@ pub(super) async fn get_transaction(
     State(gateway): GatewayState,
     Path(text): Path<TransactionIdText>,
     Query(query): Query<TransactionQuery>,
-) -> ApiResult<Json<TransactionResponse>> {
+) -> ApiResult<Response> {
     let wait = resolve_wait(&query);
     let view = gateway.select_head(query.min_height).await?.view;
     let response = gateway.read_transaction(text.id, view, wait, query.proof == Some(true)).await?;
@@ -165,5 +166,11 @@ pub(super) async fn get_transaction(
             format!("check the id: {text} has no check digits, and no executed transaction has it");
         return Err(Problem::new(ErrorCode::TransactionNotFound, detail).into());
     }
-    Ok(Json(response))
+    if text.has_check_digits || response.status.state.is_executed() {
+        return Ok(Json(response).into_response());
+    }
+    // Check digits would make a mistyped id look verified.
+    let mut body = serde_json::json!(response);
+    body["id"] = text.to_string().into();
+    Ok(Json(body).into_response())
 }

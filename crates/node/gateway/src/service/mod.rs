@@ -6,6 +6,7 @@ mod block_search;
 mod blocks;
 mod events;
 mod lookup;
+mod openings;
 mod payment_set;
 mod payments;
 mod period;

@@ -121,7 +121,8 @@ impl Gateway {
                     *status = Err(Problem::new(ErrorCode::Expired, detail));
                 }
                 (Ok(TransactionState::Pending), Some(sender)) => {
-                    match self.check_authority(transactions[index], sender) {
+                    let result = self.check_authority(transactions[index], sender);
+                    match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
                     }

@@ -138,7 +138,9 @@ impl Gateway {
             let signed = transactions[index].clone();
             let verdict = match self.check_stateless_rules(&signed, known_height, timestamp_ms) {
                 Err(problem) => Verdict::Refused(problem),
-                Ok(()) if is_suspect => Verdict::Suspect,
+                Ok(()) if is_suspect || self.check_registrar(&signed.transaction).is_err() => {
+                    Verdict::Suspect
+                }
                 Ok(()) => Verdict::Undecided,
             };
             Submission { index, signed, verdict, may_be_held: false }

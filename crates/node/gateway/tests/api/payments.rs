@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::UNIX_EPOCH};
 
-use basalt_api::TransactionState::{Credited, Declined, Expired, Pending, Refused};
+use basalt_api::TransactionState::{
+    Accepted, Applied, Credited, Declined, Expired, Pending, Refused,
+};
 use basalt_api::{
     BatchResponse, BinaryBatch, Disposition, ErrorCode, PaymentIdText, PaymentKey, PaymentResponse,
     PaymentStatusRequest, PaymentStatusResponse, Problem, ProofVerifier, TransactionState, routes,
@@ -10,7 +12,7 @@ use basalt_api::{
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
 use basalt_types::{
-    AccountId, Height, Parameters, PaymentId, ShardId, Transaction, encoding::encode,
+    AccountId, Height, Operation, Parameters, PaymentId, ShardId, Transaction, encoding::encode,
 };
 
 use crate::retention::prune_replicas;
@@ -109,6 +111,42 @@ async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
         assert_eq!(get_error_code(result), ErrorCode::NotRetained);
     }
     assert_eq!(cluster.network.lock().mempool, []);
+}
+
+#[tokio::test]
+async fn accepts_an_opening_only_from_the_registrar_that_its_id_selects() {
+    let mut cluster = start_gateways();
+    let public_key = derive_account_key(AccountId(2)).get_public_key();
+    let sign_opening = |cluster: &Cluster, shard, selected_shard| {
+        let from = cluster.spec().get_registrar_account(ShardId(shard));
+        let opening =
+            cluster.ledger.build_transaction(from, 0, Operation::OpenAccount { public_key });
+        let replay_key = create_key(0, selected_shard).payment_id.into();
+        cluster
+            .ledger
+            .sign_with_key(Transaction { replay_key, ..opening }, &derive_account_key(from))
+    };
+    let [selected, other] = [0, 1].map(|shard| sign_opening(&cluster, shard, 0));
+    for expected in [Accepted, Applied] {
+        for node in [0, OBSERVER] {
+            let problem = cluster.submit_transaction(node, &other, "").await.unwrap_err();
+            let expected = (ErrorCode::MalformedRequest, Disposition::NotAccepted);
+            assert_eq!((problem.code, problem.disposition), expected);
+        }
+        let transactions = vec![other.signed.clone(), selected.signed.clone()];
+        let body = encode(&BinaryBatch { chain_id: *cluster.spec().chain_id(), transactions });
+        let batch: BatchResponse = post_binary(&cluster, 0, routes::TRANSACTION_BATCH, body).await;
+        let states = Vec::from_iter(batch.results.iter().map(|item| item.status.state));
+        assert_eq!(states, [Refused, expected]);
+        cluster.finalize_blocks(1);
+    }
+    let key = PaymentKey::from_transaction(&other.signed.transaction).unwrap();
+    assert_eq!(get_proved_state(&cluster, OBSERVER, key).await, Ok(Pending));
+
+    // An opening that an earlier release accepted keeps its outcome.
+    cluster.finalize_block(&[sign_opening(&cluster, 0, 1)], &[]);
+    let response = cluster.submit_transaction(0, &sign_opening(&cluster, 0, 1), "").await;
+    assert_eq!(response.unwrap().status.state, Applied);
 }
 
 #[tokio::test]

@@ -170,3 +170,20 @@ async fn never_calls_a_mistyped_id_expired() {
     );
     assert_eq!(get_error_code(get_status(&unsent_id[..96]).await), ErrorCode::TransactionNotFound);
 }
+
+#[tokio::test]
+async fn adds_check_digits_only_to_an_executed_id() {
+    let mut cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
+    let paid_id = cluster.compute_id(&transfer).to_string();
+    cluster.finalize_block(&[transfer], &[]);
+    cluster.finalize_blocks(1);
+    let mistyped_id = format!("{}{}", &paid_id[..95], if &paid_id[95..96] == "0" { 1 } else { 0 });
+    for (id, expected) in
+        [(&paid_id[..96], [&paid_id, "credited"]), (&mistyped_id, [&mistyped_id, "pending"])]
+    {
+        let path = format!("{}/{id}?min_height=2", routes::TRANSACTIONS);
+        let response: serde_json::Value = cluster.get_json(0, &path).await.unwrap();
+        assert_eq!(["id", "state"].map(|key| response[key].as_str().unwrap()), expected);
+    }
+}
