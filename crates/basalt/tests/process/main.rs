@@ -15,6 +15,8 @@ mod forgery;
 mod harness;
 mod load;
 mod localnet;
+#[cfg(target_os = "linux")]
+mod mtu;
 mod payout_journals;
 mod payouts;
 mod permissions;

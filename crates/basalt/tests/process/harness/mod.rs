@@ -20,7 +20,7 @@ pub use ledger::{Ledger, create_transfer};
 pub use network::{Network, NetworkOptions};
 pub use nginx::Nginx;
 pub use process::{Process, Workspace};
-pub use programs::has_programs;
+pub use programs::{has_programs, report_skipped_test};
 pub use store::open_store;
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -15,10 +15,14 @@ pub fn has_programs(names: &[&str]) -> bool {
         return true;
     };
     assert!(env::var_os("CI").is_none(), "{missing_name} must be installed when CI is set");
+    report_skipped_test(&format!("{missing_name} is not installed"));
+    false
+}
+
+/// Prints that the calling test is skipped because of `reason`.
+pub fn report_skipped_test(reason: &str) {
     let thread = std::thread::current();
     let test_name = thread.name().unwrap_or("test");
     // The test runner captures `eprintln!`, and discards the output of a passing test.
-    let message = format!("SKIPPED {test_name}: {missing_name} is not installed\n");
-    std::io::stderr().write_all(message.as_bytes()).unwrap();
-    false
+    std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
 }
