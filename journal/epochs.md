@@ -35,6 +35,32 @@ three more replaced 12.5% of the stake each. The steps took 38, 49, 83 and 100 s
 transfers were credited, with a p99 of 1,164 ms and 1,220 ms in the worst 10 s. No chunk was late or omitted, and the audit passed. The
 slowest transfer took 4.1 s, in a run with one failover; `network.json` still listed the released validators.
 
+## A removal without a successor
+
+A removed validator of a two-shard network was still not released after 3,400 blocks. The release waited for its departure from the placement, which waits for a successor.
+No validator may store every shard, so with two shards none has room. Each row is one run on real processes with 400 ms blocks, watched for 180 blocks after the activation.
+
+| Validators, shards, regions | The shard's replicas | Before | After |
+|---|---|---|---|
+| 8, 2, 1 and 9, 2, 3 | 4 | Never released | Released, and all transfers are credited |
+| 6, 2, 2 and 7, 2, 1 | 3 | Not run | The same |
+| 8, 3, 2 | 4 | Released after a succession | The same |
+| 5, 2, 1 | 2 | Never released, and **the shard stopped** 61 blocks after the activation | Refused |
+
+The last row is a second fault. A chunk needs the acknowledgements of two replicas, a retired one has none, and the limits of a step required only one.
+
+| Option | Verdict |
+|---|---|
+| Refuse every removal without a successor | Rejected: a network of two shards could never shrink, or drop a lost validator |
+| Let a successor store every shard, or a shard shrink | Rejected: either changes the state after blocks that are final |
+| Wait only while a learner syncs | Rejected: a later learner would revoke a release, and admit keys that may have leaked |
+| **Release by certified snapshots and pending credits alone** | Chosen. A retired replica neither produces nor confirms chunks, and a newer snapshot makes its state redundant. A shard without any certified snapshot now delays the release too |
+
+The retired id stays in the placement like a stopped replica, so `BasaltRepairStuck` fires, and the next validator with stake succeeds it. `change status` prints both waits.
+
+The API refuses a removal after which a shard has too few online replicas to confirm chunks, counting the learners of a trial assignment. Blocks do not check that, because final ones
+may have such a change. The trial ignores which learner is ready first, so it can be wrong if two shards each need several successors and compete for them.
+
 ## Not built
 
 The transport keeps a peer's region until a restart, because its pacing groups are indexed by region.

@@ -8,9 +8,11 @@ mod submit;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use basalt_api::{ShardListResponse, ValidatorJson, ValidatorListResponse};
 use basalt_client::{Client, ClientOptions};
 use basalt_config::Home;
 use basalt_files::{NetworkFile, WithPath, format_amount, read_genesis, save_epochs, write_json};
+use basalt_types::ChainSpec;
 use clap::{Args, Subcommand};
 
 use crate::output::print_line;
@@ -120,6 +122,43 @@ fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result
     Ok(())
 }
 
+/// Prints which retired validators are released, and what the others wait for.
+fn print_releases(listing: &ValidatorListResponse) {
+    let mut released_ids = Vec::new();
+    for ValidatorJson { id, dependent_shards, .. } in &listing.validators {
+        match dependent_shards.as_deref() {
+            None => {}
+            Some([]) => released_ids.push(id.to_string()),
+            Some(shards @ [first_shard, ..]) => print_line!(
+                "Validator {id} is not released, so keep its node running: shard {first_shard} and {} more lack a newer certified snapshot or have earlier pending credits",
+                shards.len() - 1
+            ),
+        }
+    }
+    if !released_ids.is_empty() {
+        print_line!("Released validators, whose nodes can stop: {}", released_ids.join(", "));
+    }
+}
+
+/// Prints the shards in which a retired replica has no successor yet.
+fn print_missing_successors(spec: &ChainSpec, listing: &ShardListResponse) {
+    let validators = spec.get_latest_validators();
+    for (shard, entry) in spec.iter_shards().zip(&listing.shards) {
+        let is_retired = |id| validators.config().retired.contains(id);
+        let replica_count = entry.replicas.iter().filter(|id| !is_retired(id)).count();
+        let target_count = spec.genesis_placement().get_replicas(shard).len();
+        if replica_count < target_count {
+            let state = match entry.learners[..] {
+                [] => "no validator has room for it; add one with stake",
+                _ => "a learner is syncing",
+            };
+            print_line!(
+                "Shard {shard} has {replica_count} of {target_count} replicas, and {state}"
+            );
+        }
+    }
+}
+
 async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
     let Session { client, .. } = Session::open(arguments).await?;
     let listing = client.list_validators().await?;
@@ -146,6 +185,8 @@ async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
         let (code, supply) = (&currency.code, format_amount(currency.supply, currency));
         print_line!("Currency {code}: supply {supply}, treasury {}", currency.treasury);
     }
+    print_releases(&listing);
+    print_missing_successors(client.spec(), &client.list_shards().await?);
     submit::print_snapshot_renewal(client.spec(), &listing);
     if let Some(pending) = listing.pending_change {
         print_line!("Pending: {}", submit::describe_schedule(pending.first_height));

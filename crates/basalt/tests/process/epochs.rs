@@ -1,5 +1,6 @@
 //! Changes of the validator set on running nodes.
 
+use basalt_types::ShardId;
 use serde_json::Value;
 
 use crate::harness::{Network, NetworkOptions, Process, wait_until};
@@ -67,6 +68,49 @@ async fn wait_for_acknowledgement(network: &Network, validator: usize) {
     .await;
 }
 
+/// Waits until the peers have disconnected `validator`, and it reports its removal.
+async fn wait_for_release(network: &Network, validator: usize) {
+    wait_for_peer_count(&network.ledger.file.nodes[validator].api_url, 0).await;
+    wait_until("the retired validator reports its removal", async || {
+        let status = network.ledger.nodes[validator].get_node_status().await;
+        status.is_ok_and(|status| matches!(&*status.phase, "released" | "retired"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn releases_a_removed_validator_that_has_no_successor() {
+    let options = NetworkOptions { init_arguments: INIT_ARGUMENTS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let stakes = network.ledger.spec.genesis_validators().clone();
+    let mut replicas = network.ledger.spec.genesis_placement().get_replicas(ShardId(0)).to_vec();
+    replicas.sort_by_key(|&id| stakes.get_validator(id).stake);
+    let leaving = replicas[0].as_index();
+    activate_change(&network, "remove.json", &format!("--remove-validator {leaving}")).await;
+    wait_for_release(&network, leaving).await;
+    network.stop_node(leaving).await;
+
+    let status = network.workspace.run_command(&format!("change status {NETWORK}"));
+    for expected in [
+        format!("Released validators, whose nodes can stop: {leaving}\n"),
+        "Shard 0 has 3 of 4 replicas, and no validator has room for it".to_owned(),
+    ] {
+        assert!(status.contains(&expected), "{status}");
+    }
+    network.ledger.send_transfer(0, 1, 25).await;
+}
+
+#[tokio::test]
+async fn refuses_a_removal_that_would_suspend_a_shard() {
+    let network = Network::start(NetworkOptions { validator_count: 5, ..Default::default() }).await;
+    network.ledger.wait_for_blocks(3).await;
+    // Validators 1 and 2 are the only replicas of shard 1, and all others store shard 0.
+    // The added stake keeps every validator below a third.
+    let edits = "--remove-validator 1 --set-stake 3=1240000";
+    let propose = format!("change propose {NETWORK} --output remove.json {edits}");
+    network.workspace.assert_failure(&propose, "shard 1 would stop, with 1 of the 2 online");
+}
+
 #[tokio::test]
 async fn replaces_a_validator_under_load() {
     let options = NetworkOptions {
@@ -106,12 +150,7 @@ async fn replaces_a_validator_under_load() {
     assert_eq!((&report["unfinished"], &report["credited"]), (&0.into(), &report["scheduled"]));
 
     // The peers release the retired validator, and the observer has learned the joiner's address.
-    wait_for_peer_count(&network.ledger.file.nodes[leaving].api_url, 0).await;
-    wait_until("the retired validator reports its removal", async || {
-        let status = network.ledger.nodes[leaving].get_node_status().await;
-        status.is_ok_and(|status| matches!(&*status.phase, "released" | "retired"))
-    })
-    .await;
+    wait_for_release(&network, leaving).await;
     network.stop_node(leaving).await;
     let observer_url = &network.ledger.file.nodes[VALIDATOR_COUNT].api_url;
     let observer_addresses = format!("{}/addresses.json", network.get_home(VALIDATOR_COUNT));

@@ -1,7 +1,8 @@
 //! Validator sets, the proofs that link them, and changes.
 
 use basalt_types::{
-    AggregateSignature, BlsPublicKey, Change, Currency, EpochProof, Hash, Height, ValidatorId,
+    AggregateSignature, BlsPublicKey, Change, Currency, EpochProof, Hash, Height, ShardId,
+    ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,11 @@ pub struct ValidatorJson {
     pub is_retired: bool,
     /// Whether the chain holds its acknowledgement of one of the latest 32 blocks.
     pub is_online: bool,
+    /// The shards that need a retired validator until they have a newer certified snapshot and no
+    /// earlier pending credit. Empty once it is released, and null unless it is retired.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<u16>>)]
+    pub dependent_shards: Option<Vec<ShardId>>,
 }
 
 /// A change that a block has included, and whose epoch has not started.

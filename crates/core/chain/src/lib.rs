@@ -13,6 +13,7 @@ mod holders;
 mod open_height;
 mod participation;
 mod quorum_table;
+mod release;
 mod repair;
 mod risk;
 mod seed;

@@ -12,7 +12,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::open_height::OpenHeight;
-use crate::repair::{RepairState, compute_durable_height};
+use crate::repair::{RepairInput, RepairState, compute_durable_height};
 use crate::{
     BlockError, EpochState, SnapshotCycles, duties::DrawInput, participation::Participation,
     seed::derive_seed,
@@ -29,7 +29,7 @@ pub struct ChainState {
     pub(crate) draw_inputs: [DrawInput; 2],
     participation: Participation,
     /// Present from the first block of version 3 on.
-    repair: Option<RepairState>,
+    pub(crate) repair: Option<RepairState>,
     /// The latest heights, newest first, as long as their chunks are includable. Empty before
     /// version 3.
     pub(crate) open_heights: Vec<OpenHeight>,
@@ -183,9 +183,13 @@ impl ChainState {
         compute_durable_height(heights.collect(), replicas.len())
     }
 
+    pub(crate) fn build_repair_input<'a>(&'a self, spec: &'a ChainSpec) -> RepairInput<'a> {
+        self.participation.build_repair_input(spec, &self.ledger, &self.epochs)
+    }
+
     /// Returns how many fewer replicas than at genesis `shard` has, not counting the overdue ones.
     pub fn count_missing_replicas(&self, spec: &ChainSpec, shard: ShardId) -> usize {
-        let input = self.participation.build_repair_input(spec, &self.ledger, &self.epochs);
+        let input = self.build_repair_input(spec);
         self.repair
             .as_ref()
             .map_or(0, |repair| repair.get_shard(shard).count_missing_replicas(input))

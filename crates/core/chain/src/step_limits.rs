@@ -7,7 +7,7 @@ use basalt_types::{
     SignedChange, ValidatorId, compute_max_seat_count,
 };
 
-use crate::ChainState;
+use crate::{ChainState, repair::RepairInput};
 
 /// A validator is online if the chain holds its acknowledgement of one of this many latest blocks.
 /// Its recorded presence would not do, because two faulty proposers in a row can make it absent.
@@ -91,6 +91,21 @@ impl ChainState {
         self.check_shards(spec, current, &next)?;
         self.check_currencies(spec, current, &next)?;
         Ok(next)
+    }
+
+    /// Like [`Self::validate_change`], and checks that no shard would be suspended for lack of a
+    /// successor. That is no rule of blocks, because finalized ones have such changes.
+    pub fn validate_submitted_change(
+        &self,
+        spec: &ChainSpec,
+        change: &Change,
+    ) -> Result<(), ChangeError> {
+        let next = self.validate_change(spec, change)?;
+        let input = RepairInput { upcoming: &next, ..self.build_repair_input(spec) };
+        let is_online = |validator| self.is_online(validator);
+        self.repair.as_ref().map_or(Ok(()), |repair| {
+            repair.check_successors(input, self.epochs().get_config(spec), is_online)
+        })
     }
 
     /// Checks that each new treasury exists, and that the larger leaves cannot stop a shard.
@@ -208,12 +223,7 @@ impl ChainState {
                 return Err(ChangeError::LastReplica { shard });
             }
             // A shard without a certified snapshot has no holders to lose.
-            let Some(cycle) = self.snapshot_cycles().find_certified(shard) else { continue };
-            // The endorsers of a chunk also keep it for as long as its credits are in an inbox.
-            let pending_chunks =
-                self.ledger().iter_pending_chunks().filter(|chunk| chunk.1 == shard);
-            let oldest_height =
-                pending_chunks.map(|(height, _)| height).fold(cycle.start_height, Ord::min);
+            let Some(oldest_height) = self.find_oldest_needed_height(shard) else { continue };
             let retirements = self.epochs().retired_stakes.iter();
             let later = retirements.filter(|(first_height, _)| *first_height > oldest_height);
             let earlier_stake = later.map(|(_, stake)| *stake).fold(0, u64::saturating_add);

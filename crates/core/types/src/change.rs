@@ -166,6 +166,10 @@ pub enum ChangeError {
     #[error("shard {shard} would keep no replica that acknowledges blocks")]
     LastReplica { shard: ShardId },
     #[error(
+        "shard {shard} would stop, with {replica_count} of the {required_count} online replicas that it needs and no validator that has room for it; add a validator first, and give it stake in this change"
+    )]
+    NoSuccessor { shard: ShardId, replica_count: usize, required_count: usize },
+    #[error(
         "{retired_stake} of total_stake {total_stake} would have left since the certified snapshot of shard {shard}, above the limit of 10%; wait about {block_count} blocks for new snapshots"
     )]
     UncoveredSnapshot { shard: ShardId, retired_stake: u64, total_stake: u64, block_count: u64 },

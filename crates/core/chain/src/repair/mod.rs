@@ -18,13 +18,15 @@ mod candidates;
 mod shard;
 
 use basalt_runtime::LedgerState;
-use basalt_types::{ChainSpec, EpochConfig, Height, Placement, Readiness, ShardId, ValidatorId};
+use basalt_types::{
+    ChainSpec, ChangeError, EpochConfig, Height, Placement, Readiness, ShardId, ValidatorId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::candidates::Candidates;
 pub use self::shard::MAX_LEARNERS_PER_SHARD;
-use self::shard::ShardRepair;
 pub(crate) use self::shard::compute_durable_height;
+use self::shard::{MAX_REQUIRED_COPIES, ShardRepair, count_required_copies};
 use crate::BlockError;
 
 /// A sync gets at least this many blocks, however low `repair_after_blocks` is.
@@ -98,6 +100,40 @@ impl RepairState {
                 && signers.is_member(validator)
                 && signers.members[validator.as_index()].network_key.verify(&digest, &signature);
         if is_valid { Ok(()) } else { Err(BlockError::Readiness { shard, validator }) }
+    }
+
+    /// Checks that each shard from which `input.upcoming` removes an online member of `current`
+    /// keeps enough replicas to confirm its chunks, including the learners that it would get.
+    pub fn check_successors(
+        &self,
+        input: RepairInput,
+        current: &EpochConfig,
+        is_online: impl Fn(ValidatorId) -> bool,
+    ) -> Result<(), ChangeError> {
+        let is_staying = |&id: &ValidatorId| input.upcoming.is_member(id) && is_online(id);
+        let is_leaving = |id| current.is_member(id) && is_online(id) && !is_staying(&id);
+        let count_learners =
+            |entry: &ShardRepair| entry.iter_active_learners().filter(is_staying).count();
+        // Shards compete for the candidates, and each gets one learner at a time.
+        let (mut entries, mut candidates) = (self.0.clone(), Candidates::new(input, &self.0));
+        for learner_count in 0..MAX_REQUIRED_COPIES {
+            for entry in &mut entries {
+                if count_learners(entry) == learner_count
+                    && entry.count_missing_replicas(input) > learner_count
+                {
+                    candidates.assign_learner(entry);
+                }
+            }
+        }
+        for (before, entry) in self.0.iter().zip(&entries) {
+            let (shard, live_replicas) = (entry.shard, entry.iter_live_replicas(input));
+            let replica_count = live_replicas.filter(is_staying).count() + count_learners(entry);
+            let required_count = count_required_copies(input.get_target_count(shard));
+            if replica_count < required_count && before.iter_members().any(is_leaving) {
+                return Err(ChangeError::NoSuccessor { shard, replica_count, required_count });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the state after the block that led to `input` and that includes `readiness`.

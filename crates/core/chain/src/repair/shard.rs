@@ -15,6 +15,7 @@ pub const MAX_LEARNERS_PER_SHARD: usize = 2 * STALLED_SYNC_COUNT;
 const MAX_ADDED_REPLICAS: usize = 12;
 /// Number of departed replicas that stay known as sources of history.
 const MAX_FORMER_REPLICAS: usize = 24;
+pub(super) const MAX_REQUIRED_COPIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
@@ -47,8 +48,8 @@ impl Member {
 }
 
 /// Returns how many replicas must confirm a chunk: three of twelve or more, otherwise two.
-fn count_required_copies(target_count: usize) -> usize {
-    (target_count / 4).clamp(2, 3)
+pub(super) fn count_required_copies(target_count: usize) -> usize {
+    (target_count / 4).clamp(2, MAX_REQUIRED_COPIES)
 }
 
 /// Returns the height through which enough replicas have confirmed the chunks of a shard with

@@ -28,7 +28,7 @@ fn remove_validator(id: u16) -> Edit {
     Edit::RemoveValidator { validator: ValidatorId(id) }
 }
 
-/// 16 validators with equal stakes, whose blocks have the acknowledgements of all but `silent`.
+/// Validators with equal stakes, 16 by default, whose blocks have the acknowledgements of all but `silent`.
 struct Network {
     chain: TestChain,
     silent: Vec<ValidatorId>,
@@ -38,7 +38,11 @@ struct Network {
 
 impl Network {
     fn new() -> Self {
-        let chain = TestChain::new(build_genesis(4, 4));
+        Self::with_shards(4, 4)
+    }
+
+    fn with_shards(shard_count: u16, replicas_per_shard: u16) -> Self {
+        let chain = TestChain::new(build_genesis(shard_count, replicas_per_shard));
         let mut network =
             Self { chain, silent: Vec::new(), certifies_slices: false, last_block: None };
         network.append_blocks(2);
@@ -337,6 +341,73 @@ fn further_removal_waits_for_a_snapshot_of_the_remaining_validators() {
     assert_eq!(block_count, 28);
     network.append_blocks(24);
     assert_eq!(network.validate_edits(vec![remove_validator(1)]), Ok(()));
+}
+
+#[test]
+fn releases_a_validator_without_a_successor_once_every_shard_has_a_newer_snapshot() {
+    let (mut network, retired) = (Network::with_shards(2, 4), ValidatorId(0));
+    let list_shards = |network: &Network| network.chain.head.list_dependent_shards();
+    network.certifies_slices = true;
+    network.activate_change(vec![remove_validator(retired.0)]);
+    network.certifies_slices = false;
+    network.append_blocks(20);
+    assert_eq!(list_shards(&network), [(retired, vec![ShardId(0), ShardId(1)])].into());
+    network.certifies_slices = true;
+    network.append_blocks(1);
+    assert_eq!(list_shards(&network), [(retired, vec![])].into());
+    let placement = network.chain.head.placement();
+    assert!(placement.get_replicas(ShardId(0)).contains(&retired));
+    assert_eq!(placement.get_learners(ShardId(0)), []);
+
+    // A later successor does not revoke the release.
+    let joiner = ValidatorId(8);
+    network.activate_change(vec![Edit::AddValidator {
+        keys: derive_keys(joiner),
+        region: "0".into(),
+    }]);
+    network.append_blocks(1);
+    network.activate_change(vec![Edit::SetStake { validator: joiner, stake: network.get_stake() }]);
+    assert_eq!(network.chain.head.placement().get_learners(ShardId(0)), [joiner]);
+    assert_eq!(list_shards(&network), [(retired, vec![])].into());
+}
+
+#[test]
+fn releases_no_validator_while_a_shard_has_no_certified_snapshot() {
+    let mut network = Network::with_shards(2, 4);
+    network.activate_change(vec![remove_validator(0)]);
+    for _ in 0..20 {
+        assert_eq!(network.chain.head.list_dependent_shards()[&ValidatorId(0)].len(), 2);
+        network.append_blocks(1);
+    }
+}
+
+#[test]
+fn refuses_to_submit_a_removal_that_would_suspend_a_shard() {
+    let mut network = Network::with_shards(2, 3);
+    let submit_edits = |network: &Network, edits| {
+        let head = &network.chain.head;
+        head.state().validate_submitted_change(head.spec(), &network.sign_change(edits).change)
+    };
+    let create_error =
+        |shard| Err(ChangeError::NoSuccessor { shard, replica_count: 1, required_count: 2 });
+    // Shard 0 has the even ids.
+    assert_eq!(submit_edits(&network, vec![remove_validator(0)]), Ok(()));
+    network.activate_change(vec![remove_validator(0)]);
+    assert_eq!(submit_edits(&network, vec![remove_validator(2)]), create_error(ShardId(0)));
+    assert_eq!(network.validate_edits(vec![remove_validator(2)]), Ok(()), "blocks stay valid");
+
+    let joiner = ValidatorId(6);
+    network.activate_change(vec![Edit::AddValidator {
+        keys: derive_keys(joiner),
+        region: "0".into(),
+    }]);
+    network.activate_change(vec![remove_validator(1)]);
+    let stake = network.get_stake();
+    let replace_validator =
+        |id| vec![remove_validator(id), Edit::SetStake { validator: joiner, stake }];
+    assert_eq!(submit_edits(&network, replace_validator(2)), Ok(()));
+    // Shard 0 lacks a replica too, and would get the only candidate.
+    assert_eq!(submit_edits(&network, replace_validator(3)), create_error(ShardId(1)));
 }
 
 #[test]

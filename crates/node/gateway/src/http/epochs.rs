@@ -51,7 +51,7 @@ pub(super) async fn list_validators(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<ValidatorListResponse>> {
     let head = select_chain_head(&gateway, query).await?;
-    let config = head.validators().config();
+    let (config, mut dependent_shards) = (head.validators().config(), head.list_dependent_shards());
     let validators =
         config.members.iter().zip((0..).map(ValidatorId)).map(|(member, id)| ValidatorJson {
             id,
@@ -60,6 +60,7 @@ pub(super) async fn list_validators(
             consensus_key: member.consensus_key,
             is_retired: !config.is_member(id),
             is_online: head.state().is_online(id),
+            dependent_shards: dependent_shards.remove(&id),
         });
     let pending_change = head.state().epochs().pending().map(|pending| PendingChangeJson {
         change: pending.change.as_ref().clone(),
@@ -117,7 +118,7 @@ fn handle_change(
         let first_height = pending.find_first_height();
         return Ok(ChangeResponse { state: ChangeState::Pending, first_height });
     }
-    head.state().validate_change(head.spec(), &change)?;
+    head.state().validate_submitted_change(head.spec(), &change)?;
     let Some(approvals) = approvals else {
         return Ok(ChangeResponse { state: ChangeState::Valid, first_height: None });
     };

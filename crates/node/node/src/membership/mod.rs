@@ -81,20 +81,10 @@ pub(crate) struct Membership {
     next_request_at: Instant,
 }
 
-/// Returns the retired validators on which no shard depends any longer: they are no replica, and
-/// were retired before the snapshot from which each shard would be recovered.
+/// Returns the retired validators on which no shard depends any longer.
 fn list_released_validators(head: &ChainHead) -> BTreeSet<PeerId> {
-    let cycles = head.state().snapshot_cycles();
-    let starts =
-        head.spec().iter_shards().filter_map(|shard| Some(cycles.find_oldest(shard)?.start_height));
-    let pending_heights = head.ledger().iter_pending_chunks().map(|(height, _)| height);
-    let oldest_set =
-        head.spec().get_validator_set(starts.chain(pending_heights).fold(head.height(), Ord::min));
-    let retired = oldest_set.config().retired.iter().copied();
-    retired
-        .filter(|&id| head.placement().iter_followed_shards(id).next().is_none())
-        .map(PeerId::from)
-        .collect()
+    let retired = head.list_dependent_shards().into_iter();
+    retired.filter(|(_, shards)| shards.is_empty()).map(|(id, _)| id.into()).collect()
 }
 
 /// The state of a removed validator.
@@ -107,10 +97,8 @@ pub(crate) enum Retirement {
 
 /// Returns `None` unless `validator` is removed at `head`.
 pub(crate) fn find_retirement(head: &ChainHead, validator: ValidatorId) -> Option<Retirement> {
-    head.validators().config().retired.contains(&validator).then(|| {
-        let is_released = list_released_validators(head).contains(&validator.into());
-        if is_released { Retirement::Released } else { Retirement::Pending }
-    })
+    let shards = head.list_dependent_shards().remove(&validator)?;
+    Some(if shards.is_empty() { Retirement::Released } else { Retirement::Pending })
 }
 
 fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
