@@ -43,6 +43,26 @@ tests:
           - exp_labels: {job: basalt, severity: warning}
             exp_annotations:
               summary: Blocks lack 2% of the chunks. basalt_omitted_chunks_total gives the causes.
+  - name: ignores the missing chunks of a replaying node, and nodes without new blocks
+    interval: 15s
+    input_series:
+      - {series: 'basalt_included_chunks_total{job="recovered",instance="a"}', values: 0+100x60}
+      - {series: 'basalt_missing_chunks_total{job="recovered",instance="a"}', values: 0x60}
+      - {series: 'basalt_included_chunks_total{job="recovered",instance="b"}', values: 0+100x60}
+      - {series: 'basalt_missing_chunks_total{job="recovered",instance="b"}', values: 0x60}
+      - {series: 'basalt_included_chunks_total{job="recovered",instance="replaying"}', values: 0+300x60}
+      - {series: 'basalt_missing_chunks_total{job="recovered",instance="replaying"}', values: 0+100x60}
+      - {series: 'basalt_included_chunks_total{job="degraded",instance="a"}', values: 0+75x60}
+      - {series: 'basalt_missing_chunks_total{job="degraded",instance="a"}', values: 0+25x60}
+      - {series: 'basalt_included_chunks_total{job="degraded",instance="stalled"}', values: 0x60}
+      - {series: 'basalt_missing_chunks_total{job="degraded",instance="stalled"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: BasaltChunksMissing
+        exp_alerts:
+          - exp_labels: {job: degraded, severity: warning}
+            exp_annotations:
+              summary: Blocks lack 25% of the chunks. basalt_omitted_chunks_total gives the causes.
   - name: reports lasting gaps, corruption, and a lagging, incomplete or stopped backup
     interval: 1m
     input_series:

@@ -2,6 +2,8 @@
 # at most 30 s. Test them with: promtool test rules deploy/alerts.test.yml
 groups:
   - name: basalt
+    # Prometheus's default of 1m would delay an alert by up to two more minutes.
+    interval: 15s
     rules:
       - alert: BasaltNodeDown
         expr: up{job="basalt"} == 0
@@ -83,8 +85,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no connection to {{ $value }} validators."
+      # The median ignores a node that replays the blocks of a past incident. `>= 0` drops the NaN of
+      # a node without new blocks.
       - alert: BasaltChunksMissing
-        expr: max by (job) (rate(basalt_missing_chunks_total[5m]) / (rate(basalt_missing_chunks_total[5m]) + rate(basalt_included_chunks_total[5m]))) > 0.01
+        expr: quantile by (job) (0.5, rate(basalt_missing_chunks_total[5m]) / (rate(basalt_missing_chunks_total[5m]) + rate(basalt_included_chunks_total[5m])) >= 0) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:
