@@ -67,7 +67,7 @@ impl fmt::Display for AuditReport {
         for CurrencySupply { code, balances, in_flight } in &self.supply {
             writeln!(
                 formatter,
-                "supply        {code} {balances} in balances + {in_flight} in flight"
+                "supply        {code} {balances} in balances + {in_flight} in flight (minor units)"
             )?;
         }
         if self.supply.is_empty() {

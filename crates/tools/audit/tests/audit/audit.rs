@@ -25,8 +25,8 @@ async fn reports_the_range_credits_and_supply_of_a_valid_chain() {
          chunks        280\n\
          transactions  280\n\
          credits       276 applied once, max delay 1 blocks, 0 beyond 10 because of a stalled shard\n\
-         supply        USD 63999980 in balances + 20 in flight\n\
-         supply        EUR 64000000 in balances + 0 in flight\n\
+         supply        USD 63999980 in balances + 20 in flight (minor units)\n\
+         supply        EUR 64000000 in balances + 0 in flight (minor units)\n\
          verified heights 0 to 70",
         chain.ledger.spec().chain_id(),
         chain.get_head().hash()
