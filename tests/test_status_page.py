@@ -50,7 +50,7 @@ def check_layout(page, path):
         .filter((item) => !item.querySelector(":scope > svg"))
         .filter((item) => item.scrollWidth > item.clientWidth)
         .map((item) => item.outerHTML.slice(0, 100))"""
-    for width in (390, 1280):
+    for width in (360, 1280):
         page.set_viewport_size({"width": width, "height": 720})
         page.screenshot(path=f"{path}-{width}.png", full_page=True)
         assert page.evaluate(list_overflows) == []
@@ -291,6 +291,12 @@ def test_lookup_follows_a_payment_and_a_balance(page, localnet, basalt_binary):
     expect(result.locator("dl")).to_contain_text("9,999,998.00 USD")
     result.get_by_text("Show newer transfers").click()
     expect(rows).to_have_count(2)
+
+
+def test_search_field_is_on_the_first_screen_of_a_narrow_phone(page):
+    page.set_viewport_size({"width": 360, "height": 740})
+    expect(page.get_by_label("Problems")).to_be_hidden()
+    expect(page.locator("#lookup-input")).to_be_in_viewport()
 
 
 def test_lookup_result_is_on_the_screen_of_a_phone(page, localnet):
