@@ -240,3 +240,34 @@ A payout of 100,000 rows ran three times on the release build of 5c0b283, with 8
 | 4, by `taskset` | 210 to 224 | 9.2, 9.2, 10.0 s | 1.2, 1.1, 1.1 s | 3.5, 3.8, 3.6 s |
 
 Not tried: the Rust SDK directly, `restore` with the new binary, the alert rules, the backup's service file and the warning about a full disk.
+
+## Sixth trial
+
+A sixth model used only the manual, `--help` and the SDKs' generated references. It had a debug build of d413dd2, a production network with four
+currencies, and a test network with 4 shards and an id window of 20 s. Verdicts are model-labelled, and payments were checked by balances.
+The faults below were open when it ended. `A` and `B` are account ids, and `/` is a line break.
+
+| Fault | Input | Result |
+|---|---|---|
+| Python drops a row between two quotes | `to,amount,currency,reference / A,10.00,USD," / B,20.00,USD,"` | Exit status 0, and B is unpaid. The wallet refuses the file |
+| Both drop such a row if it lacks a field | The same header, and `A,10.00,USD,"Jan / B,20.00,USD"` | Exit status 0, and B is unpaid |
+| The wallet takes a label in any column for a total | `name,to,amount,currency,notes / Ann,A,10.00,USD, / Bob,,10.00,USD,Total` | Exit status 0; Bob's row is listed as a skipped total. The amount must equal the sum above it |
+| Some accents make a new payout | `wypłata` and `wyplata`; also `ø`, `đ`, and Arabic and Hebrew vowel marks | Paid twice, also beside the journal. So were `-` and U+2011 or U+2013, which look alike |
+| Three errors quote a secret key | As `transfer --to`, as the account of `balance`, and as a surplus argument | The whole key is on standard error |
+| No warning about the disk | A 36 MiB file system filled in 400 s | The nodes logged nothing before they stopped. The metric was right. A slower fill was not tried |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Amounts | 2,156 dry runs over column orders, separators and quoting; 640 of the files also ran in Python and 180 in the wallet. Two forms with a second reading were accepted: `1.250` KWD beside commas, tabs or pipes, as documented, and `,50` after text. Of 96 further malformed or unusual files in both programs, so were digits that form a date with the amount, as in `2027-01-1,250.00` |
+| Ordinary files | 612 exported files and 66 variants in dry runs, and 48 files paid by Python: none was misread. 80 of the 408 with commas were refused, quoted or not, such as `INV-17,950.50`. Semicolons resolved all 80, and the amount as the first column 76 |
+| Names | 31 of 42 pairs paid once in four combinations of program and journal; five of the others differ in punctuation or letters. 30 payouts of up to 3,000 rows, each with 13 runs under four spellings, concurrent and killed: all balances exact, and no exit status 0 before that |
+| Openings | 12 ids with 26 attempts each, through HTTP, the wallet and Python and from all four registrars: 12 accounts |
+| Mistyped ids | 158 payment ids and 84 transaction ids, executed and pending. With check digits each was refused, except that Python ignores the position of hyphens and finds the right payment |
+| Successors | 12 openings and 12 transfers, 19 to 600 s old, with 16 attempts each: each executed once. If the window ends during the call, `--use-successor` exits with status 1, and a repeat succeeds |
+| Rust SDK | Eight concurrent clients, a conflict, successors, a dropped future and repeats two windows later: the balance matched the receipts |
+| Keys | 45 confusions of secret and public keys were refused |
+| Backups | All four validators lost `data/`. After `restore --offline` and a vote reset, the trial balance was identical, and a payout's rerun sent nothing. `restore` refused two damaged backups, and `export` repaired them |
+| Clocks | Five client offsets of up to a year paid once. With one, three or all validators 30 days ahead, or restarted 3 days ahead, the chain time stayed within 5 s |
+| Full disk | A node stopped and named the file. With free space the network resumed, kept the last payment and passed the audit |
+
+Not tried: files and homes of earlier releases, pruned history, midnight, `execute_batch`, the alert rules and the backup's service file.
