@@ -64,17 +64,20 @@ impl Gateway {
         if !self.backend.get_health().is_stalled {
             return;
         }
+        {
+            let mut probe = self.validator_probe.lock();
+            if probe.started_at.is_some_and(|time| time.elapsed() < MIN_PROBE_INTERVAL) {
+                return;
+            }
+            probe.started_at = Some(Instant::now());
+        }
         let head_height = self.chain.get_head_height();
         let mut ids = BTreeSet::from_iter(self.list_other_validators());
         // A retired validator stays a replica until it has a successor.
         let placement = self.replicas.get_placement();
         let replicas = self.spec.iter_shards().flat_map(|shard| placement.get_replicas(shard));
         ids.extend(replicas.filter(|&&id| Some(id) != self.validator));
-        let mut probe = self.validator_probe.lock();
-        if probe.started_at.is_none_or(|time| time.elapsed() >= MIN_PROBE_INTERVAL) {
-            probe.started_at = Some(Instant::now());
-            tokio::spawn(self.clone().probe_validators(ids, head_height));
-        }
+        tokio::spawn(self.clone().probe_validators(ids, head_height));
     }
 
     async fn probe_validators(self: Arc<Self>, ids: BTreeSet<ValidatorId>, head_height: Height) {

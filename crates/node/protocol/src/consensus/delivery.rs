@@ -207,13 +207,15 @@ impl Consensus {
         let message = HeightMessage::Certificate(certificate.clone());
         match kind {
             VoteKind::Prevote(_) => {
-                let stages = [(SPARE_DELAY_MS, spare), (COMMIT_TIMEOUT_MS, remaining)];
-                self.spare_copies = Vec::from(stages.map(|(delay_ms, recipients)| SpareCopies {
-                    send_at: context.timers.compute_deadline(delay_ms),
+                let [spare_deadline, commit_deadline] = [SPARE_DELAY_MS, COMMIT_TIMEOUT_MS]
+                    .map(|delay_ms| context.timers.compute_deadline(delay_ms));
+                let stages = [(spare_deadline, spare), (commit_deadline, remaining)];
+                self.spare_copies = Vec::from(stages.map(|(send_at, recipients)| SpareCopies {
+                    send_at,
                     recipients,
                     message: message.clone(),
                 }));
-                self.commit_deadline = Some(context.timers.compute_deadline(COMMIT_TIMEOUT_MS));
+                self.commit_deadline = Some(commit_deadline);
             }
             VoteKind::Precommit(_) => {
                 needed.append(&mut spare);

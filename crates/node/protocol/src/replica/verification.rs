@@ -122,8 +122,7 @@ impl Verifier {
         let origin = verification.sender.get_origin();
         match verification.step {
             Step::CheckState => {
-                let elapsed = context.timers.now().saturating_sub(context.chain.height_start);
-                mempool.observe_height_duration(elapsed);
+                mempool.observe_height_duration(context.get_time_since_height_start());
                 mempool.screen_batch(&mut verification.batch, origin);
                 verification.step = Step::VerifyPrefix;
                 if verification.batch.count_unverified() == 0 {
