@@ -1,7 +1,7 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
-use std::collections::BTreeMap;
-use std::{ops::RangeInclusive, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Ordering, ops::RangeInclusive, time::Duration};
 
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
@@ -33,6 +33,8 @@ pub(crate) struct ChunkPipelines {
     writer: EndorsementWriter,
     next_ping_time: Duration,
     producer_pings: ProducerPings,
+    /// The producers whose latest announced chunk was replaced or has expired.
+    failed_producers: BTreeSet<ValidatorId>,
 }
 
 impl ChunkPipelines {
@@ -43,6 +45,7 @@ impl ChunkPipelines {
             writer: EndorsementWriter::default(),
             next_ping_time: Duration::ZERO,
             producer_pings: ProducerPings::default(),
+            failed_producers: BTreeSet::new(),
         }
     }
 
@@ -101,7 +104,7 @@ impl ChunkPipelines {
         proposal: &ProposalState,
     ) {
         self.producer_pings.poll(context, sources.keys().copied());
-        let Self { current, late, .. } = self;
+        let Self { current, late, failed_producers, .. } = self;
         for (&shard, source) in sources.iter_mut() {
             let duties = current.height.duties();
             if duties.find_backup_producer(shard) == context.chain.validator_id()
@@ -113,7 +116,7 @@ impl ChunkPipelines {
             }
             if let Some(producer) = current.producers.get_mut(&shard) {
                 producer.poll_build(context, &current.height, source, |context| {
-                    poll_earlier_chunks(context, late, shard)
+                    poll_earlier_chunks(context, late, failed_producers, shard)
                 });
             }
         }
@@ -155,10 +158,31 @@ impl ChunkPipelines {
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
+        self.update_failed_producers(context, block);
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
         let chain = &context.chain;
         self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));
         self.send_pings(context, sources);
+    }
+
+    /// Records the outcome of each announced chunk that `block` includes, replaces or lets expire.
+    fn update_failed_producers(&mut self, context: &Context, block: &Block) {
+        use crate::is_prototype_enabled as x;
+        for ChunkPipeline { height, progress, .. } in &self.late {
+            for (&shard, progress) in progress {
+                let chunk = block.body.find_chunk(shard);
+                match chunk.map(|chunk| chunk.header.get_execution_height().cmp(&height.height())) {
+                    Some(Ordering::Equal) => {
+                        self.failed_producers.retain(|id| !progress.announcers.contains(id))
+                    }
+                    // Its predecessor can displace a chunk at will.
+                    Some(Ordering::Less) => {}
+                    _ if context.chain.is_includable(shard, height.height()) => {}
+                    _ if !x('T') || x('K') && progress.get_certificate_time().is_some() => {}
+                    _ => self.failed_producers.extend(&progress.announcers),
+                }
+            }
+        }
     }
 
     /// Returns how long the producer of `chunk` waited at least, if `chunk` replaces an announced one
@@ -167,7 +191,8 @@ impl ChunkPipelines {
         let own_height = chunk.header.get_execution_height();
         let earlier = self.late.iter().filter(|late| late.height.height() < own_height);
         let waits = earlier.filter_map(|ChunkPipeline { height, progress, .. }| {
-            let progress = progress.get(&chunk.header.shard)?;
+            let progress = (progress.get(&chunk.header.shard))
+                .filter(|progress| !progress.is_ignored(&self.failed_producers))?;
             let is_late =
                 progress.get_certificate_time().is_none_or(|time| time > height.get_deadline());
             is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(height.height().next() == own_height))
@@ -230,12 +255,14 @@ impl ChunkPipelines {
 fn poll_earlier_chunks(
     context: &mut Context,
     pipelines: &mut [ChunkPipeline],
+    failed_producers: &BTreeSet<ValidatorId>,
     shard: ShardId,
 ) -> Decision {
     let mut decision = Decision::Build;
     for ChunkPipeline { height, progress, .. } in pipelines {
         match progress
             .get_mut(&shard)
+            .filter(|progress| !progress.is_ignored(failed_producers))
             .map(|progress| progress.poll_decision(context, height, shard))
         {
             None | Some(Decision::Build) => {}

@@ -18,7 +18,7 @@
 //! withheld. It waits until its deadline while a preferred chunk is possible: 100 ms before its
 //! timeout, or the timeout in a loaded network.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use basalt_chain::BlockError;
 use basalt_types::{
@@ -59,6 +59,8 @@ struct Evidence {
 /// Exists once a producer of the height has announced a chunk.
 #[derive(Default)]
 pub(super) struct Progress {
+    /// The producer, its backup, or both.
+    pub announcers: BTreeSet<ValidatorId>,
     evidence: Option<Evidence>,
     /// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
     arrivals: [Option<(Hash, Duration)>; 2],
@@ -108,6 +110,11 @@ impl Progress {
     /// Returns when a certificate arrived. A false one achieves no more than a small chunk.
     pub fn get_certificate_time(&self) -> Option<Duration> {
         self.arrivals[1].map(|(_, time)| time)
+    }
+
+    /// Returns whether the next producers ignore this chunk.
+    pub fn is_ignored(&self, failed_producers: &BTreeSet<ValidatorId>) -> bool {
+        self.get_certificate_time().is_none() && self.announcers.is_subset(failed_producers)
     }
 
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.

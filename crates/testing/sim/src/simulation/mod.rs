@@ -221,7 +221,7 @@ impl Simulation {
         self.checker.model.find_outcome(transaction_hash)
     }
 
-    fn is_honest(&self, node: PeerId) -> bool {
+    #[allow(missing_docs)] pub fn is_honest(&self, node: PeerId) -> bool {
         !self.adversary.controls_node(node)
     }
 
