@@ -43,9 +43,3 @@ pub use recovery::{
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
 pub use sync::departure::HistoryCopy;
 pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;
-
-/// Returns whether the prototype named `letter` is in the environment variable `X`.
-pub(crate) fn is_prototype_enabled(letter: char) -> bool {
-    static LETTERS: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    LETTERS.get_or_init(|| std::env::var("X").unwrap_or_default()).contains(letter)
-}

@@ -77,7 +77,6 @@ impl Lanes {
             cpu_time: if is_expired { Duration::ZERO } else { compute_cpu_time(&job, hardware) },
             uses_disk: job.lane > Lane::Background,
         };
-        crate::diag_add(format!("job:{}", job.name), cost.cpu_time);
         self.started_jobs.insert(cost.job_id, job);
         Some(cost)
     }

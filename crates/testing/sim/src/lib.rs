@@ -50,13 +50,3 @@ pub use scenario::{MAX_REGION_COUNT, Scenario};
 pub use simulation::{Interceptor, START_UNIX_MS, Simulation, Traffic};
 pub use violation::Violation;
 pub use workload::{Recipients, Workload};
-
-thread_local! {
-    /// x
-    pub static DIAG: std::cell::RefCell<std::collections::BTreeMap<String, std::time::Duration>> = Default::default();
-    /// x
-    pub static TURNS: std::cell::RefCell<Vec<(u64, u16, bool, usize, usize)>> = Default::default();
-}
-fn diag_add(name: String, cost: std::time::Duration) {
-    DIAG.with_borrow_mut(|map| *map.entry(name).or_default() += cost);
-}

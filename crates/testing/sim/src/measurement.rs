@@ -86,48 +86,13 @@ impl LoadArguments {
             println!("{name}: {report}");
         };
         print_report("before", generator.run_for(MARGIN_SECONDS)?);
-        let duration = Duration::from_secs(u64::from(self.seconds) + std::env::var("WARM").map_or(0, |text| text.parse().unwrap()));
+        let duration = Duration::from_secs(self.seconds.into());
         case.start_fault(&mut generator, duration);
         if let Some(stake_percent) = self.coalition {
             generator.start_coalition(stake_percent, &self.attacks, duration);
         }
-        if let Ok(seconds) = std::env::var("WARM") {
-            print_report("onset", generator.run_for(seconds.parse()?)?);
-        }
         generator.simulation.take_step_times();
-        basalt_sim::DIAG.take();
-        let report = generator.run_for(self.seconds)?;
-        if std::env::var_os("DIAG").is_some() {
-            let mut costs = Vec::from_iter(basalt_sim::DIAG.take());
-            costs.sort_by_key(|cost| std::cmp::Reverse(cost.1));
-            let total: Duration = costs.iter().map(|cost| cost.1).sum();
-            println!("cpu {total:.1?}: {}", Vec::from_iter(costs.iter().take(22).map(|(name, cost)| format!("{name} {cost:.1?}"))).join(", "));
-            let turns = basalt_sim::TURNS.take();
-            let shard_count = generator.simulation.scenario().shard_count;
-            let mut totals = std::collections::BTreeMap::<String, (usize, usize)>::new();
-            for (index, record) in report.blocks.iter().enumerate() {
-                let height = record.head.height().0;
-                let block = &record.finalized.block;
-                let is_honest = generator.simulation.is_honest(block.header.proposer.into());
-                print!("{height:3} {:5.2} r{} {} {:2}|", record.finalized_at.as_secs_f64(), record.finalized.commit.round, if is_honest { ' ' } else { 'F' }, block.body.chunks.len());
-                for shard in 0..shard_count {
-                    let included = report.blocks[index..].iter().flat_map(|record| &record.finalized.block.body.chunks).find(|chunk| chunk.header.shard.0 == shard && chunk.header.get_execution_height().0 == height);
-                    let turn = turns.iter().find(|turn| (turn.0, turn.1) == (height, shard));
-                    let mark = included.map_or('x', |chunk| (b'a' + chunk.header.delay_blocks as u8) as char);
-                    match turn {
-                        None => print!("    ."),
-                        Some(turn) => {
-                            print!(" {}{:2}{mark}", if turn.2 { ' ' } else { 'F' }, turn.4.min(99));
-                            let total = totals.entry(format!("{}{mark}", if turn.2 { 'H' } else { 'F' })).or_default();
-                            *total = (total.0 + 1, total.1 + turn.3);
-                        }
-                    }
-                }
-                println!();
-            }
-            println!("turns {totals:?}");
-        }
-        print_report("during", report);
+        print_report("during", generator.run_for(self.seconds)?);
         let steps = generator.simulation.take_step_times().into_iter();
         let steps = steps.map(|(time, name)| format!("{name} {}", time.as_millis()));
         println!("  mean ms: {}", Vec::from_iter(steps).join(", "));

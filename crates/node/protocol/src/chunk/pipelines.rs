@@ -167,7 +167,6 @@ impl ChunkPipelines {
 
     /// Records the outcome of each announced chunk that `block` includes, replaces or lets expire.
     fn update_failed_producers(&mut self, context: &Context, block: &Block) {
-        use crate::is_prototype_enabled as x;
         for ChunkPipeline { height, progress, .. } in &self.late {
             for (&shard, progress) in progress {
                 let chunk = block.body.find_chunk(shard);
@@ -178,7 +177,6 @@ impl ChunkPipelines {
                     // Its predecessor can displace a chunk at will.
                     Some(Ordering::Less) => {}
                     _ if context.chain.is_includable(shard, height.height()) => {}
-                    _ if !x('T') || x('K') && progress.get_certificate_time().is_some() => {}
                     _ => self.failed_producers.extend(&progress.announcers),
                 }
             }

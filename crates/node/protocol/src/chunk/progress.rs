@@ -13,6 +13,10 @@
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 //!
+//! A producer whose latest announced chunk was replaced or has expired counts as having sent nothing
+//! but certificates, until a block includes one of its chunks. It thus holds its shard at most in every
+//! second turn. If it is honest, the competitor only wastes work, because proposers prefer the late chunk.
+//!
 //! Among a shard's certified chunks a proposer prefers one that is a block late, so that the next
 //! producer cannot replace it, and then the newest, because an older certificate may have been
 //! withheld. It waits until its deadline while a preferred chunk is possible: 100 ms before its
@@ -112,7 +116,7 @@ impl Progress {
         self.arrivals[1].map(|(_, time)| time)
     }
 
-    /// Returns whether the next producers ignore this chunk.
+    /// Returns whether only `failed_producers` have announced the chunk, and no certificate has arrived.
     pub fn is_ignored(&self, failed_producers: &BTreeSet<ValidatorId>) -> bool {
         self.get_certificate_time().is_none() && self.announcers.is_subset(failed_producers)
     }

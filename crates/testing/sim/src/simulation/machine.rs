@@ -313,11 +313,6 @@ impl Simulation {
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());
         }
-        if let Event::ChunkProduced { shard, witness_bytes, transaction_count } = event {
-            let height = self.get_process(node).node.head().height().0 + 1;
-            let honest = self.is_honest(node);
-            crate::TURNS.with_borrow_mut(|turns| turns.push((height, shard.0, honest, witness_bytes, transaction_count)));
-        }
         if let Event::StepReached { step, elapsed } = event {
             let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
             *total = (total.0 + elapsed, total.1 + 1);

@@ -221,7 +221,7 @@ impl Simulation {
         self.checker.model.find_outcome(transaction_hash)
     }
 
-    #[allow(missing_docs)] pub fn is_honest(&self, node: PeerId) -> bool {
+    fn is_honest(&self, node: PeerId) -> bool {
         !self.adversary.controls_node(node)
     }
 

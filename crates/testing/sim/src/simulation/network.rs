@@ -196,16 +196,6 @@ impl Simulation {
             let hardware = &self.scenario.hardware;
             let cost =
                 hardware.message_time + hardware.network_byte_time * transit.byte_count as u32;
-            if self.is_honest(node) && std::env::var_os("DIAG").is_some() {
-                let d = if matches!(direction, Direction::Inbound) { "in" } else { "out" };
-                let faulty = if self.is_honest(transit.get_node(Direction::Inbound)) && self.is_honest(transit.get_node(Direction::Outbound)) { "" } else { "F" };
-                let p = transit.message.find_part().map(|p| {
-                    let head = self.checker.head();
-                    let f = head.find_duties(p.manifest.height).map(|d| !self.is_honest(p.manifest.get_producer(d).into()));
-                    format!("{}{}", if f == Some(true) { "-fp" } else { "" }, if p.manifest.growth_index > 0 { "-g" } else { "" })
-                }).unwrap_or_default();
-                crate::diag_add(format!("{d}{faulty}:{}{p}", transit.message.get_kind()), cost);
-            }
             let work = CpuWork::Message(direction, transit);
             self.start_cpu_work(node, SchedulingClass::Critical, cost, work);
         }

@@ -48,7 +48,7 @@ use std::{collections::VecDeque, time::Duration};
 use basalt_chain::ChainHead;
 use basalt_types::{Block, BlockBody, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
-use crate::{ProtocolConfig, is_prototype_enabled as x};
+use crate::ProtocolConfig;
 use crate::context::{Context, timers::Timers};
 
 /// A full chunk should be certified this long after the start of its height.
@@ -134,8 +134,6 @@ pub(super) struct Observation {
     /// The operations of the shard's chunk, if the block has one.
     operation_count: Option<usize>,
     mean_operation_count: usize,
-    chunk_count: usize,
-    is_loaded: bool,
     /// The number of blocks since the execution height of the shard's latest chunk.
     age_blocks: u64,
     /// Whether any chunk of the block is late.
@@ -181,8 +179,6 @@ impl Observation {
             }),
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
-            chunk_count: body.chunks.len(),
-            is_loaded: 2 * timely_count < running_count,
             age_blocks: block.header.height.count_blocks_since(latest_height),
             has_late_chunk: body.has_late_chunk(),
             proposal_delay,
@@ -222,7 +218,6 @@ pub(crate) struct Planner {
     /// The operations of the shard's latest chunks, newest first.
     recent_sizes: VecDeque<usize>,
     operation_bytes: f64,
-    network_totals: (f64, f64),
     /// The lead of all shards that are neither hot nor omitted. It should be the same on all nodes,
     /// because the exchange of batches makes every shard wait for the last one.
     common_lead_time: Duration,
@@ -243,7 +238,6 @@ impl Planner {
             keeps_short_cycle: false,
             recent_sizes: VecDeque::new(),
             operation_bytes: INITIAL_OPERATION_BYTES,
-            network_totals: (0.0, 0.0),
             common_lead_time: Duration::ZERO,
             lead_limit: Duration::ZERO,
             recent_lead_times: VecDeque::new(),
@@ -336,12 +330,6 @@ impl Planner {
             self.recent_sizes.push_front(size);
         }
         let budget = self.operation_budget.clamp(min_budget, max_budget);
-        let (operations, chunks) = self.network_totals;
-        self.network_totals = (
-            0.8 * operations + (observation.mean_operation_count * observation.chunk_count) as f64,
-            0.8 * chunks + observation.chunk_count as f64,
-        );
-        let typical = self.network_totals.0 / self.network_totals.1.max(1.0);
         // Chunks below the lowest budget cannot have been late because of their size.
         let peak_size = self
             .recent_sizes
@@ -357,8 +345,7 @@ impl Planner {
                 && !observation.has_timely_certificate
             {
                 let limit = self.backoff_limit.min(budget) / 2.0;
-                let floor = if x('B') && observation.age_blocks <= 6 { typical.min(2.0 * limit) } else { 0.0 };
-                self.backoff_limit = limit.min(peak_size.unwrap_or(limit)).max(min_budget).max(floor);
+                self.backoff_limit = limit.min(peak_size.unwrap_or(limit)).max(min_budget);
             }
             return;
         };
@@ -381,7 +368,7 @@ impl Planner {
         };
         let mut factor = window.div_duration_f64(latency.max(timers.scale_ms(1)));
         let is_replacement = observation.replacement_wait.is_some();
-        if observation.is_hot() && !x('H')
+        if observation.is_hot()
             && observation.age_blocks <= 1
             && !is_replacement
             && !self.keeps_short_cycle
@@ -408,30 +395,6 @@ impl Planner {
         } else if let Some(peak_size) = peak_size {
             self.operation_budget =
                 peak_size.min(self.backoff_limit) * factor.max(MIN_BUDGET_FACTOR);
-        }
-        if x('A') {
-            // Every included chunk moves a small budget toward the network's mean size.
-            for limit in [&mut self.operation_budget, &mut self.backoff_limit] {
-                if *limit < typical {
-                    *limit += 0.5 * (typical - *limit);
-                }
-            }
-        }
-        if x('E') && observation.is_loaded || x('G') && observation.is_loaded && factor >= 1.0 {
-            for limit in [&mut self.operation_budget, &mut self.backoff_limit] {
-                if *limit < typical {
-                    *limit = (*limit + 0.5 * (typical - *limit)).min(if x('G') { 2.0 * *limit } else { f64::MAX });
-                }
-            }
-        }
-        if x('M') && observation.is_loaded {
-            let mean = observation.mean_operation_count as f64;
-            for limit in [&mut self.operation_budget, &mut self.backoff_limit] {
-                *limit = limit.max(f64::midpoint(*limit, mean));
-            }
-        }
-        if x('C') && observation.is_congested {
-            self.operation_budget = self.operation_budget.min(1.5 * typical);
         }
     }
 
