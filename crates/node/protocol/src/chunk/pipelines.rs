@@ -189,11 +189,12 @@ impl ChunkPipelines {
         let own_height = chunk.header.get_execution_height();
         let earlier = self.late.iter().filter(|late| late.height.height() < own_height);
         let waits = earlier.filter_map(|ChunkPipeline { height, progress, .. }| {
-            let progress = (progress.get(&chunk.header.shard))
-                .filter(|progress| !progress.is_ignored(&self.failed_producers))?;
+            let progress = progress.get(&chunk.header.shard)?;
             let is_late =
                 progress.get_certificate_time().is_none_or(|time| time > height.get_deadline());
-            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(height.height().next() == own_height))
+            let was_awaited =
+                height.height().next() == own_height && progress.is_awaited(&self.failed_producers);
+            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(was_awaited))
         });
         waits.max().map(|wait_ms| timers.scale_ms(wait_ms))
     }
@@ -260,8 +261,7 @@ fn poll_earlier_chunks(
     for ChunkPipeline { height, progress, .. } in pipelines {
         match progress
             .get_mut(&shard)
-            .filter(|progress| !progress.is_ignored(failed_producers))
-            .map(|progress| progress.poll_decision(context, height, shard))
+            .map(|progress| progress.poll_decision(context, height, shard, failed_producers))
         {
             None | Some(Decision::Build) => {}
             Some(Decision::Compete) => decision = Decision::Compete,

@@ -13,9 +13,9 @@
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 //!
-//! A producer whose latest announced chunk was replaced or has expired counts as having sent nothing
-//! but certificates, until a block includes one of its chunks. It thus holds its shard at most in every
-//! second turn. If it is honest, the competitor only wastes work, because proposers prefer the late chunk.
+//! If a producer's latest announced chunk was replaced or has expired, only its certificate delays a
+//! competitor. It thus holds its shard at most in every second turn. If it is honest, the competitor
+//! mostly only wastes work, because proposers prefer a chunk that is one block late.
 //!
 //! Among a shard's certified chunks a proposer prefers one that is a block late, so that the next
 //! producer cannot replace it, and then the newest, because an older certificate may have been
@@ -116,9 +116,9 @@ impl Progress {
         self.arrivals[1].map(|(_, time)| time)
     }
 
-    /// Returns whether only `failed_producers` have announced the chunk, and no certificate has arrived.
-    pub fn is_ignored(&self, failed_producers: &BTreeSet<ValidatorId>) -> bool {
-        self.get_certificate_time().is_none() && self.announcers.is_subset(failed_producers)
+    /// Returns whether a certificate has arrived, or an announcer is not among `failed_producers`.
+    pub fn is_awaited(&self, failed_producers: &BTreeSet<ValidatorId>) -> bool {
+        self.get_certificate_time().is_some() || !self.announcers.is_subset(failed_producers)
     }
 
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.
@@ -127,9 +127,10 @@ impl Progress {
         context: &mut Context,
         height: &ChunkHeight,
         shard: ShardId,
+        failed_producers: &BTreeSet<ValidatorId>,
     ) -> Decision {
         let is_predecessor = height.height().next() == context.chain.height();
-        if !is_predecessor && !context.chain.is_loaded() {
+        if !self.is_awaited(failed_producers) || !(is_predecessor || context.chain.is_loaded()) {
             return Decision::Compete;
         }
         let has_evidence = self.evidence.is_some();
