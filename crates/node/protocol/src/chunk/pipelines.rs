@@ -1,7 +1,7 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Ordering, ops::RangeInclusive, time::Duration};
+use std::collections::BTreeMap;
+use std::{ops::RangeInclusive, time::Duration};
 
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
@@ -33,8 +33,6 @@ pub(crate) struct ChunkPipelines {
     writer: EndorsementWriter,
     next_ping_time: Duration,
     producer_pings: ProducerPings,
-    /// The producers whose latest announced chunk was replaced or has expired.
-    failed_producers: BTreeSet<ValidatorId>,
 }
 
 impl ChunkPipelines {
@@ -45,7 +43,6 @@ impl ChunkPipelines {
             writer: EndorsementWriter::default(),
             next_ping_time: Duration::ZERO,
             producer_pings: ProducerPings::default(),
-            failed_producers: BTreeSet::new(),
         }
     }
 
@@ -104,7 +101,7 @@ impl ChunkPipelines {
         proposal: &ProposalState,
     ) {
         self.producer_pings.poll(context, sources.keys().copied());
-        let Self { current, late, failed_producers, .. } = self;
+        let Self { current, late, .. } = self;
         for (&shard, source) in sources.iter_mut() {
             let duties = current.height.duties();
             if duties.find_backup_producer(shard) == context.chain.validator_id()
@@ -116,7 +113,7 @@ impl ChunkPipelines {
             }
             if let Some(producer) = current.producers.get_mut(&shard) {
                 producer.poll_build(context, &current.height, source, |context| {
-                    poll_earlier_chunks(context, late, failed_producers, shard)
+                    poll_earlier_chunks(context, late, shard)
                 });
             }
         }
@@ -158,29 +155,10 @@ impl ChunkPipelines {
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
-        self.update_failed_producers(context, block);
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
         let chain = &context.chain;
         self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));
         self.send_pings(context, sources);
-    }
-
-    /// Records the outcome of each announced chunk that `block` includes, replaces or lets expire.
-    fn update_failed_producers(&mut self, context: &Context, block: &Block) {
-        for ChunkPipeline { height, progress, .. } in &self.late {
-            for (&shard, progress) in progress {
-                let chunk = block.body.find_chunk(shard);
-                match chunk.map(|chunk| chunk.header.get_execution_height().cmp(&height.height())) {
-                    Some(Ordering::Equal) => {
-                        self.failed_producers.retain(|id| !progress.announcers.contains(id))
-                    }
-                    // Its predecessor can displace a chunk at will.
-                    Some(Ordering::Less) => {}
-                    _ if context.chain.is_includable(shard, height.height()) => {}
-                    _ => self.failed_producers.extend(&progress.announcers),
-                }
-            }
-        }
     }
 
     /// Returns how long the producer of `chunk` waited at least, if `chunk` replaces an announced one
@@ -192,9 +170,7 @@ impl ChunkPipelines {
             let progress = progress.get(&chunk.header.shard)?;
             let is_late =
                 progress.get_certificate_time().is_none_or(|time| time > height.get_deadline());
-            let was_awaited =
-                height.height().next() == own_height && progress.is_awaited(&self.failed_producers);
-            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(was_awaited))
+            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(height.height().next() == own_height))
         });
         waits.max().map(|wait_ms| timers.scale_ms(wait_ms))
     }
@@ -254,14 +230,13 @@ impl ChunkPipelines {
 fn poll_earlier_chunks(
     context: &mut Context,
     pipelines: &mut [ChunkPipeline],
-    failed_producers: &BTreeSet<ValidatorId>,
     shard: ShardId,
 ) -> Decision {
     let mut decision = Decision::Build;
     for ChunkPipeline { height, progress, .. } in pipelines {
         match progress
             .get_mut(&shard)
-            .map(|progress| progress.poll_decision(context, height, shard, failed_producers))
+            .map(|progress| progress.poll_decision(context, height, shard))
         {
             None | Some(Decision::Build) => {}
             Some(Decision::Compete) => decision = Decision::Compete,

@@ -13,16 +13,12 @@
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 //!
-//! If a producer's latest announced chunk was replaced or has expired, only its certificate delays a
-//! competitor. It thus holds its shard at most in every second turn. If it is honest, the competitor
-//! mostly only wastes work, because proposers prefer a chunk that is one block late.
-//!
 //! Among a shard's certified chunks a proposer prefers one that is a block late, so that the next
 //! producer cannot replace it, and then the newest, because an older certificate may have been
 //! withheld. It waits until its deadline while a preferred chunk is possible: 100 ms before its
 //! timeout, or the timeout in a loaded network.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use basalt_chain::BlockError;
 use basalt_types::{
@@ -63,8 +59,6 @@ struct Evidence {
 /// Exists once a producer of the height has announced a chunk.
 #[derive(Default)]
 pub(super) struct Progress {
-    /// The producer, its backup, or both.
-    pub announcers: BTreeSet<ValidatorId>,
     evidence: Option<Evidence>,
     /// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
     arrivals: [Option<(Hash, Duration)>; 2],
@@ -116,21 +110,15 @@ impl Progress {
         self.arrivals[1].map(|(_, time)| time)
     }
 
-    /// Returns whether a certificate has arrived, or an announcer is not among `failed_producers`.
-    pub fn is_awaited(&self, failed_producers: &BTreeSet<ValidatorId>) -> bool {
-        self.get_certificate_time().is_some() || !self.announcers.is_subset(failed_producers)
-    }
-
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.
     pub fn poll_decision(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         shard: ShardId,
-        failed_producers: &BTreeSet<ValidatorId>,
     ) -> Decision {
         let is_predecessor = height.height().next() == context.chain.height();
-        if !self.is_awaited(failed_producers) || !(is_predecessor || context.chain.is_loaded()) {
+        if !is_predecessor && !context.chain.is_loaded() {
             return Decision::Compete;
         }
         let has_evidence = self.evidence.is_some();

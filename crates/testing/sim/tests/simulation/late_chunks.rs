@@ -234,41 +234,6 @@ fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() 
     Ok(())
 }
 
-/// In each of its failing turns, the producer shows a third of the endorsements and never a quorum.
-#[test]
-fn producer_holds_its_shard_again_only_after_an_included_chunk() -> TestResult {
-    let mut simulation = start_simulation(Scenario {
-        region_count: 1,
-        ..Scenario::new(get_seed(), 48, SHARD_COUNT)
-    })?;
-    finalize_blocks(&mut simulation, 5)?;
-    let producer = simulation.head().following_duties().get_chunk_producer(SHARD);
-    let held = [None, None, Some(2), Some(3)];
-    for (turn_index, (is_failing, expected)) in [
-        (true, held),
-        (true, [None, Some(1), Some(2), Some(3)]),
-        (false, [Some(0), Some(1), Some(2), Some(3)]),
-        (true, held),
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        while simulation.head().following_duties().get_chunk_producer(SHARD) != producer {
-            finalize_blocks(&mut simulation, 1)?;
-        }
-        let height = get_unbuilt_height(&simulation);
-        let mut endorsement_counts = BTreeMap::<PeerId, u32>::new();
-        simulation.set_interceptor(build_filter(move |_, to, message| {
-            let is_limited = is_failing && find_endorsed(message) == Some((height, SHARD));
-            let count = endorsement_counts.entry(to).or_default();
-            *count += u32::from(is_limited);
-            (!is_limited || *count <= 10).then_some(Duration::ZERO)
-        }));
-        assert_eq!(list_execution_offsets(&mut simulation, height)?, expected, "turn {turn_index}");
-    }
-    Ok(())
-}
-
 /// How a quarter of the stake makes its endorsements useless.
 #[derive(Clone, Copy, Debug)]
 enum Attack {
