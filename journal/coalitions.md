@@ -135,6 +135,8 @@ region's collector, so two faulty collectors could leave a region without certif
 | That marking alone | 24,300 | | |
 | No temporary limit; no smaller competitor; no budget at all | 23,100; 22,300; 23,900 | | No: the first two together lower 42 saturated hosts from 7,900 to 6,100 |
 
+The table's rates are of the prototypes. The kept code left 23,800 and 23,200 for `all-flooding`, 21,000 and 21,500 for `all-delaying`, and 23,500 and 23,200 for `all-withholding`.
+
 A competing chunk also no longer halves the relay allowance. The simulator does not scale the allowance, so that has no measurement of its own.
 
 Saturated hosts gained nothing: `all-flooding` left 7,900 with or without the collectors' change, 8,100 to 8,400 with the marking, and 7,900 if one wasted payload restricted its producer.
@@ -142,3 +144,36 @@ The guess that validators which do not endorse could simply be treated as crashe
 
 On 25 machines, the kept changes together with the other commits up to 4b60df6 raised the rate from 5,480 to 5,860 of 6,250/s, and shortened the block interval from 1.23 to 1.02 s. These are single runs
 on different machines. Before the attack, that network had a credit p99 of 1.64 s over 20 s without faults.
+
+## Uneven budgets and failed producers
+
+The commit "Prototype fairer budgets and ignoring failed producers" has a trace of every turn, and the prototypes below. The two commits after it refine the second one.
+
+**Saturated hosts have little left to gain.** On 42 hosts with 20% of stake, `all-withholding` sent as many witness bytes as a crash, 4.6 million in the simulator's scale (seeds 2 and 3). Faulty
+producers' chunks were a fifth of them, and honest chunks that no block included another 15%. The member attacks alone left 91% of the crash rate (seed 1). Each faulty producer has about one turn
+in the 30 s, so nothing that learns from turns can remove its share.
+
+**With spare CPU time, most of the measured shortfall is latency.** A rate over 50 s omits the transfers in progress at its end. On 25 hosts of 3 cores, seconds 30 to 90 of the attack carried 26,100 to 26,500/s for
+`all-flooding` and `all-withholding` on seeds 1 and 2, so the first backlog drained. Seed 4 carried only 23,200 and 20,600. In a run of that seed, 19 of 59 proposers were faulty. The
+run on 25 machines fits either case: its shortfall of 6% over 120 s equals its median latency of 7.5 s. It was not repeated for longer.
+
+The trace showed budgets from 2 to 90 simulated transactions at one height, because increases and decreases are both multiplicative. Figures are over 90 s on those 25 hosts, for the three combinations on seeds 1 to 4:
+
+| Rule | Mean transfers/s | Mean and highest credit p99 |
+|---|---|---|
+| None | 23,560 | 32 and 58 s |
+| In a loaded network, each chunk moves a small budget halfway to the network's mean size | 23,860 | 28 and 53 s |
+| The same only after a chunk within its target, and at most doubling | 23,800 | 27 and 38 s |
+| Nobody waits for a producer whose latest announced chunk failed, and the competitor is small | 23,510 | 35 and 53 s |
+
+| Other trial | Result |
+|---|---|
+| The second rule at 90,000/s offered without a coalition, six seeds | 72,500 instead of 71,000/s, with a range of 10,000 between seeds. The third rule gave 71,100 |
+| The second rule in any network, on saturated hosts | 12,300 instead of 11,700/s (two combinations, two seeds). A lost region, stragglers and slow links were unchanged |
+| Backoffs that stop at the mean size for four blocks | 11,800 instead of 12,300/s |
+| Budgets of at most 1.5 times the mean size | 9,800/s |
+| No rule for hot shards | Identical figures |
+| The last rule with a competitor of the whole budget | A mean p99 of 27 instead of 35 s over seconds 30 to 90 (three seeds). It stalled the throttled shard of `recovery_continues_a_batch_that_a_late_chunk_applied_in_part` on all five seeds, which only half of the lowest budget gets through |
+
+None is kept. A gain of 1% does not pay for another planner rule that cannot be checked on the reference network. The last rule does limit a faulty producer to holding its shard in every second turn, and
+shows that those holds cost nothing measurable.
