@@ -271,3 +271,34 @@ The faults below were open when it ended. `A` and `B` are account ids, and `/` i
 | Full disk | A node stopped and named the file. With free space the network resumed, kept the last payment and passed the audit |
 
 Not tried: files and homes of earlier releases, pruned history, midnight, `execute_batch`, the alert rules and the backup's service file.
+
+## Installation, proxy and alerts
+
+A model ran each trial once, with release builds on a busy machine. Verdicts are model-labelled.
+
+| Trial on 49f7cfc | Result |
+|---|---|
+| `cargo run`, and `cargo install` from a checkout and from a git URL | No warning about a profile |
+| `cargo package`, then an install from the extracted archives with `[patch.crates-io]` | All 21 crates verified. The binary has overflow checks and aborts on a panic. No registry was used |
+| The README's walkthrough, the production set-up, its observers and the Python example, with the git and the packaged binary | Every command succeeded |
+| A trial balance, a statement by date, and a receipt after the network had stopped | As documented |
+| 50,000 openings in Python, and their events across two iterators | 15.3 and 17.9 s; 50,000 events |
+| Two new archives after the validators had pruned the genesis state, filled by `import` and by `restore` | Both passed an audit from height 0 |
+
+The other trials used a502e8e with 16 validators, an archive behind `deploy/nginx.conf`, a backup and Prometheus 2.42.
+
+| Trial | Result |
+|---|---|
+| One address opens 20 event streams through nginx, and then another 900 with varying `X-Forwarded-For` | With `trusted_proxies`, all 20 stayed open. Without it, 7 did |
+| The status page at 360 px in Chromium: live, a stalled shard and a halt; 35 entries in four pages | Readable, and each entry once |
+| Killed and suspended validators, an old disk, a second process, a crash loop, a corrupt record and a stopped backup | 11 of the 26 alerts fired for their fault. Five more were pending, two of them for the machine's filling disk. The other ten had no fault to report |
+
+| Fault | Fix |
+|---|---|
+| `BasaltFinalityHalted` had not fired 136 s into a halt, because Prometheus evaluates once a minute by default | The rule group has an interval of 15 s |
+| `BasaltChunksMissing` reported 14% five minutes after a recovery, from a node that replayed the stall's blocks. Most nodes had under 1% | The median of the nodes instead of the maximum |
+| At 360 px, one column of figures moved the search field off the screen | Two columns |
+| The audit printed the supply in minor units, in the words that the trial balance uses for major ones | It names the unit |
+
+A record that is corrupted in an open segment while its node is stopped is logged and repaired, but raises no `BasaltDataCorrupt`.
+That stays: a start cannot distinguish it from a write that a power loss tore. The service files did not run under systemd.
