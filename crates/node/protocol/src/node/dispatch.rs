@@ -133,7 +133,7 @@ impl Node {
                     .send([from], Message::Pong { nonce, unix_ms, ready_height, time_claim })
             }
             (Message::Pong { nonce, unix_ms, ready_height, time_claim }, Some(from)) => {
-                self.isolation_detector.handle_pong(from);
+                self.isolation_detector.handle_pong(context, from, nonce);
                 context.record_time_claim(from, time_claim);
                 context.handle_pong(from, nonce, unix_ms, ready_height)
             }

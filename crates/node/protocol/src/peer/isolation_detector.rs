@@ -6,7 +6,8 @@
 //! That outlasts the blocks, which stop arriving once the peers close their connections.
 //!
 //! A quorum includes honest validators that have just been running, so a faulty proposer causes only
-//! pings. A halt has no new block, and so starts no probe.
+//! pings. A halt has no new block, and so starts no probe. Only a pong with the nonce of a ping counts,
+//! because a faulty signer could otherwise hide the isolation with unsolicited ones.
 
 use std::time::Duration;
 
@@ -39,13 +40,14 @@ pub(crate) struct IsolationDetector {
     state: State,
     /// The quorum whose acknowledgements started the latest probe.
     signers: Vec<ValidatorId>,
+    /// The nonce of that probe's pings.
+    nonce: u64,
     checked_height: Height,
 }
 
 /// Returns the deadline of the replies. These pings are not recorded as measurements, because a
 /// quorum would still appear slow after the isolation.
-fn send_pings(context: &mut Context, peers: &[ValidatorId]) -> Duration {
-    let nonce = context.rng.random();
+fn send_pings(context: &mut Context, peers: &[ValidatorId], nonce: u64) -> Duration {
     context.send(peers.iter().copied(), Message::Ping { nonce });
     let deadline = context.timers.now() + REPLY_TIMEOUT;
     context.timers.arm_timer(deadline);
@@ -57,8 +59,12 @@ impl IsolationDetector {
         self.state == State::Isolated
     }
 
-    pub fn handle_pong(&mut self, from: ValidatorId) {
-        if self.state != State::Connected && self.signers.contains(&from) {
+    /// Must precede [`Context::handle_pong`], which forgets the ping.
+    pub fn handle_pong(&mut self, context: &Context, from: ValidatorId, nonce: u64) {
+        if self.state != State::Connected
+            && self.signers.contains(&from)
+            && (nonce == self.nonce || context.peers.pings.is_pending_nonce(from, nonce))
+        {
             self.state = State::Connected;
         }
     }
@@ -74,7 +80,7 @@ impl IsolationDetector {
         let mut has_passed = |deadline| context.timers.poll_deadline(deadline).is_ready();
         self.state = match self.state {
             State::AwaitingSample { deadline } if has_passed(deadline) => {
-                State::AwaitingQuorum { deadline: send_pings(context, &self.signers) }
+                State::AwaitingQuorum { deadline: send_pings(context, &self.signers, self.nonce) }
             }
             State::AwaitingQuorum { deadline } if has_passed(deadline) => State::Isolated,
             state => state,
@@ -97,8 +103,9 @@ impl IsolationDetector {
             let get_weight = |&id: &ValidatorId| validators.get_validator(id).stake.max(1) as f64;
             let sample = signers.sample_weighted(&mut context.rng, SAMPLE_COUNT, get_weight);
             let sample = Vec::from_iter(sample.expect("each weight is positive").copied());
-            self.state = State::AwaitingSample { deadline: send_pings(context, &sample) };
-            self.signers = signers;
+            (self.signers, self.nonce) = (signers, context.rng.random());
+            self.state =
+                State::AwaitingSample { deadline: send_pings(context, &sample, self.nonce) };
         }
     }
 }

@@ -106,6 +106,10 @@ impl Pings {
         self.peers[peer.as_index()].pending_ping.is_some()
     }
 
+    pub fn is_pending_nonce(&self, peer: ValidatorId, nonce: u64) -> bool {
+        self.peers[peer.as_index()].pending_ping.is_some_and(|ping| ping.0 == nonce)
+    }
+
     /// Returns when the first ping after the latest reply of `peer` was sent.
     pub fn get_unanswered_since(&self, peer: ValidatorId) -> Option<Duration> {
         self.peers[peer.as_index()].unanswered_since

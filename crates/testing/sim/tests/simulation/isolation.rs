@@ -1,6 +1,6 @@
 //! Validators that receive blocks but cannot send.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Scenario, Simulation, Violation};
@@ -100,4 +100,26 @@ fn halt_isolates_nobody() -> TestResult {
     assert_isolated(&mut simulation, &[], 15)?;
     assert!(submit_transfer(&mut simulation, &nodes, 0)?);
     Ok(())
+}
+
+#[test]
+fn unsolicited_pongs_hide_no_isolation() -> TestResult {
+    let (mut simulation, nodes) = start_network()?;
+    // Each validator of the second region repeats its first pong to each target for 40 s.
+    let (scenario, targets) = (simulation.scenario().clone(), nodes.clone());
+    let mut links = BTreeSet::new();
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        let is_repeated = matches!(message, Message::Pong { .. })
+            && scenario.get_region_index(from) == 1
+            && targets.contains(&to)
+            && links.insert((from, to));
+        let copy_count = if is_repeated { 200 } else { 1 };
+        Vec::from_iter((0..copy_count).map(|index| (index * SECOND / 5, message.clone())))
+    })));
+    finalize_blocks(&mut simulation, VALIDATOR_COUNT.into())?;
+    let kind = FaultKind::Partition { blocks_inbound: false, blocks_outbound: true };
+    simulation.inject_fault(kind, nodes.clone(), 20 * SECOND);
+    finalize_blocks(&mut simulation, 2)?;
+    simulation.run_for(SECOND)?;
+    assert_isolated(&mut simulation, &nodes, 2)
 }
