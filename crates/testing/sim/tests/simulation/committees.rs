@@ -110,6 +110,46 @@ fn quarter_of_stake_that_withholds_only_endorsements_stalls_no_shard() -> TestRe
     Ok(())
 }
 
+/// A quorum is 43 of 128 validators, and a healthy first committee has 50. The first members of each
+/// draw do not endorse, so no validator counts as silent.
+#[test]
+fn first_committees_of_a_small_network_follow_recent_certificates() -> TestResult {
+    const SHARD_COUNT: u16 = 8;
+    const BLOCK_COUNT: u32 = 8;
+    let mut simulation = start_simulation(Scenario {
+        region_count: 1,
+        ..Scenario::new(get_seed(), 128, SHARD_COUNT)
+    })?;
+    let mut withheld = BTreeSet::new();
+    let mut count_growths = || {
+        let earlier_count = simulation.counters().get("node.committee_grown");
+        for _ in 0..BLOCK_COUNT {
+            let duties = simulation.head().following_duties().clone();
+            for shard in (0..SHARD_COUNT).map(ShardId) {
+                let committee = duties.draw_committee(shard, u16::MAX);
+                let members = committee.iter_validators().take(if shard.0 < 2 { 16 } else { 8 });
+                withheld.extend(members.map(|id| (duties.height(), shard, PeerId::from(id))));
+            }
+            let withheld = withheld.clone();
+            simulation.set_interceptor(build_filter(move |from, _, message| match message {
+                Message::AtHeight(height, HeightMessage::Endorsement { shard, .. })
+                    if withheld.contains(&(*height, *shard, from)) =>
+                {
+                    None
+                }
+                _ => Some(Duration::ZERO),
+            }));
+            finalize_blocks(&mut simulation, 1)?;
+        }
+        Ok::<_, Violation>(simulation.counters().get("node.committee_grown") - earlier_count)
+    };
+    count_growths()?;
+    // The two shards with the longest certificates grow at most twice, and the others need not grow.
+    let growth_count = count_growths()?;
+    assert!(growth_count <= u64::from(2 * 2 * BLOCK_COUNT), "growth_count {growth_count}");
+    Ok(())
+}
+
 #[test]
 fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 100, 2);
