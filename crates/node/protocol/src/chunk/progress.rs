@@ -56,12 +56,15 @@ struct Evidence {
     is_verified: bool,
 }
 
+/// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
+type Arrivals = [Option<(Hash, Duration)>; 2];
+
 /// Exists once a producer of the height has announced a chunk.
 #[derive(Default)]
 pub(super) struct Progress {
     evidence: Option<Evidence>,
-    /// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
-    arrivals: [Option<(Hash, Duration)>; 2],
+    /// Those of the producer, and those of its backup, which could otherwise falsify the producer's.
+    arrivals: [Arrivals; 2],
 }
 
 impl Progress {
@@ -81,33 +84,40 @@ impl Progress {
         let signers = Vec::from_iter(committee.iter_signers(&chunk.endorsements.signers));
         let seat_count: u16 = signers.iter().map(|member| member.seat_count).sum();
         let is_certificate = seat_count >= committee.size.quorum;
-        if seat_count < committee.size.seat_count.div_ceil(EVIDENCE_DIVISOR)
-            || self.evidence.as_ref().is_some_and(|known| known.is_certificate >= is_certificate)
-        {
+        if seat_count < committee.size.seat_count.div_ceil(EVIDENCE_DIVISOR) {
             return;
         }
         let chunk_hash = chunk.header.compute_hash();
+        let is_backup = sender != height.duties().get_chunk_producer(chunk.header.shard);
+        let arrivals = &mut self.arrivals[usize::from(is_backup)];
+        if arrivals[1].is_none() {
+            arrivals[usize::from(is_certificate)].get_or_insert((chunk_hash, context.timers.now()));
+        }
+        if self.evidence.as_ref().is_some_and(|known| known.is_certificate >= is_certificate) {
+            return;
+        }
         let payload = SigningPayload::Endorsement { chunk_hash };
         let claim = Some(AggregateClaim {
             digest: payload.compute_digest(context.chain.spec.chain_id()),
             signers: signers.iter().map(|member| member.validator).collect(),
             signature: chunk.endorsements.signature,
         });
-        self.arrivals[usize::from(is_certificate)]
-            .get_or_insert((chunk_hash, context.timers.now()));
         self.evidence = Some(Evidence { chunk, sender, is_certificate, claim, is_verified: false });
     }
 
     /// Returns when a partial aggregate and when a certificate arrived for the finalized chunk with
     /// `endorsed_hash`. A producer that sends false ones achieves no more than with a small chunk.
     pub fn find_arrival_times(&self, endorsed_hash: Hash) -> [Option<Duration>; 2] {
-        self.arrivals
-            .map(|arrival| arrival.filter(|(hash, _)| *hash == endorsed_hash).map(|(_, time)| time))
+        let find_time = |arrival: Option<(Hash, Duration)>| {
+            arrival.filter(|(hash, _)| *hash == endorsed_hash).map(|(_, time)| time)
+        };
+        let mut times = self.arrivals.into_iter().map(|arrivals| arrivals.map(find_time));
+        times.find(|times| times.iter().any(Option::is_some)).unwrap_or_default()
     }
 
     /// Returns when a certificate arrived. A false one achieves no more than a small chunk.
     pub fn get_certificate_time(&self) -> Option<Duration> {
-        self.arrivals[1].map(|(_, time)| time)
+        self.arrivals.iter().filter_map(|[_, certificate]| certificate.map(|(_, time)| time)).min()
     }
 
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.

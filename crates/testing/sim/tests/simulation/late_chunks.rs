@@ -234,6 +234,73 @@ fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() 
     Ok(())
 }
 
+/// The design permits one block. `journal/rule-changes-review.md` has the second as an open finding.
+#[test]
+fn faulty_producer_holds_its_shard_at_most_two_blocks_longer_under_load() -> TestResult {
+    for (deception, max_offset) in
+        [(Deception::Silence, 1), (Deception::Evidence, 2), (Deception::SelectiveCertificate, 3)]
+    {
+        let mut simulation = start_simulation(Scenario {
+            region_count: 1,
+            ..Scenario::new(get_seed(), 48, SHARD_COUNT)
+        })?;
+        finalize_blocks(&mut simulation, 5)?;
+        let duties = simulation.head().following_duties().clone();
+        let height = duties.height();
+        let mut interceptor = deceive(deception, duties).expect("each deception has one");
+        // The network counts as loaded, because the other shards' witnesses are late.
+        simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+            let is_late = find_manifest(message)
+                .is_some_and(|manifest| manifest.shard != SHARD && manifest.height >= height);
+            let mut messages = interceptor(from, to, message);
+            messages.iter_mut().for_each(|(delay, _)| *delay += SECOND * 8 / 10 * is_late.into());
+            messages
+        })));
+        let chunks = list_chunks(finalize_blocks(&mut simulation, 8)?, SHARD);
+        let heights = chunks.iter().map(|chunk| chunk.header.get_execution_height());
+        let honest_height = heights.filter(|&other| other > height).min().expect("a later chunk");
+        let offset = honest_height.count_blocks_since(height);
+        assert!(offset <= max_offset, "{deception:?}: offset {offset}");
+    }
+    Ok(())
+}
+
+/// The next producer ignores an honest chunk that misses two blocks, and its own chunk misses one.
+#[test]
+fn next_producer_that_replaces_a_late_chunk_delays_no_later_one() -> TestResult {
+    for is_silent in [true, false] {
+        let mut simulation = start_simulation(Scenario {
+            region_count: 1,
+            ..Scenario::new(get_seed(), 48, SHARD_COUNT)
+        })?;
+        finalize_blocks(&mut simulation, 5)?;
+        let height = get_unbuilt_height(&simulation);
+        let next_producer = simulation.head().predict_chunk_producer(SHARD, height.next()).into();
+        simulation.set_interceptor(build_filter(move |_, to, message| {
+            match (find_endorsed(message), message) {
+                (Some(chunk), _) if chunk == (height, SHARD) => Some(2 * SECOND),
+                (Some(chunk), _) if chunk == (height.next(), SHARD) => {
+                    (!is_silent).then_some(SECOND * 12 / 10)
+                }
+                (Some((other_height, _)), _) if other_height >= height => Some(SECOND * 12 / 10),
+                (_, Message::AtHeight(_, HeightMessage::ChunkProgress { .. }))
+                    if to == next_producer =>
+                {
+                    None
+                }
+                _ => Some(Duration::ZERO),
+            }
+        }));
+        let chunks = list_chunks(finalize_blocks(&mut simulation, 7)?, SHARD);
+        let heights = chunks.iter().map(|chunk| chunk.header.get_execution_height());
+        let offsets =
+            heights.filter(|&other| other >= height).map(|other| other.count_blocks_since(height));
+        let offsets = Vec::from_iter(offsets);
+        assert!(offsets[0] <= 1 && offsets[1] == 3, "is_silent {is_silent}: offsets {offsets:?}");
+    }
+    Ok(())
+}
+
 /// How a quarter of the stake makes its endorsements useless.
 #[derive(Clone, Copy, Debug)]
 enum Attack {
@@ -343,6 +410,51 @@ fn backup_does_not_replace_a_running_producer() -> TestResult {
     assert!(
         chunks.iter().all(|chunk| !backup_chunks.borrow().contains(&chunk.compute_endorsed_hash()))
     );
+    Ok(())
+}
+
+/// Returns a replica's budget after an honest chunk that is one block late. If `is_forging`, the backup
+/// has sent a false certificate before it.
+fn measure_budget_after_late_chunk(is_forging: bool) -> Result<usize, Violation> {
+    let mut scenario = Scenario::new(get_seed(), 48, SHARD_COUNT);
+    scenario.account_count = 20_000;
+    (scenario.workload.requests_per_second, scenario.workload.max_batch_length) = (40, 80);
+    let mut simulation = start_simulation(scenario)?;
+    let mut forged = list_chunks(finalize_blocks(&mut simulation, 5)?, SHARD)[0].clone();
+    let duties = simulation.head().following_duties().clone();
+    let height = duties.height();
+    let backup = PeerId::from(duties.find_backup_producer(SHARD).expect("several replicas"));
+    (forged.header.height, forged.header.delay_blocks) = (height, 0);
+    let mut replicas = list_replicas(&simulation, SHARD);
+    replicas.retain(|&id| id != backup);
+    let observed = replicas[0];
+    let is_sent = Rc::new(Cell::new(!is_forging));
+    let shared_flag = is_sent.clone();
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        let is_late = find_endorsed(message) == Some((height, SHARD));
+        let mut messages = vec![(SECOND * 7 / 10 * is_late.into(), message.clone())];
+        if (from, to) == (backup, observed) && !shared_flag.replace(true) {
+            let evidence = Some(Box::new(forged.clone()));
+            let progress = HeightMessage::ChunkProgress { shard: SHARD, evidence };
+            messages.push((SECOND / 5, Message::AtHeight(height, progress)));
+        }
+        messages
+    })));
+    finalize_blocks(&mut simulation, 3)?;
+    let chunk = list_chunks(get_latest_blocks(&simulation, 1), SHARD)[0];
+    assert!(is_sent.get() && chunk.header.get_execution_height() == height);
+    simulation
+        .run_until(SECOND, |state| state.get_status(observed).unwrap().height == height.next())?;
+    let shards = &simulation.get_status(observed).unwrap().shards;
+    Ok(shards.iter().find(|status| status.shard == SHARD).expect("a replica").byte_budget)
+}
+
+#[test]
+fn false_certificate_of_a_backup_does_not_lower_the_budget() -> TestResult {
+    let expected = measure_budget_after_late_chunk(false)?;
+    let byte_budget = measure_budget_after_late_chunk(true)?;
+    println!("byte_budget {byte_budget}, expected {expected}");
+    assert!(10 * byte_budget >= 9 * expected);
     Ok(())
 }
 
