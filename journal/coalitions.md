@@ -175,5 +175,5 @@ The trace showed budgets from 2 to 90 simulated transactions at one height, beca
 | No rule for hot shards | Identical figures |
 | The last rule with a competitor of the whole budget | A mean p99 of 27 instead of 35 s over seconds 30 to 90 (three seeds). It stalled the throttled shard of `recovery_continues_a_batch_that_a_late_chunk_applied_in_part` on all five seeds, which only half of the lowest budget gets through |
 
-None is kept. A gain of 1% does not pay for another planner rule that cannot be checked on the reference network. The last rule does limit a faulty producer to holding its shard in every second turn, and
-shows that those holds cost nothing measurable.
+None is kept. A gain of 1% does not pay for another planner rule that cannot be checked on the reference network. The last rule removed the repeated holds of these attacks without a measurable gain.
+A reviewer also evaded it in every turn: the producer cleared its record by announcing as the backup of an included chunk.
