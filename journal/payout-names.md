@@ -123,7 +123,7 @@ Now there is one search. It joins each run of fields around the amount, whole or
 that `-`, `/`, `:` or `.` join stay together, so `2027-10,950.50` and `BP95-1,950.50` pass.
 
 **Cost.** `invoice 17,950.50`, `INV-17,950.50` and `12,13th salary` are refused too, as they have the same form. The documented order of columns is
-unaffected. Quotes are no way out, because Python's reader does not report them.
+unaffected. Quoting every field of the row is the way out, since the [sixth trial](user-trials.md#fixes-after-the-sixth-trial).
 
 ## An unnamed payout that is rerun under a name
 

@@ -245,7 +245,7 @@ Not tried: the Rust SDK directly, `restore` with the new binary, the alert rules
 
 A sixth model used only the manual, `--help` and the SDKs' generated references. It had a debug build of d413dd2, a production network with four
 currencies, and a test network with 4 shards and an id window of 20 s. Verdicts are model-labelled, and payments were checked by balances.
-The faults below were open when it ended. `A` and `B` are account ids, and `/` is a line break.
+The faults below were open when it ended, and are [fixed](#fixes-after-the-sixth-trial). `A` and `B` are account ids, and `/` is a line break.
 
 | Fault | Input | Result |
 |---|---|---|
@@ -271,6 +271,19 @@ The faults below were open when it ended. `A` and `B` are account ids, and `/` i
 | Full disk | A node stopped and named the file. With free space the network resumed, kept the last payment and passed the audit |
 
 Not tried: files and homes of earlier releases, pruned history, midnight, `execute_batch`, the alert rules and the backup's service file.
+
+### Fixes after the sixth trial
+
+| Fault | Fix | Rejected or left |
+|---|---|---|
+| Rows inside a quoted field | Both programs refuse every field with a line break. The journals of earlier releases accept a space for one in a paid reference | Refusing digits on later lines misses `"Ann,A,10.00,USD / Bob",B,20.00,USD`. Counting separators was the rule that failed |
+| A label in any column | A total has one label, and otherwise only the amount and the currency | `Sum,,10.00,USD` under `name` is still a total if the amount matches |
+| Respelled names | Folding drops every character with a nonzero combining class, and maps 8 letters, the dashes and the typographic quotes to ASCII. Names that folded to ASCII keep their ids | Category Mn changes between Unicode versions and includes Indic vowels. Transliteration libraries differ between the languages. Other letters, such as `ɗ`, still make another name |
+| Secret keys in errors | `basalt` refuses an argument with the secret prefix before parsing. Its errors, the API's and Python's redact keys, also those without a prefix and those in a CSV file | 64 digits cannot be refused, because a hash is a valid reference or name. Python's own `OSError` still quotes a key that is passed as the path of a network or payout file, except in the example |
+| No disk warning | The node sampled hourly. It now samples every 10 s, and repeats the warning when the free space halves. On a 36 MiB file system all four nodes warned after 10 s | A period under an hour counts as an hour, so a start-up warns only if it takes 1/169 of the free space. After an idle day, a sudden fill warns at an eighth |
+| `--use-successor` at the end of a window | The command looks the id up again. Of 20 ids from 200 ms after to 250 ms before that end, 13 failed before and none after | |
+| Quoted rows were refused | A row whose fields are all quoted has one reading. That is the only way out that the message names, since it works for every column order and in both programs | `"12",50` is still refused |
+| `salary ,50` | Unchanged. Neither program accepts `,50` as an amount, so the row has one reading | |
 
 ## Installation, proxy and alerts
 

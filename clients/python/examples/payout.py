@@ -9,16 +9,23 @@ import sqlite3
 import sys
 from datetime import UTC, date, datetime, time
 from pathlib import Path
+from typing import NoReturn
 
 from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
+from basalt_ledger.keys import redact_secret_keys
 from basalt_ledger.payout_files import read_rows
 from basalt_ledger.payout_ids import DERIVED_NAME_PREFIX, Row, fold_name
 from basalt_ledger.payout_journals import settle_journal
 from basalt_ledger.payouts import Payout
 
 
+class RedactingParser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        super().error(redact_secret_keys(message))
+
+
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = RedactingParser(description=__doc__)
     parser.add_argument("file", type=Path)
     parser.add_argument("--network", type=Path, default=Path("localnet/network.json"))
     parser.add_argument("--sender", required=True, help="the sender's account id")
@@ -86,4 +93,4 @@ if __name__ == "__main__":
     try:
         sys.exit(main())
     except (BasaltError, OSError, ValueError, sqlite3.Error) as error:
-        sys.exit(f"error: {error}")
+        sys.exit(redact_secret_keys(f"error: {error}"))

@@ -25,9 +25,10 @@ from basalt_ledger import (
     create_payment_id,
     format_account_id,
 )
-from basalt_ledger.payout_files import check_split_amount
+from basalt_ledger.payout_files import check_split_amount, read_rows
 from basalt_ledger.payout_ids import PayoutIds, Round, Row, fold_name
 from basalt_ledger.payouts import Payout
+from basalt_ledger.transactions import parse_transaction_id
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 HEADER = "to,amount,currency,reference\n"
@@ -115,6 +116,37 @@ def test_finds_the_split_amounts_of_the_shared_vectors(header, line, second_read
     refusal = pytest.raises(ValueError, match=re.escape(f"reads as {second_reading};"))
     with refusal if second_reading else nullcontext():
         check_split_amount(fields, header.split(",").index("amount"), "USD", 2)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    json.loads((PACKAGE_DIRECTORY.parent / "payout-quote-vectors.json").read_bytes()),
+)
+def test_reads_the_quotes_of_the_shared_vectors(client, tmp_path, content, expected):
+    (path := tmp_path / "rows.csv").write_bytes(content.encode())
+    with pytest.raises(ValueError, match=expected) if isinstance(expected, str) else nullcontext():
+        assert sum(row.transfer.amount for row in read_rows(client.genesis, path)) == expected
+
+
+@pytest.mark.parametrize("prefix", ["", "basalt-secret-key-2:"])
+def test_errors_never_quote_a_secret_key(client, check_run, prefix):
+    key = prefix + "ab" * 32
+    Path("rows.csv").write_text(key)
+    for call in (
+        lambda: read_rows(client.genesis, Path("rows.csv")),
+        lambda: Transfer(key.upper(), "USD", 1),
+        lambda: Transfer(SENDER, "USD", 1, key + "\n"),
+        lambda: client.get_account(key),
+        lambda: parse_transaction_id(key),
+        lambda: client.resolve_payment_id(SENDER, key),
+        lambda: client.genesis.parse_amount(key, "USD"),
+        lambda: client.genesis.parse_amount("1", key),
+    ):
+        with pytest.raises(ValueError, match="<redacted>") as error:
+            call()
+        assert "abab" not in str(error.value).lower()
+    check_run(2, f"unrecognized arguments: {prefix}<redacted>", "--payout-id=a", key)
+    check_run(1, f"{prefix}<redacted>'", "--payout-id=a", f"--network={key}")
 
 
 def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, get_received_amount):
@@ -207,7 +239,7 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
         check_run(1, "without invisible characters", f"--payout-id={name}")
     check_run(1, "without invisible characters", "--payout-id=january\u0378")
     for name in ["January", "janu ary"]:
-        check_run(1, "differed in case, spaces or accents", f"--payout-id={name}")
+        check_run(1, "was spelled differently", f"--payout-id={name}")
     Path("rows.csv").write_text(Path("rows.csv").read_text().replace("0.02", "0.03", 1))
     check_run(1, "the file has no such row", "--payout-id=january")
     assert get_received_amount(recipient) == 8
@@ -233,7 +265,7 @@ def test_pays_a_declined_row_after_its_correction(check_run, wallet_command, get
         ("id,to,amount,currency\n7,BP95-1,1,USD\n7,BP92-2,1,USD\n", "line 3: id '7' is empty or"),
         (HEADER + "BP95-1,1,250.00,USD,a\n", "line 2: the row has 5 fields"),
         (HEADER + 'BP95-1,10.00,USD,"screen 27""\nBP92-2,20.00,USD,"cable"\n', "line 2: "),
-        (HEADER + 'BP95-1,10.00,USD,"screen\nBP92-2,20.00,USD,27"\n', "line 2: a stray quote"),
+        (HEADER + 'BP95-1,10.00,USD,"screen\nBP92-2,20.00,USD,27"\n', "line 2: a quoted value"),
     ],
 )
 def test_refuses_a_malformed_file(check_run, content, expected):
@@ -242,13 +274,14 @@ def test_refuses_a_malformed_file(check_run, content, expected):
 
 
 def test_continues_a_journal_with_nonce_attempts(client, check_run, get_received_amount):
-    states = {"paid": "credited", "unconfirmed": "unknown", "lost": "unknown", "unsent": "not_sent"}
-    recipient, genesis = write_rows(707, states), client.genesis
+    states = {"a\r\nb": "credited", "sent": "unknown", "lost": "unknown", "unsent": "not_sent"}
+    recipient = write_rows(707, [reference.replace("\r\n", " ") for reference in states])
+    genesis = client.genesis
     terms = f"2 USD from {SENDER} to {recipient} on chain {genesis.chain_id.hex()}"
     with closing(sqlite3.connect("journal")) as journal, journal:
         journal.execute("CREATE TABLE payments (reference TEXT PRIMARY KEY, terms, attempt, state)")
         for nonce, (reference, state) in enumerate(states.items()):
-            height, is_sent = client.get_head_height(), reference in ("paid", "unconfirmed")
+            height, is_sent = client.get_head_height(), reference in ("a\r\nb", "sent")
             transfer = Transfer(recipient, "USD", 2, reference)
             transaction = Transaction(SENDER, nonce, height + (10 if is_sent else 3), transfer)
             attempt = transaction.sign(genesis.chain_id, genesis.currency_codes, KEY, height)

@@ -33,7 +33,7 @@ WINDOW_MS = 8000
 UNOPENED_ACCOUNT = 10**9
 REFUSALS = (
     "no such row",
-    "differed in case",
+    "was spelled differently",
     "with other rows",
     "cannot show",
     "declined",

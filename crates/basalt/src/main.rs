@@ -8,9 +8,11 @@ mod output;
 mod production;
 mod test_network;
 
-use std::process::ExitCode;
+use std::{ffi::OsString, process::ExitCode};
 
-use clap::{Parser, Subcommand};
+use basalt_files::redact_error_message;
+use basalt_types::SECRET_KEY_PREFIX;
+use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 use rustix::fs::Mode;
 
 /// A sharded payments ledger with stateless validation.
@@ -82,11 +84,29 @@ fn block_on<F: Future>(future: F) -> std::io::Result<F::Output> {
     Ok(tokio::runtime::Runtime::new()?.block_on(future))
 }
 
+/// Refuses a secret key in any argument, before a command can print or store it.
+fn parse_arguments() -> Result<Arguments, clap::Error> {
+    let has_key = |argument: OsString| argument.to_string_lossy().contains(SECRET_KEY_PREFIX);
+    let Some(index) = std::env::args_os().position(has_key) else { return Arguments::try_parse() };
+    let message = format!(
+        "argument {index} is a secret key, which no command accepts; pass the path of its file, or \
+         the public key that `basalt key show FILE` prints"
+    );
+    Err(Arguments::command().error(ErrorKind::InvalidValue, message))
+}
+
 fn main() -> ExitCode {
     // Most files that a command creates contain balances, transfers or keys.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let arguments = parse_arguments().unwrap_or_else(|error| {
+        if !error.use_stderr() {
+            error.exit();
+        }
+        eprint!("{}", redact_error_message(error.to_string()));
+        std::process::exit(error.exit_code())
+    });
+    run_command(arguments.command).unwrap_or_else(|error| {
+        eprintln!("error: {}", redact_error_message(format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

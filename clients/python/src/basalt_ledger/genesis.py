@@ -10,6 +10,7 @@ from typing import Any, Self
 from uuid import UUID
 
 from .encoding import Domain, compute_hash, encode_list, encode_string, encode_varint
+from .keys import quote_input
 from .payment_ids import get_created_ms
 from .transactions import format_account_id, parse_account_id
 
@@ -121,11 +122,15 @@ class Genesis:
     def parse_amount(self, text: str, currency: str) -> int:
         """Convert major units such as `12.50` to minor units, without rounding."""
         if currency not in self._decimals:
-            raise ValueError(f"currency is {currency!r}, expected one of {self.currency_codes}")
+            raise ValueError(
+                f"currency is {quote_input(currency)}, expected one of {self.currency_codes}"
+            )
         decimals = self._decimals[currency]
         integer, _, fraction = text.partition(".")
         if not re.fullmatch(r"[0-9]+(\.[0-9]+)?", text) or len(fraction) > decimals:
-            raise ValueError(f"amount is {text!r}, expected digits and at most {decimals} decimals")
+            raise ValueError(
+                f"amount is {quote_input(text)}, expected digits and at most {decimals} decimals"
+            )
         return int(integer + fraction.ljust(decimals, "0"))
 
 

@@ -17,6 +17,17 @@ GROUP_ORDER = (1 << 252) + 27742317777372353535851937790883648493
 _NEGATING_SCALAR = X25519PrivateKey.from_private_bytes((5 * GROUP_ORDER - 1).to_bytes(32, "little"))
 
 
+def redact_secret_keys(text: str) -> str:
+    """Replace whatever may be the digits of a secret key, with or without its prefix."""
+    pattern = rf"(?<={SECRET_KEY_PREFIX})[0-9a-f]+|(?<![0-9a-f])[0-9a-f]{{64}}(?![0-9a-f])"
+    return re.sub(pattern, "<redacted>", text, flags=re.IGNORECASE)
+
+
+def quote_input(value: object) -> str:
+    """Return the representation of a caller's `value` for an error message."""
+    return redact_secret_keys(repr(value))
+
+
 def has_prime_order(public_key: bytes) -> bool:
     """Return True for the public key of every secret key, but for only 1 in 16 random values."""
     y = int.from_bytes(public_key, "little") % (1 << 255)

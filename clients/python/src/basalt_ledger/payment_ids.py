@@ -6,6 +6,8 @@ from uuid import UUID
 
 from blake3 import blake3
 
+from .keys import quote_input
+
 CHECK_DIGIT_COUNT = 8
 # Release 0.2.0 printed this many check digits, which cover only the id.
 ID_ONLY_CHECK_DIGIT_COUNT = 6
@@ -51,7 +53,9 @@ def parse_payment_id(payment_id: UUID | str, sender: str | None = None) -> UUID:
         is_ulid = re.fullmatch("[0-7][0-9A-HJKMNP-TV-Z]{25}", text.upper())
         parsed = UUID(int=int(text.upper().translate(ULID_DIGITS), 32)) if is_ulid else UUID(text)
     except ValueError:
-        raise ValueError(f"payment_id is {payment_id!r}, expected a UUIDv7 or ULID") from None
+        raise ValueError(
+            f"payment_id is {quote_input(payment_id)}, expected a UUIDv7 or ULID"
+        ) from None
     valid_texts = (format_payment_id(parsed, sender), format_payment_id(parsed))
     if period and f"{parsed}.{check_digits.lower()}" not in valid_texts:
         message = f"the check digits of payment_id {payment_id} do not match sender {sender}"

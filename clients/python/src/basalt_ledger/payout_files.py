@@ -6,6 +6,7 @@ from itertools import product
 from pathlib import Path
 
 from .genesis import Genesis
+from .keys import quote_input
 from .payout_ids import Row
 from .transactions import Transfer
 
@@ -18,8 +19,15 @@ NUMBER_WITH_COMMA = re.compile(
 )
 # A number, date, time or account id, such as 2027-10.
 DIGIT_RUN = r"\d(?:[-/:.'\u2019\d]*\d)?"
-POINT_ADVICE = "write it with a decimal point and no comma, such as 1250.00"
-ORDER_ADVICE = "if that is meant, correct the row. Otherwise make the amount the first column"
+FULLY_QUOTED_LINE = re.compile(r'(?:"[^"]*"|,)*\s*')
+SPLIT_AMOUNT_ADVICE = (
+    "if that is meant, write it as one field with a decimal point. "
+    "Otherwise put each field of the row in double quotes"
+)
+LINE_BREAK_ERROR = (
+    "a quoted value continues on the next line, so it could hide a row; "
+    "remove the stray quote, or replace the line break with a space"
+)
 
 
 def read_rows(genesis: Genesis, path: Path) -> list[Row]:
@@ -27,34 +35,40 @@ def read_rows(genesis: Genesis, path: Path) -> list[Row]:
     rows: list[Row] = []
     row_ids: set[str] = set()
     with path.open(encoding="utf-8-sig", newline="") as file:
-        reader, line = csv.reader(file, strict=True), 1
-        try:
-            header = [name.strip().lower() for name in next(reader, [])]
-            if sorted(header) != sorted(REQUIRED_COLUMNS | (OPTIONAL_COLUMNS & set(header))):
-                expected = "to, amount, currency, and optionally reference and id"
-                raise ValueError(f"the header is {header}, expected {expected}")
-            while (line := reader.line_num + 1) and (fields := next(reader, None)) is not None:
-                if any(fields := [field.strip() for field in fields]):
-                    rows.append(row := _parse_row(genesis, header, fields))
-                    if "id" in header and (not row.id or row.id in row_ids):
-                        raise ValueError(f"id {row.id!r} is empty or repeated")
-                    row_ids.add(row.id)
-        except (csv.Error, ValueError) as error:
-            raise ValueError(f"line {line}: {error}") from error
+        lines = list(file)
+    reader, line = csv.reader(lines, strict=True), 1
+    try:
+        header = [name.strip().lower() for name in next(reader, [])]
+        if sorted(header) != sorted(REQUIRED_COLUMNS | (OPTIONAL_COLUMNS & set(header))):
+            expected = "to, amount, currency, and optionally reference and id"
+            raise ValueError(f"the header is {quote_input(header)}, expected {expected}")
+        while (line := reader.line_num + 1) and (fields := next(reader, None)) is not None:
+            # Two stray quotes can join rows into valid CSV, whatever those rows contain.
+            if reader.line_num > line:
+                raise ValueError(LINE_BREAK_ERROR)
+            if any(fields := [field.strip() for field in fields]):
+                is_fully_quoted = FULLY_QUOTED_LINE.fullmatch(lines[line - 1]) is not None
+                rows.append(row := _parse_row(genesis, header, fields, is_fully_quoted))
+                if "id" in header and (not row.id or row.id in row_ids):
+                    raise ValueError(f"id {quote_input(row.id)} is empty or repeated")
+                row_ids.add(row.id)
+    except (csv.Error, ValueError) as error:
+        raise ValueError(f"line {line}: {error}") from error
     if not rows:
         raise ValueError(f"{path} has no rows below its header")
     return rows
 
 
-def _parse_row(genesis: Genesis, header: list[str], fields: list[str]) -> Row:
+def _parse_row(
+    genesis: Genesis, header: list[str], fields: list[str], is_fully_quoted: bool
+) -> Row:
     if len(fields) != len(header):
         raise ValueError(f"the row has {len(fields)} fields, expected {len(header)}")
-    if any(len(field.splitlines()) > 1 and field.count(",") >= len(header) - 1 for field in fields):
-        raise ValueError("a stray quote joins this row with the next one")
     values = dict(zip(header, fields, strict=True))
     currency, reference = values["currency"], values.get("reference", "")
     amount = genesis.parse_amount(values["amount"], currency)
-    check_split_amount(fields, header.index("amount"), currency, genesis.get_decimals(currency))
+    if not is_fully_quoted:
+        check_split_amount(fields, header.index("amount"), currency, genesis.get_decimals(currency))
     return Row(Transfer(values["to"].upper(), currency, amount, reference), values.get("id", ""))
 
 
@@ -66,8 +80,7 @@ def check_split_amount(fields: list[str], index: int, currency: str, decimals: i
     """
     for first, last in product(range(index, -1, -1), range(index, len(fields))):
         if text := _join_amount(fields[first : last + 1], index - first, currency, decimals):
-            advice = POINT_ADVICE if first == index else ORDER_ADVICE
-            raise ValueError(f"the amount also reads as {text}; {advice}")
+            raise ValueError(f"the amount also reads as {text}; {SPLIT_AMOUNT_ADVICE}")
 
 
 def _join_amount(fields: list[str], amount_index: int, currency: str, decimals: int) -> str | None:

@@ -12,6 +12,7 @@ from uuid import UUID
 from blake3 import blake3
 
 from .genesis import Genesis
+from .keys import quote_input
 from .payment_ids import create_payment_id, get_created_ms
 from .transactions import Transfer, parse_account_id
 
@@ -25,6 +26,18 @@ _INVISIBLE_PATTERN = re.compile(
     r"\ufff0-\ufff8\U000e0000-\U000e0fff]"
 )
 """The blank Braille pattern, and Unicode's default-ignorable code points outside category Cf."""
+_FOLDING_TABLE = {
+    ord(character): replacement
+    for characters, replacement in [
+        (" \u0640", ""),
+        ("\u2010\u2012\u2013\u2014\u2015\u2212", "-"),
+        ("\u02bc\u2018\u2019", "'"),
+        ("\u201c\u201d\u201e", '"'),
+        *zip("æđðħłøœŧ", ["ae", "d", "d", "h", "l", "o", "oe", "t"], strict=True),
+    ]
+    for character in characters
+}
+"""Characters that NFKD keeps, and what people type in their place. Payment ids depend on it."""
 
 RowKey = tuple[int, int, int, bytes]
 """The recipient, currency index, amount and id hash. Rows with equal keys are interchangeable."""
@@ -75,16 +88,19 @@ def parse_payout_id(text: str) -> str:
     has_invisible |= _INVISIBLE_PATTERN.search(name) is not None
     if has_invisible or name != name.strip() or not 0 < len(name.encode()) <= MAX_NAME_BYTES:
         expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
-        raise ValueError(f"payout_id is {text!r}, expected {expected}")
+        raise ValueError(f"payout_id is {quote_input(text)}, expected {expected}")
     return name
 
 
 def fold_name(name: str) -> str:
-    """Map names that differ only in case, spaces or accents to one string."""
+    """Map the spellings of a name to one string."""
     # `casefold` keeps the dotless i apart from its capital, and `lower` depends on the context.
     characters = unicodedata.normalize("NFKD", name)
     lowercase = "".join(character.lower().upper().lower() for character in characters)
-    return re.sub(r"[ \u0300-\u036f]", "", lowercase)
+    # Unicode never changes the combining class of an assigned character, unlike its category.
+    return "".join(itertools.filterfalse(unicodedata.combining, lowercase)).translate(
+        _FOLDING_TABLE
+    )
 
 
 class PayoutIds:

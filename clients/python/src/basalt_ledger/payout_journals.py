@@ -1,5 +1,6 @@
 """Reads the SQLite journals of examples/payout.py from releases 0.1.0 and 0.2.0."""
 
+import re
 import sqlite3
 from collections.abc import Sequence
 from contextlib import closing
@@ -10,6 +11,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import NotAcceptedError, RejectedError
+from .keys import quote_input
 from .payment_ids import get_created_ms
 from .payout_ids import DERIVED_NAME_PREFIX, Row
 from .receipts import Receipt
@@ -31,27 +33,37 @@ def settle_journal(
                 (reference TEXT PRIMARY KEY, payment_id, is_repeat);""")
         path.chmod(path.stat().st_mode & ~0o007)
         terms = dict(journal.execute("SELECT reference, terms FROM payments ORDER BY reference"))
+        row_terms = {_replace_line_breaks(reference): text for reference, text in terms.items()}
         for transfer, _ in rows:
             expected = f"{transfer.amount} {transfer.currency} from {sender} to {transfer.to}"
             expected += f" on chain {client.genesis.chain_id.hex()}"
-            if terms.get(transfer.reference, expected) != expected:
-                raise ValueError(f"payment {transfer.reference!r} differs from the journal")
+            if row_terms.get(transfer.reference, expected) != expected:
+                raise ValueError(
+                    f"payment {quote_input(transfer.reference)} differs from the journal"
+                )
         if len({row.transfer.reference for row in rows}) < len(rows):
             raise ValueError("the references are not unique, as the journal requires")
         _settle_attempts(client, journal)
         query = """SELECT reference, state, payment_id
             FROM payments LEFT JOIN payment_ids USING (reference)"""
         paid_times_ms = {
-            reference: get_created_ms(UUID(payment_id)) if payment_id else 0
+            _replace_line_breaks(reference): get_created_ms(UUID(payment_id)) if payment_id else 0
             for reference, state, payment_id in journal.execute(query)
             if state in PAID_STATES
         }
     for transfer, _ in rows:
         if paid_times_ms.get(transfer.reference, from_time_ms) < from_time_ms:
             advice = "a new payment needs a new payout and a reference of its own"
-            raise ValueError(f"{transfer.reference!r} was paid before the date; {advice}")
+            raise ValueError(
+                f"{quote_input(transfer.reference)} was paid before the date; {advice}"
+            )
     name = DERIVED_NAME_PREFIX + blake3(repr(terms).encode()).hexdigest(16)
     return name, [row for row in rows if row.transfer.reference not in paid_times_ms]
+
+
+def _replace_line_breaks(reference: str) -> str:
+    """Earlier releases accepted line breaks, for which a file must now have spaces."""
+    return re.sub(r"\r\n?|\n", " ", reference)
 
 
 def _settle_attempts(client: Client, journal: sqlite3.Connection) -> None:

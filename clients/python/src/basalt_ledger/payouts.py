@@ -12,6 +12,7 @@ from uuid import UUID
 from .client import Client
 from .encoding import Json
 from .errors import BasaltError, NotAcceptedError, RejectedError, UnavailableError
+from .keys import quote_input
 from .payment_set import derive_record_key
 from .payout_ids import ROUND_COUNT, Lock, PayoutIds, Round, Row, SentPayment
 from .receipts import Receipt
@@ -22,8 +23,7 @@ BATCH_SIZE = 24_576
 MAX_IDLE_STEPS = 12
 GAP_ERROR_CODES = ("not_retained", "history_unavailable")
 OTHER_SPELLING_CAUSE = (
-    "that run's name differed in case, spaces or accents, or the row had another id. "
-    "Restore that name or id"
+    "that run's name was spelled differently, or the row had another id. Restore that name or id"
 )
 MISSING_ROW_CAUSE = "the file has no such row. Restore the row, and add any correction as a new row"
 
@@ -146,9 +146,9 @@ class Payout:
             errors = read_statements()
         if errors:
             raise ValueError(
-                f"the ledger cannot show what payout {self._payout_id!r} has paid. It needs a "
-                "network file of nodes or archives that retain the sender's history from height "
-                f"{from_height}: {errors[0]}"
+                f"the ledger cannot show what payout {quote_input(self._payout_id)} has paid. "
+                "It needs a network file of nodes or archives that retain the sender's history "
+                f"from height {from_height}: {errors[0]}"
             ) from errors[0]
         return list(debits.values())
 
@@ -194,8 +194,8 @@ class Payout:
             )
             cause = OTHER_SPELLING_CAUSE if has_equal_row else MISSING_ROW_CAUSE
             raise ValueError(
-                f"payout {self._payout_id!r} has paid {transfer}, but {cause}. A new payout needs "
-                "a new --payout-id"
+                f"payout {quote_input(self._payout_id)} has paid {transfer}, but {cause}. "
+                "A new payout needs a new --payout-id"
             )
         if len(paid) == len(self._rows):
             return None
@@ -204,9 +204,9 @@ class Payout:
         retry = f"again in {max(0, end_ms - self._client.verified_timestamp_ms) // 1000 + 1} s"
         if is_locked and lock != self.ids.lock:
             raise ValueError(
-                f"a run of payout {self._payout_id!r} with other rows ({lock.row_count} in all) or "
-                "another spelling of the name is unfinished. Finish it with its own command, or "
-                f"run this one {retry}"
+                f"a run of payout {quote_input(self._payout_id)} with other rows "
+                f"({lock.row_count} in all) or another spelling of the name is unfinished. "
+                f"Finish it with its own command, or run this one {retry}"
             )
         if (number := number + (not is_locked)) == ROUND_COUNT:
             raise ValueError(f"the payout has used all {ROUND_COUNT} rounds; run it {retry}")

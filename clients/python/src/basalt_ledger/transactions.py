@@ -13,7 +13,7 @@ from uuid import UUID
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .encoding import Domain, Json, Reader, compute_hash, encode_varint
-from .keys import SECRET_KEY_PREFIX, AmbiguousPublicKey, create_key_file, read_key_file
+from .keys import SECRET_KEY_PREFIX, AmbiguousPublicKey, create_key_file, quote_input, read_key_file
 
 MAX_REFERENCE_BYTES = 64
 PUBLIC_KEY_BYTES = 32
@@ -30,7 +30,9 @@ def format_transaction_id(expiry_height: int, sender: int, transaction_hash: byt
 def parse_transaction_id(transaction_id: str) -> tuple[int, int, bytes]:
     """Return the expiry height, the sender and the hash. The check digits are optional."""
     if not re.fullmatch("[0-9a-f]{96}([0-9a-f]{8})?", text := transaction_id.lower()):
-        raise ValueError(f"transaction id is {transaction_id!r}, expected 104 hexadecimal digits")
+        raise ValueError(
+            f"transaction id is {quote_input(transaction_id)}, expected 104 hexadecimal digits"
+        )
     expiry_height, sender, transaction_hash = struct.unpack_from(">QQ32s", bytes.fromhex(text))
     if not format_transaction_id(expiry_height, sender, transaction_hash).startswith(text):
         raise ValueError(f"the check digits of transaction id {text} do not match; check the id")
@@ -46,7 +48,9 @@ def parse_account_id(account_id: str) -> int:
     """Return the number of `account_id` after checking its check digits."""
     match = re.fullmatch(r"BP[0-9]{2}-([0-9]{1,20})", account_id.upper())
     if not match or format_account_id(int(match[1])) != match[0]:
-        raise ValueError(f"account id {account_id!r} is malformed or has wrong check digits")
+        raise ValueError(
+            f"account id {quote_input(account_id)} is malformed or has wrong check digits"
+        )
     return int(match[1])
 
 
@@ -99,9 +103,13 @@ class Transfer:
     def __post_init__(self) -> None:
         parse_account_id(self.to)
         if type(self.amount) is not int or not 0 < self.amount < 1 << 63:
-            raise ValueError(f"amount is {self.amount!r}, expected an int from 1 to 2^63 - 1")
+            raise ValueError(
+                f"amount is {quote_input(self.amount)}, expected an int from 1 to 2^63 - 1"
+            )
         if len(self.reference.encode()) > MAX_REFERENCE_BYTES:
-            raise ValueError(f"reference {self.reference!r} exceeds {MAX_REFERENCE_BYTES} bytes")
+            raise ValueError(
+                f"reference {quote_input(self.reference)} exceeds {MAX_REFERENCE_BYTES} bytes"
+            )
 
 
 @dataclass(frozen=True)
@@ -204,7 +212,9 @@ class Transaction:
         match self.operation:
             case Transfer(to, currency, amount, reference):
                 if currency not in currency_codes:
-                    raise ValueError(f"currency is {currency!r}, expected one of {currency_codes}")
+                    raise ValueError(
+                        f"currency is {quote_input(currency)}, expected one of {currency_codes}"
+                    )
                 fields = [0, parse_account_id(to), currency_codes.index(currency), amount]
                 suffix = bytes([len(reference.encode())]) + reference.encode()
                 return prefix + b"".join(map(encode_varint, fields)) + suffix

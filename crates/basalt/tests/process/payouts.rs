@@ -26,6 +26,21 @@ pub fn run_payout(workspace: &Workspace, arguments: &str) -> [u64; 2] {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reads_the_quotes_of_the_shared_vectors() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) =
+        (&network.workspace, "payout rows.csv --from 0 --payout-id a --dry-run");
+    let text = include_str!("../../../../clients/payout-quote-vectors.json");
+    for (content, expected) in serde_json::from_str::<Vec<(String, Value)>>(text).unwrap() {
+        workspace.write_file("rows.csv", &content);
+        match expected {
+            Value::String(message) => assert_failure(workspace, payout, &message),
+            total => assert_eq!(run_json(workspace, payout)["totals"]["USD"], total.to_string()),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuses_invalid_and_edited_files() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) =
@@ -52,13 +67,13 @@ async fn refuses_invalid_and_edited_files() {
         ("単位：千円\nto,amount\n1,500\n".as_bytes(), "could name a unit or a currency"),
         (b"to,amount,reference\nBP95-1,1,250\n", "line 2: column amount has the value \"1\": the"),
         (b"to,amount,notes\n1,$5,000\n", "reads as $5,000"),
-        (b"to,amount,id\n1,1200.00,50\n11,12,5\n", "reads as 12,5; write it with a decimal point"),
-        (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; if that is meant, correct"),
+        (b"to,amount,id\n1,1200.00,50\n11,12,5\n", "reads as 12,5; if that is meant, write it"),
+        (b"to,reference,amount\n1,1,250.00\n", "reads as 1,250.00; if that is meant"),
         (
             b"to,reference,amount\nBP95-1,salary 1,250.00\n",
             "line 2: column amount has the value \"250.00\": the amount also reads as 1,250.00",
         ),
-        (b"to,amount,reference\n120,12,50 salary\n", "reads as 12,50; write it with a decimal"),
+        (b"to,amount,reference\n120,12,50 salary\n", "reads as 12,50; if that is meant"),
         (b"id,to,amount\n11,12,5\n", "reads as 12,5"),
         (b"to,amount,name,notes\n1,1 200,5,Ann\n", "reads as 1 200,5"),
         (b"to;amount\n1;1.250\n2;2.000,500\n", "line 2: column amount has the value \"1.250\""),
@@ -69,6 +84,10 @@ async fn refuses_invalid_and_edited_files() {
         (b"id,to,amount\n7,1,1.00\n,2,1.00\n", "it is empty"),
         (b"to,amount,reference\n1,1,Jos\xe9\n", "--encoding"),
         (b"to,amount\n1,1\n2,2\nTotal,4\n", "the rows above this total sum to 3.00"),
+        (b"name,to,amount,notes\nAnn,1,10,\nBob,,10,Total\n", "line 3: column to"),
+        (b"name,to,amount,reference\nAnn,1,10,a\nSum,,10,salary\n", "line 3: column to"),
+        (b"name,to,amount\nAnn,1,10\nBob,Total,10\n", "line 3: column to"),
+        (b"to,amount,notes\n1,10,\"Jan\n2,20\"\n", "line 2: a quoted value continues"),
     ] {
         workspace.write_file("rows.csv", content);
         assert_failure(workspace, payout, expected);
@@ -133,7 +152,7 @@ async fn pays_a_file_once_for_each_name() {
     for name in ["Morning", "mor ning", "mórning"] {
         let mut command = workspace.create_command(&format!("{payout} --journal lost {NETWORK}"));
         let output = command.args(["--payout-id", name]).output().unwrap();
-        let has_cause = String::from_utf8_lossy(&output.stderr).contains("differed in case");
+        let has_cause = String::from_utf8_lossy(&output.stderr).contains("was spelled differently");
         assert_eq!((output.status.code(), has_cause), (Some(1), true), "{output:?}");
     }
     let read_journal = || fs::read(workspace.resolve_path("rows.payout-journal")).unwrap();
@@ -332,7 +351,7 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n3,1,USD\n");
     let new_payout = format!("payout rows.csv --from 0 {pruned} --payout-id b");
     assert_failure(workspace, &new_payout, "retain the sender's history from height 1.");
-    assert_failure(workspace, "payout rows.csv --from 0 --payout-id A", "differed in case");
+    assert_failure(workspace, "payout rows.csv --from 0 --payout-id A", "was spelled differently");
 
     // The journal covers the history through its last checked height, and no further.
     let checked_height = read_checked_height(workspace, "rows.payout-journal");

@@ -55,7 +55,7 @@ async fn opens_funds_and_rotates_an_account() {
     workspace.assert_failure("key show public.key", "holds a public key");
     let secret_key = fs::read_to_string(workspace.resolve_path("new.key")).unwrap();
     let opening = format!("account open --public-key {secret_key}");
-    assert_failure(workspace, &opening, "--public-key: this is a secret key");
+    assert_failure(workspace, &opening, "argument 4 is a secret key");
     let unmarked = format!("account open --public-key {}", public_key.split_once(':').unwrap().1);
     assert_failure(workspace, &unmarked, "may be a secret key");
     run_json(workspace, &format!("{rotation} new.key"));
@@ -144,6 +144,55 @@ fn check_saved_receipt(workspace: &Workspace, account: &str, funding: &Value) {
     let original = fs::read_to_string(workspace.resolve_path("receipt.json")).unwrap();
     workspace.write_file("edited.json", original.replace("\"1250\"", "\"9250\""));
     assert_failure(workspace, "receipt verify edited.json", "operation differs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn errors_never_quote_a_secret_key() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, digits) = (&network.workspace, "ab".repeat(32));
+    let api_url = network.ledger.nodes[0].api_url();
+    for key in [format!("basalt-secret-key-2:{digits}"), digits.clone()] {
+        workspace.write_file("rows.csv", format!("to,amount,currency\n{key},1,USD\n1,1,{key}\n"));
+        for arguments in [
+            format!("transfer --from 0 --to {key} --amount 1 {NETWORK}"),
+            format!("transfer --from 0 --to 1 --amount={key} {NETWORK} --json"),
+            format!("transfer --from 0 --to 1 --amount 1 --payment-id {key} {NETWORK}"),
+            format!("balance {key} {NETWORK}"),
+            format!("balance 1 --network={key}"),
+            format!("key show a.key {key}"),
+            format!("payout {key} --from 0 --payout-id a {NETWORK}"),
+            format!("payout rows.csv --from 0 --payout-id a {NETWORK}"),
+            format!("audit --network {key}"),
+            key.clone(),
+        ] {
+            let output = workspace.create_command(&arguments).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            let is_refused = text.contains("<redacted>") || text.contains("is a secret key");
+            assert!(!output.status.success() && is_refused, "{arguments}: {text}");
+            assert!(!text.contains(&digits[..16]), "{arguments}: {text}");
+        }
+        for path in [format!("accounts/{key}"), format!("transactions/{key}")] {
+            let response = reqwest::get(format!("{api_url}/v1/{path}")).await.unwrap();
+            assert_eq!(response.status(), 400);
+            let text = response.text().await.unwrap();
+            assert!(!text.contains(&digits[..16]), "{path}: {text}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continues_with_the_successor_if_the_window_ends_during_the_command() {
+    let network = Network::start(NetworkOptions::default()).await;
+    for index in 0..10 {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let created_ms = now_ms - 3_600_000 - 200 + 50 * u64::from(index);
+        let payment_id = PaymentId::new(created_ms, [index; 10]);
+        let order = format!("transfer --from 0 --to 1 --amount 0.01 --payment-id {payment_id}");
+        let [first, repeat] =
+            [0, 1].map(|_| run_json(&network.workspace, &format!("{order} --use-successor")));
+        assert_eq!(first["id"], repeat["id"]);
+    }
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [10]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

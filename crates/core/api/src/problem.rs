@@ -207,7 +207,7 @@ impl Problem {
             code,
             title: code.get_title().to_owned(),
             status: code.get_http_status(),
-            detail: detail.to_string(),
+            detail: basalt_types::redact_secret_keys(detail.to_string()),
             disposition: code.get_disposition(),
             retryable: code.is_retryable(),
             retry_after_ms: code.is_retryable().then_some(RETRY_AFTER_MS),

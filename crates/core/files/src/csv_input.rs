@@ -17,7 +17,8 @@ enum QuoteState {
 }
 
 /// Converts CRLF and CR to LF, because the parser's line numbers are exact only for LF. It also
-/// finds text after a closing quote, which the parser would append to the value without an error.
+/// finds text after a closing quote, which the parser would append to the value without an error,
+/// and the lines whose values are all quoted, which the parser does not report.
 pub(crate) struct CsvInput {
     input: Box<dyn Read + Send>,
     separator: u8,
@@ -27,6 +28,9 @@ pub(crate) struct CsvInput {
     opening_quote_line: u64,
     /// The first line of each malformed value that has been read.
     malformed_lines: VecDeque<u64>,
+    /// The lines that have been read and have no unquoted value.
+    quoted_lines: VecDeque<u64>,
+    has_unquoted_value: bool,
     pub is_at_end: bool,
 }
 
@@ -41,6 +45,8 @@ impl CsvInput {
             line: 1,
             opening_quote_line: 0,
             malformed_lines: VecDeque::new(),
+            quoted_lines: VecDeque::new(),
+            has_unquoted_value: false,
             is_at_end: false,
         }
     }
@@ -49,6 +55,12 @@ impl CsvInput {
     pub fn take_malformed_line(&mut self, end_line: u64) -> Option<u64> {
         let line_count = self.malformed_lines.partition_point(|&line| line < end_line);
         self.malformed_lines.drain(..line_count).next()
+    }
+
+    /// Removes the quoted lines through `line`, and returns whether `line` is one of them.
+    pub fn take_quoted_line(&mut self, line: u64) -> bool {
+        let line_count = self.quoted_lines.partition_point(|&quoted_line| quoted_line <= line);
+        self.quoted_lines.drain(..line_count).next_back() == Some(line)
     }
 
     fn advance_state(&mut self, byte: u8) {
@@ -68,7 +80,13 @@ impl CsvInput {
                 Unquoted
             }
         };
-        self.line += u64::from(byte == b'\n');
+        self.has_unquoted_value |= self.state == Unquoted;
+        if byte == b'\n' {
+            if !std::mem::take(&mut self.has_unquoted_value) {
+                self.quoted_lines.push_back(self.line);
+            }
+            self.line += 1;
+        }
     }
 }
 

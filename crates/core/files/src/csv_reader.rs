@@ -24,9 +24,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const DIGIT_JOINERS: [char; 6] = ['-', '/', ':', '.', '\'', '’'];
 /// The header must end within this many bytes from the start of the file.
 const MAX_HEADER_OFFSET_BYTES: u64 = 16 << 10;
-const POINT_ADVICE: &str = "write it with a decimal point and no comma, such as 1250.00";
-const ORDER_ADVICE: &str = "if that is meant, correct the row. Otherwise make the amount the first \
-    column, or separate the fields with semicolons";
+const SPLIT_AMOUNT_ADVICE: &str = "if that is meant, write it as one field with a decimal point. \
+    Otherwise put each field of the row in double quotes";
 
 /// A CSV file with an invalid structure or value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,10 +45,15 @@ pub enum CsvError {
     #[error("line {line}: a quoted value has no closing quote")]
     UnclosedQuote { line: u64 },
     #[error(
-        "line {line}: a quoted value has text after its closing quote or includes the next row; \
+        "line {line}: a quoted value has text after its closing quote; \
          write a quote inside a quoted value as two quotes"
     )]
     MalformedQuote { line: u64 },
+    #[error(
+        "line {line}: a quoted value continues on the next line, so it could hide a row; remove the \
+         stray quote, or replace the line break with a space"
+    )]
+    LineBreak { line: u64 },
     #[error("line {line}: field {field_number} has a value, but its column has no name")]
     UnnamedColumn { line: u64, field_number: usize },
     #[error("line {line}: column {column} is not valid UTF-8; save the file as CSV UTF-8")]
@@ -82,6 +86,7 @@ pub struct CsvRow {
     path: PathBuf,
     separator: u8,
     line: u64,
+    is_fully_quoted: bool,
     record: ByteRecord,
     cells: Vec<Cell>,
 }
@@ -117,12 +122,12 @@ impl CsvReader {
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut prefix).with_path(path)?;
         let (separator, title_row_count) = find_header(&prefix, required).with_path(path)?;
         let input = CsvInput::new(Cursor::new(prefix).chain(input), separator);
-        let (record, cells) = Default::default();
+        let (line, is_fully_quoted, record, cells) = Default::default();
         let mut reader = Self {
             records: create_parser(separator, input),
             title_rows: Vec::new(),
             header: ByteRecord::new(),
-            row: CsvRow { path: path.to_owned(), separator, line: 0, record, cells },
+            row: CsvRow { path: path.to_owned(), separator, line, is_fully_quoted, record, cells },
         };
         for _ in 0..title_row_count {
             reader.read_record()?;
@@ -210,6 +215,7 @@ impl CsvReader {
             return Err(CsvError::UnclosedQuote { line }).with_path(&self.row.path);
         }
         self.row.line = line - 1;
+        self.row.is_fully_quoted = self.records.get_mut().take_quoted_line(self.row.line);
         Ok(true)
     }
 
@@ -219,15 +225,11 @@ impl CsvReader {
     }
 
     fn check_quotes(&mut self) -> Result<(), CsvError> {
-        // Two stray quotes can join two rows into valid CSV. The value between them then has a line
-        // feed and the separators of one row.
-        let joins_rows = |field: &[u8]| {
-            field.contains(&b'\n')
-                && memchr::memchr_iter(self.row.separator, field).count() + 1 >= self.header.len()
-        };
-        let joined_line = self.row.record.iter().any(joins_rows).then_some(self.row.line);
-        let line = self.take_malformed_line().or(joined_line);
-        line.map_or(Ok(()), |line| Err(CsvError::MalformedQuote { line }))
+        // Two stray quotes can join rows into valid CSV, whatever those rows contain.
+        if self.row.record.as_slice().contains(&b'\n') {
+            return Err(CsvError::LineBreak { line: self.row.line });
+        }
+        self.take_malformed_line().map_or(Ok(()), |line| Err(CsvError::MalformedQuote { line }))
     }
 
     fn decode_record(&mut self) -> Result<(), CsvError> {
@@ -269,16 +271,23 @@ impl CsvRow {
         &self.get_cell(column).value
     }
 
-    /// Returns whether any field equals `label`, ignoring case, spaces and punctuation.
-    pub fn has_label(&self, label: &str) -> bool {
-        find_column(&self.record, label).next().is_some()
+    /// Returns whether the row has exactly one value outside `value_columns`, and that is one of
+    /// `labels`, ignoring case, spaces and punctuation.
+    pub fn has_only_label(&self, labels: &[&str], value_columns: &[&str]) -> bool {
+        let is_value =
+            |index| value_columns.iter().any(|name| self.get_cell(name).field_index == Some(index));
+        let fields = self.record.iter().enumerate();
+        let mut fields = fields.filter(|&(index, field)| !is_blank(field) && !is_value(index));
+        let (Some((_, field)), None) = (fields.next(), fields.next()) else { return false };
+        labels.iter().any(|label| is_same_name(field, label))
     }
 
     /// Fails if the row also reads as one that omits fields, and whose amount in `column` is split
     /// by commas, as in `12,5` or `1,250.00`. That reading still needs a value for `key_column`, so
     /// it counts only if `is_key` accepts a remaining field on that side of the amount.
     ///
-    /// The other parts of that amount may end or start a text, as in `salary 1,250.00`.
+    /// The other parts of that amount may end or start a text, as in `salary 1,250.00`. A row whose
+    /// values are all quoted has one reading.
     pub fn check_split_amount(
         &self,
         column: &str,
@@ -287,7 +296,9 @@ impl CsvRow {
         is_key: impl Fn(&str) -> bool,
     ) -> Result<(), FileError> {
         let indexes = [column, key_column].map(|column| self.get_cell(column).field_index);
-        let (b',', [Some(index), Some(key_index)]) = (self.separator, indexes) else {
+        let (b',', false, [Some(index), Some(key_index)]) =
+            (self.separator, self.is_fully_quoted, indexes)
+        else {
             return Ok(());
         };
         let fields = Vec::from_iter(self.record.iter().map(String::from_utf8_lossy));
@@ -303,8 +314,7 @@ impl CsvRow {
                 if let Some(text) = join_amount(&fields[first..=last], index - first, currency)
                     && others.iter().any(|field| is_key(field))
                 {
-                    let advice = if first == index { POINT_ADVICE } else { ORDER_ADVICE };
-                    let cause = format!("the amount also reads as {text}; {advice}");
+                    let cause = format!("the amount also reads as {text}; {SPLIT_AMOUNT_ADVICE}");
                     return Err(self.build_error(column, cause));
                 }
             }
@@ -448,7 +458,7 @@ mod tests {
         let cases = [
             ("host,api_port\na,1\nb,2", ["2:a:1", "3:b:2"]),
             ("\u{feff}API Port;Host;\r\n1; a ;\r\n;;\r\n\r\n\"2\";\"b\"\r\n", ["2:a:1", "5:b:2"]),
-            ("Hosts, May\r\rhost\tx\tapi_port\ra\t\"x\ry\"\t1\rb\t\t2\r", ["4:a:1", "6:b:2"]),
+            ("Hosts, May\r\rhost\tx\tapi_port\ra\t\"x\ty\"\t1\rb\t\t2\r", ["4:a:1", "5:b:2"]),
             ("sep=|\nhost|api_port\na|1\nb|2\n\n", ["3:a:1", "4:b:2"]),
         ];
         for (content, expected) in cases {
@@ -467,10 +477,14 @@ mod tests {
         let vectors: Vec<(String, String, Option<String>)> = serde_json::from_str(text).unwrap();
         let file = tempfile::NamedTempFile::new().unwrap();
         for (header, line, second_reading) in vectors {
-            std::fs::write(file.path(), format!("{header}\n{line}")).unwrap();
-            let mut reader = CsvReader::open(file.path(), &["to", "amount"], &[]).unwrap();
-            let row = reader.read_row().unwrap().unwrap();
-            let result = row.check_split_amount("amount", &currency, "to", |to| to == "BP95-1");
+            let check_line = |line: &str| {
+                std::fs::write(file.path(), format!("{header}\n{line}")).unwrap();
+                let mut reader = CsvReader::open(file.path(), &["to", "amount"], &[]).unwrap();
+                let row = reader.read_row().unwrap().unwrap();
+                row.check_split_amount("amount", &currency, "to", |to| to == "BP95-1")
+            };
+            check_line(&format!("\"{}\"", line.replace(',', "\",\""))).unwrap();
+            let result = check_line(&line);
             let message = result.err().map(|error| error.to_string()).unwrap_or_default();
             let reading = message.split_once("reads as ").and_then(|parts| parts.1.split_once(';'));
             assert_eq!(reading.map(|parts| parts.0), second_reading.as_deref(), "{line}");
@@ -496,10 +510,10 @@ mod tests {
             ),
             (
                 b"host,api_port,note\na,1,\"screen 27\"\"\nb,2,\"cable\"\n",
-                CsvError::MalformedQuote { line: 2 },
+                CsvError::LineBreak { line: 2 },
             ),
-            (b"host,x,api_port\na,\"screen,1\nb,27\",2\n", CsvError::MalformedQuote { line: 2 }),
-            (b"host,api_port,\"x\na,1,27\"\nb,2,y\n", CsvError::MalformedQuote { line: 1 }),
+            (b"host,x,api_port\na,\"screen,1\nb,27\",2\n", CsvError::LineBreak { line: 2 }),
+            (b"host,api_port,\"x\na,1,27\"\nb,2,y\n", CsvError::LineBreak { line: 1 }),
             (b"\"May\" hosts\nhost,api_port\na,\"1\"2", CsvError::MalformedQuote { line: 3 }),
             (b"\xef\xbb\xbfhost,api_port\n\xe9,1", CsvError::Encoding { line: 2, column: "host" }),
             (b"host,api_port,x\na,1,\"x\nb,2,y\n", CsvError::UnclosedQuote { line: 2 }),

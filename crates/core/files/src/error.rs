@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use basalt_types::{GenesisError, Hash};
+use basalt_types::{GenesisError, Hash, SECRET_KEY_PREFIX};
 
-use crate::{CsvError, key_file::SECRET_KEY_PREFIX};
+use crate::CsvError;
 
 /// A file that cannot be read, written or parsed.
 #[derive(Debug, thiserror::Error)]

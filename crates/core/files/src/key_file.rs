@@ -11,7 +11,9 @@ use std::{
     path::Path,
 };
 
-use basalt_types::{BlsSecretKey, PublicKey, SecretKey};
+use basalt_types::{
+    BlsSecretKey, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX, SecretKey, redact_secret_keys,
+};
 
 use crate::{
     FileError, FileErrorKind, WithPath,
@@ -19,7 +21,6 @@ use crate::{
 };
 
 const MAX_KEY_FILE_BYTES: u64 = 1024;
-pub(crate) const SECRET_KEY_PREFIX: &str = "basalt-secret-key-2:";
 const PUBLIC_KEY_PREFIX: &str = "basalt-public-key:";
 
 /// Text that is not a public key. No variant quotes the text, which may be a secret.
@@ -58,6 +59,18 @@ pub fn decode_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
         None if parse_seed(text.as_bytes()).is_some() => Err(PublicKeyError::Unmarked),
         None => Err(PublicKeyError::Malformed),
     }
+}
+
+/// Removes secret keys from the error `message` of this process. That includes each argument that
+/// may be a key without a prefix, which cannot be refused because a hash has the same form.
+pub fn redact_error_message(mut message: String) -> String {
+    for argument in std::env::args_os() {
+        let argument = argument.to_string_lossy();
+        for value in argument.split('=').filter(|value| parse_seed(value.as_bytes()).is_some()) {
+            message = message.replace(value.trim(), REDACTED_KEY);
+        }
+    }
+    redact_secret_keys(message)
 }
 
 /// Fails if `path` is a key file, which an output must not replace.
@@ -116,7 +129,7 @@ impl KeySeed {
 
     fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
         if parse_seed(path.as_os_str().as_encoded_bytes()).is_some() && !path.exists() {
-            return Err(FileErrorKind::KeyAsPath).with_path(Path::new("<redacted>"));
+            return Err(FileErrorKind::KeyAsPath).with_path(Path::new(REDACTED_KEY));
         }
         let file = File::open(path).with_path(path)?;
         let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;

@@ -23,5 +23,6 @@ pub use epochs::{load_epochs, read_spec, save_epochs};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::{
     KeySeed, PublicKeyError, decode_public_key, format_public_key, parse_public_key,
+    redact_error_message,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

@@ -22,6 +22,7 @@ mod payment_id;
 mod placement;
 mod posting;
 mod receipt;
+mod redaction;
 mod rules;
 mod same_block;
 mod slice;
@@ -64,6 +65,7 @@ pub use receipt::{
     BatchId, Credit, CreditDetails, CreditKey, MAX_CREDIT_KEY, PartialBatch, ReceiptBatch,
     ReceiptDelivery,
 };
+pub use redaction::{REDACTED_KEY, SECRET_KEY_PREFIX, redact_secret_keys};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
 pub use slice::{SliceCertificate, SliceId};

@@ -65,7 +65,7 @@ impl Output {
             ) => (Some(id), None),
             _ => (None, None),
         };
-        let message = format!("{error:#}");
+        let message = basalt_files::redact_error_message(format!("{error:#}"));
         let value = json!({"error": {
             "disposition": disposition,
             "message": message,

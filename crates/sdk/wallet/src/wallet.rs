@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
-use basalt_client::{Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender};
+use basalt_client::{
+    Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Rejection, Sender,
+};
 use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
 use clap::Args;
@@ -224,13 +226,28 @@ impl Wallet {
         };
         let key = payment.verify_key(sender.account())?;
         let execution = async {
-            let payment_id = match key {
-                Some(PaymentKey { from, payment_id }) if payment.use_successor => {
-                    Some(self.client.resolve_payment_id(from, payment_id).await?)
-                }
-                key => key.map(|key| key.payment_id),
+            let execute = |payment_id| {
+                self.client.execute_with_callback(sender, payment_id, operation.clone(), print_ids)
             };
-            self.client.execute_with_callback(sender, payment_id, operation, print_ids).await
+            let Some(PaymentKey { from, payment_id }) = key.filter(|_| payment.use_successor)
+            else {
+                return execute(key.map(|key| key.payment_id)).await;
+            };
+            let mut payment_id = self.client.resolve_payment_id(from, payment_id).await?;
+            loop {
+                // The window of `payment_id` can end between its look-up and its execution.
+                let error = match execute(Some(payment_id)).await {
+                    Err(
+                        error @ (ClientError::NotAccepted { .. }
+                        | ClientError::Rejected(Rejection::PaymentIdExpired { .. })),
+                    ) => error,
+                    result => return result,
+                };
+                match self.client.resolve_payment_id(from, payment_id).await? {
+                    next_id if next_id == payment_id => return Err(error),
+                    next_id => payment_id = next_id,
+                }
+            }
         };
         execution.await.map_err(|error| payment.classify_error(error.into()))
     }

@@ -19,7 +19,7 @@ use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{DefaultIgnorableCodePoint, GeneralCategory},
 };
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, char::canonical_combining_class};
 
 use super::input::Payment;
 
@@ -28,6 +28,20 @@ pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
 const MAX_NAME_BYTES: usize = 200;
 /// Is shown as a space, although Unicode classifies it as a symbol.
 const BRAILLE_PATTERN_BLANK: char = '\u{2800}';
+/// Characters that NFKD keeps, and what people type in their place. Payment ids depend on this table.
+const FOLDED_CHARACTERS: [(&str, &str); 11] = [
+    (" \u{640}", ""),
+    ("\u{2010}\u{2012}\u{2013}\u{2014}\u{2015}\u{2212}", "-"),
+    ("\u{2bc}\u{2018}\u{2019}", "'"),
+    ("\u{201c}\u{201d}\u{201e}", "\""),
+    ("æ", "ae"),
+    ("đð", "d"),
+    ("ħ", "h"),
+    ("ł", "l"),
+    ("ø", "o"),
+    ("œ", "oe"),
+    ("ŧ", "t"),
+];
 /// Starts the name that a payout of an earlier release gets. Its earlier payments do not carry it.
 pub const DERIVED_NAME_PREFIX: &str = "unnamed-";
 
@@ -59,12 +73,20 @@ fn is_invisible(character: char) -> bool {
         || character == BRAILLE_PATTERN_BLANK
 }
 
-/// Maps names that differ only in case, spaces or accents to one string. Capitals can lose or gain
-/// accents, as the Turkish `İ` does, and only the uppercase step joins `ß` with `ss` and `ı` with `i`.
+/// Maps the spellings of a name to one string. Capitals can lose or gain accents, as the Turkish `İ`
+/// does, and only the uppercase step joins `ß` with `ss` and `ı` with `i`. Unicode never changes the
+/// decomposition or the combining class of an assigned character, unlike its category.
 fn fold_name(name: &str) -> String {
     let uppercase = name.nfkd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
-    let is_significant = |character: &char| !matches!(character, ' ' | '\u{300}'..='\u{36f}');
-    uppercase.flat_map(char::to_lowercase).filter(is_significant).collect()
+    let mut folded = String::new();
+    for character in uppercase.flat_map(char::to_lowercase) {
+        match FOLDED_CHARACTERS.iter().find(|(characters, _)| characters.contains(character)) {
+            Some((_, replacement)) => folded.push_str(replacement),
+            None if canonical_combining_class(character) == 0 => folded.push(character),
+            None => {}
+        }
+    }
+    folded
 }
 
 /// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.

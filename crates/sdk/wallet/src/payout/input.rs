@@ -71,6 +71,14 @@ impl Payment {
         Operation::Transfer { to, currency, amount, reference }
     }
 
+    /// Returns whether these are the terms of `paid`. Earlier releases accepted line breaks in a
+    /// reference, for which a file must now have spaces.
+    pub fn is_row_of(&self, paid: &Self) -> bool {
+        (self.to, self.currency, self.amount) == (paid.to, paid.currency, paid.amount)
+            && self.reference.as_str()
+                == paid.reference.as_str().replace("\r\n", "\n").replace(['\r', '\n'], " ")
+    }
+
     pub fn format_summary(&self, wallet: &Wallet) -> String {
         let money = wallet.format_money(self.amount, self.currency);
         format!("{money} to {} with reference {:?}", self.to, self.reference.as_str())
@@ -146,8 +154,7 @@ pub fn read_file(
     }
     while let Some(row) = reader.read_row().map_err(suggest_encoding)? {
         let line = row.line();
-        let is_total = !row.get("to").contains(|character: char| character.is_ascii_digit())
-            && TOTAL_LABELS.iter().any(|label| row.has_label(label));
+        let is_total = row.has_only_label(&TOTAL_LABELS, &["amount", "currency"]);
         let mut add_row = || {
             if is_total {
                 totals.push((line, format!("total {}", row.get("amount"))));
@@ -307,4 +314,20 @@ pub fn check_funds<'a>(
         );
     }
     Ok(totals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_space_stands_for_a_line_break_in_a_paid_reference() {
+        let [paid, row, other_row] = ["rent\nMay", "rent May", "rent June"].map(|text| Payment {
+            to: AccountId(1),
+            currency: CurrencyId(0),
+            amount: Amount(1),
+            reference: text.parse().unwrap(),
+        });
+        assert_eq!([row, other_row].map(|row| row.is_row_of(&paid)), [true, false]);
+    }
 }

@@ -83,7 +83,7 @@ impl PayoutRun<'_> {
             Vec::from_iter(self.matcher.rows.iter().zip(matches).map(|(row, index)| {
                 let accepts_any = !self.requires_equal_references;
                 credits[index?]
-                    .take_if(|credit| accepts_any || credit.payment == row.payment)
+                    .take_if(|credit| accepts_any || row.payment.is_row_of(&credit.payment))
                     .cloned()
             }));
         let Some(Outcome { payment, .. }) = credits.iter().flatten().next() else { return Ok(()) };
@@ -93,7 +93,7 @@ impl PayoutRun<'_> {
         } else if self.requires_equal_references {
             "the row had another reference or id. Restore it"
         } else {
-            "that run's name differed in case, spaces or accents, or the row had another id. \
+            "that run's name was spelled differently, or the row had another id. \
              Restore that name or id"
         };
         let (name, summary) = (&self.state.payout_id, payment.format_summary(self.wallet));
