@@ -184,3 +184,30 @@ One release-build run of the `payments` benchmark with the arguments `1250 0 125
 
 In the `witness` benchmark at that size, signatures take 4.9 of the 6.7 ms of validation, with AVX-512 IFMA. The payment set is the next
 largest cost. Hashing its new branches by level could save at most its 2.2 ms, and was not tried.
+
+## A halt with the full default window
+
+Eight validators with 2 shards and 400,000 accounts ran on two cores, with the default window of one hour. They first executed 5,860 skewed transfers/s for that hour, 21 million in all, at a credit p99
+of 1.5 to 2.3 s. Five were then stopped for 60 s. The time runs from their continuation until three seconds of load were pending. Scattered retries come from the throwaway patch above.
+
+Under overload, the two cores finalized 11,700/s with an empty payment set. With the full one, 75 minutes later, they finalized 7,800/s. Other work kept the host's load average at 60 to 170, so
+the loss is not attributed to the set: a network with few ids also gave 7,200/s. The nodes were restarted after the first row, and before the last one.
+
+| Transfers/s | Share of 11,700 and of 7,800 | Retries | Result |
+|---|---|---|---|
+| 5,860 | 50%, 75% | Scattered | **Missed:** 220,000 of 364,000 remained after 110 s, when a lack of disk space ended the run |
+| 5,860 | 50%, 75% | Scattered | **Missed:** 305,000 of 366,000 remained after 120 s |
+| 5,860 | 50%, 75% | Together | Gone after 117 s |
+| 4,200 | 36%, 54% | Scattered | Gone after 69 s |
+
+So the target is met at half of the capacity that was measured next to the halts, and missed at half of the best one. With a full window of 200 s and 6,000/s, scattered retries drained in 107 s or not
+at all, and the generator's own in 130 s.
+
+The profile of a drain is flat, and no function of the payment set has over 2.5%. Two costs are avoidable:
+
+- The mempool counts a height of work as the byte budget, up to 4 MB, while a saturated shard executes about 3 MB in two blocks. A pool held up to 95,000 transactions, or 22 heights.
+- Each pooled transaction goes to two producers every two blocks, which came to about 15 forwarded copies for each executed one (calculated from bytes).
+
+A prototype resent at most 4,096 transactions a height, round-robin. Beside the unchanged code, at 5,000/s and with few ids, it drained in 77 against 71 s. With the full window and 5,860/s, 132,000 of 363,000
+remained after 120 s. That is one run, and still a miss, so it is not adopted.
+Earlier pairs with a window of 60 s favored it and a smaller pool, but were invalid: the backlog's ids expired.

@@ -113,6 +113,19 @@ Another model, which wrote none of these changes, compared the replaced tests wi
 | `accepts_peer_while_idle_sockets_fill_handshake_limit` | As strict. The close is awaited, but the count of aborted handshakes is checked at once, and all other sockets must stay open |
 | `finds_smaller_mtu_after_failed_probes` | **The limit of 50 s is restored.** With the former interval of 30 s it needed 51 to 55 s, because an idle connection searches only at a keepalive, every 25 s. The interval is now 20 s, which costs packets only on a path that is narrower than its route. The size stays 1,353 for 1,416 bytes, which is exact but 4% smaller |
 
+## The planted checks and the limits of 0.2.0
+
+A model that wrote none of these tests ran `scripts/planted-bugs unproved-credited-leaves unchecked-proposer unchecked-timestamp`. Each mutation fails the test of its own check, and those tests pass
+without it. It then compared the limits that 0.2.0 had loosened with their originals.
+
+| Limit | Verdict |
+|---|---|
+| Budgets near the capacity | Restored from a sixth to a tenth, with the same five networks and settling counts. The test follows 30 chunks instead of 60, and passes with 60 too |
+| Budgets after a recorded power loss | Replaced. Exact budgets show no decrease before a late certificate, and one of at most 30% after it. No test replays the recorded blocks any longer |
+| The budget after an empty block | Replaced by exact budgets for omissions with and without a timely certificate. The rule itself differs: it halves from the third block on, instead of quartering at once |
+| `run_until_recovered` | Restored, after 50 blocks of retries. Every transfer must now execute, where a quarter could be refused |
+| Five drain times | All are 6 s again |
+
 ## Catching up across fallbacks
 
 `replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot` failed on seed 5 alone of seeds 1 to 30, at its precondition: no chunk of shard 0 fell back in the five heights
