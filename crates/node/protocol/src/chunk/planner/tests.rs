@@ -81,7 +81,7 @@ impl TestPlanner {
             self.observe_block(Observation { age_blocks, ..build_block(size, delay_ms) });
             size * 300
         };
-        let sizes = Vec::from_iter((0..30).map(send_chunk));
+        let sizes = Vec::from_iter((0..60).map(send_chunk));
         assert!(
             sizes[settling_count..].iter().all(|size| size.abs_diff(capacity) < capacity / 10),
             "capacity {capacity}, sizes {sizes:?}"
