@@ -285,6 +285,36 @@ Not tried: files and homes of earlier releases, pruned history, midnight, `execu
 | Quoted rows were refused | A row whose fields are all quoted has one reading. That is the only way out that the message names, since it works for every column order and in both programs | `"12",50` is still refused |
 | `salary ,50` | Unchanged. Neither program accepts `,50` as an amount, so the row has one reading | |
 
+## Seventh trial
+
+A seventh model used only the manual and `--help`, with a debug build of 2c072c6 and test networks of four validators. Verdicts are model-labelled,
+and payments were checked by balances. The sixth trial's six faults no longer occur, and no row or order was paid twice under one name.
+The faults below were open when it ended. `A`, `B` and `C` are account ids, and `/` is a line break.
+
+| Fault | Input | Result |
+|---|---|---|
+| A Unicode line break in quotes hides a row | `to,amount,currency,reference / A,10.00,USD,"x<NEL>B,20.00,USD,y"`; also U+2028, U+2029, form feed and vertical tab | Both programs exit with status 0, and B is unpaid |
+| NUL bytes hide a row | The same header and `A,10.00,USD,x`, with the following line break and row overwritten by NUL bytes | Both exit with status 0. A reference holds 64 bytes; the wallet also accepted 4,096 in `notes` |
+| A row appended in another encoding vanishes | A UTF-16 file without a final line break, and then CRLF and a row in UTF-8, of even length | The wallet exits with status 0. The row becomes part of the last `reference` or `notes` |
+| Errors quote a secret key with a damaged prefix | The key in upper case or without its first letter, as almost any argument; in upper case, also in the API | All 64 digits are in the error. So are those of a key without a prefix in `BASALT_NETWORK`, `--node` or `chain_id` |
+| A secret key in the `id` column is printed | `to,amount,currency,id / A,1.00,USD,basalt-secret-key-2:…` | The dry run, `--json` and the Python example print it |
+| A short halt stops payments for 10 minutes | Three of four validators lost `data/`. After a halt of 260 s, the runbook's vote reset and a restart | Blocks finalized, but the chain time stayed behind and no transfer executed for 10 minutes. The runbook expects that after 30 minutes of downtime. A plain stop of 90 s resumed at once |
+| `--use-successor` outlasts `--timeout` | `--timeout 25` during those 10 minutes, with an id window of 10 s | The command tried 33 ids for 8 minutes, and then paid once |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Rows | 225 files in both programs, and 28 with titles, ignored columns or `--encoding` in the wallet. Besides the faults above, rows were also lost behind other control characters in quotes and an unclosed ISO-2022-JP escape. A row with only an amount, a currency and `Total` or `Sum` in any column is a total |
+| Ordinary files | 612 exported files and 131 variants in dry runs: none was misread. 40 of the 204 with minimal quoting and commas were refused, and none of the fully quoted ones |
+| Names | 49 of 50 pairs paid at most once in four combinations of program and journal. `ᾳ` and `α` are two names, as the derivation implies |
+| Keys | 622 commands, 84 requests and 42 Python calls. Errors redacted the exact key, except for the known `OSError` |
+| Disk | All nodes warned on three small file systems: 384 s before a load filled 36 MiB, 8 s after another writer began to fill 300 MiB, and after 110 s when idle on 200 MiB |
+| Successors | 80 transfers, 12 openings and 12 rotations around the end of an 8 s window, with four runs each: all exited with status 0. Each transfer paid once, and each opening named one account |
+| Midnight | 12 payouts with eight concurrent or killed runs each, in both programs: all balances exact |
+| Pruned history | 17 payout runs paid nothing, and only the two with a complete journal exited with status 0. Three executed orders were `unknown`, and not paid again |
+| `execute_batch` | 25 cases with concurrent clients, conflicts, dropped futures and failing journals: the balances matched the receipts. Two equal entries with one id are both `Credited` and pay once |
+
+Not tried: files and homes of earlier releases, archives beside pruned nodes, production networks, other currencies and a disk that fills over days.
+
 ## Installation, proxy and alerts
 
 A model ran each trial once, with release builds on a busy machine. Verdicts are model-labelled.
