@@ -84,3 +84,8 @@ minutes (computed), after a confirmation too. A waiting validator now pings at i
 Briefly wrong clocks at a restart of a third of stake, faulty stake included, move the chain time by at most 31 minutes. That is about half the default window, so ids with the true
 time still execute. A wrong clock at the genesis, or a confirmation of a wrong time by an operator or by steady clocks, has no bound. Letting timestamps advance by less than an interval
 would remove a lead without a stop. It was left out, because the minimum step also limits the block rate.
+
+## A short id window
+
+In the [seventh trial](user-trials.md#seventh-trial), a halt of 260 s with restarts stopped payments for 10 more minutes. That genesis had an id window of 10 s, so a new process claimed
+only 5 s of downtime instead of 30 minutes. The rule is as intended, and the runbook now states its dependence on the window.
