@@ -58,7 +58,7 @@ The combinations still miss the goal with 20% of stake (41 to 65%) and 33% (23 t
 Attackers instead spend the committees' time on chunks that they withhold, and each loss multiplies the others. Pulls from the producer
 cost a further sixth (13,200 to 10,900), because faulty members may each fetch a whole witness. Neither is fixed.
 
-The table is of commit acd015f. Of its 450 runs, 21 returned no output and were not repeated.
+These figures are of commit acd015f. Of its 450 runs, 21 returned no output and were not repeated.
 
 ## Causes of the combinations' losses
 
@@ -118,7 +118,7 @@ A model that had not written these changes added `false-roles`, `displacing-chun
 all misses of a payload. The producer now signs them. All three together left 132% of the rate after a crash, and `displacing-chunks` with `selective-proposals` and
 `false-roles` 121%, on three seeds.
 
-The table's crashes and combinations are of commit 34d9e56, and its single attacks of 5c0b283, which only restructures that code. Its crash at 20% is about 9% lower than without the limit on an unused budget
+On commit 34d9e56 the combinations left 55 to 69% at 20% of stake, and 31 to 65% at 33%. Its crash at 20% is about 9% lower than without the limit on an unused budget
 (`test-limits.md`), on three seeds.
 
 ## Failed rounds and short committees
