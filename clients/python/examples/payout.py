@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
-from basalt_ledger.keys import redact_secret_keys
+from basalt_ledger.keys import has_secret_key_prefix, redact_secret_keys
 from basalt_ledger.payout_files import read_rows
 from basalt_ledger.payout_ids import DERIVED_NAME_PREFIX, Row, fold_name
 from basalt_ledger.payout_journals import settle_journal
@@ -35,6 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
     arguments = parser.parse_args()
+    if has_secret_key_prefix(arguments.payout_id or ""):
+        parser.error("--payout-id is a secret key")
     if arguments.payout_id is None and not arguments.journal:
         parser.error(
             "name the payout with --payout-id. If a release before 0.3.0 has run this file, a name "

@@ -25,6 +25,7 @@ from basalt_ledger import (
     create_payment_id,
     format_account_id,
 )
+from basalt_ledger.keys import redact_secret_keys
 from basalt_ledger.payout_files import check_split_amount, read_rows
 from basalt_ledger.payout_ids import PayoutIds, Round, Row, fold_name
 from basalt_ledger.payouts import Payout
@@ -124,11 +125,17 @@ def test_finds_the_split_amounts_of_the_shared_vectors(header, line, second_read
 )
 def test_reads_the_quotes_of_the_shared_vectors(client, tmp_path, content, expected):
     (path := tmp_path / "rows.csv").write_bytes(content.encode())
-    with pytest.raises(ValueError, match=expected) if isinstance(expected, str) else nullcontext():
+    is_refused = isinstance(expected, str)
+    with pytest.raises(ValueError, match=re.escape(expected)) if is_refused else nullcontext():
         assert sum(row.transfer.amount for row in read_rows(client.genesis, path)) == expected
 
 
-@pytest.mark.parametrize("prefix", ["", "basalt-secret-key-2:"])
+def test_redacts_the_shared_vectors():
+    vectors = json.loads((PACKAGE_DIRECTORY.parent / "redaction-vectors.json").read_bytes())
+    assert [[message, redact_secret_keys(message)] for message, _ in vectors] == vectors
+
+
+@pytest.mark.parametrize("prefix", ["", "0x", "basalt-secret-key-2:", "ASALT-SECRET-KEY-2:"])
 def test_errors_never_quote_a_secret_key(client, check_run, prefix):
     key = prefix + "ab" * 32
     Path("rows.csv").write_text(key)
@@ -142,7 +149,7 @@ def test_errors_never_quote_a_secret_key(client, check_run, prefix):
         lambda: client.genesis.parse_amount(key, "USD"),
         lambda: client.genesis.parse_amount("1", key),
     ):
-        with pytest.raises(ValueError, match="<redacted>") as error:
+        with pytest.raises(ValueError, match=r"<redacted>|prefix of a secret key") as error:
             call()
         assert "abab" not in str(error.value).lower()
     check_run(2, f"unrecognized arguments: {prefix}<redacted>", "--payout-id=a", key)
@@ -274,14 +281,15 @@ def test_refuses_a_malformed_file(check_run, content, expected):
 
 
 def test_continues_a_journal_with_nonce_attempts(client, check_run, get_received_amount):
-    states = {"a\r\nb": "credited", "sent": "unknown", "lost": "unknown", "unsent": "not_sent"}
-    recipient = write_rows(707, [reference.replace("\r\n", " ") for reference in states])
+    paid = "a\r\nb\u2028c\x1a"
+    states = {paid: "credited", "sent": "unknown", "lost": "unknown", "unsent": "not_sent"}
+    recipient = write_rows(707, ["a b c", "sent", "lost", "unsent"])
     genesis = client.genesis
     terms = f"2 USD from {SENDER} to {recipient} on chain {genesis.chain_id.hex()}"
     with closing(sqlite3.connect("journal")) as journal, journal:
         journal.execute("CREATE TABLE payments (reference TEXT PRIMARY KEY, terms, attempt, state)")
         for nonce, (reference, state) in enumerate(states.items()):
-            height, is_sent = client.get_head_height(), reference in ("a\r\nb", "sent")
+            height, is_sent = client.get_head_height(), reference in (paid, "sent")
             transfer = Transfer(recipient, "USD", 2, reference)
             transaction = Transaction(SENDER, nonce, height + (10 if is_sent else 3), transfer)
             attempt = transaction.sign(genesis.chain_id, genesis.currency_codes, KEY, height)

@@ -11,7 +11,7 @@ mod test_network;
 use std::{ffi::OsString, process::ExitCode};
 
 use basalt_files::redact_error_message;
-use basalt_types::SECRET_KEY_PREFIX;
+use basalt_types::has_secret_key_prefix;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 use rustix::fs::Mode;
 
@@ -86,7 +86,7 @@ fn block_on<F: Future>(future: F) -> std::io::Result<F::Output> {
 
 /// Refuses a secret key in any argument, before a command can print or store it.
 fn parse_arguments() -> Result<Arguments, clap::Error> {
-    let has_key = |argument: OsString| argument.to_string_lossy().contains(SECRET_KEY_PREFIX);
+    let has_key = |argument: OsString| has_secret_key_prefix(argument.as_encoded_bytes());
     let Some(index) = std::env::args_os().position(has_key) else { return Arguments::try_parse() };
     let message = format!(
         "argument {index} is a secret key, which no command accepts; pass the path of its file, or \

@@ -9,6 +9,9 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 
 SECRET_KEY_PREFIX = "basalt-secret-key-2:"
 PUBLIC_KEY_PREFIX = "basalt-public-key:"
+# Fewer digits leave at least 100 bits of a key unknown. A UUID has 32.
+MIN_REDACTED_DIGITS = 40
+TRANSACTION_ID_DIGITS = 104
 MAX_CHECKED_KEYS = 65_536
 RECHECK_INTERVAL_SECONDS = 1.0
 FIELD_PRIME = (1 << 255) - 19
@@ -19,8 +22,16 @@ _NEGATING_SCALAR = X25519PrivateKey.from_private_bytes((5 * GROUP_ORDER - 1).to_
 
 def redact_secret_keys(text: str) -> str:
     """Replace whatever may be the digits of a secret key, with or without its prefix."""
-    pattern = rf"(?<={SECRET_KEY_PREFIX})[0-9a-f]+|(?<![0-9a-f])[0-9a-f]{{64}}(?![0-9a-f])"
-    return re.sub(pattern, "<redacted>", text, flags=re.IGNORECASE)
+    return re.sub(
+        f"[0-9a-fA-F]{{{MIN_REDACTED_DIGITS},}}",
+        lambda match: match[0] if len(match[0]) == TRANSACTION_ID_DIGITS else "<redacted>",
+        text,
+    )
+
+
+def has_secret_key_prefix(text: str) -> bool:
+    """Return whether `text` has the prefix in any letter case, even without its first word."""
+    return SECRET_KEY_PREFIX.removeprefix("basalt-") in text.lower()
 
 
 def quote_input(value: object) -> str:

@@ -6,7 +6,7 @@ from itertools import product
 from pathlib import Path
 
 from .genesis import Genesis
-from .keys import quote_input
+from .keys import has_secret_key_prefix, quote_input
 from .payout_ids import Row
 from .transactions import Transfer
 
@@ -20,6 +20,8 @@ NUMBER_WITH_COMMA = re.compile(
 # A number, date, time or account id, such as 2027-10.
 DIGIT_RUN = r"\d(?:[-/:.'\u2019\d]*\d)?"
 FULLY_QUOTED_LINE = re.compile(r'(?:"[^"]*"|,)*\s*')
+# Control characters other than a tab, and the line and paragraph separators.
+REFUSED_CONTROL = re.compile(r"[\x00-\x08\x0a-\x1f\x7f-\x9f\u2028\u2029]")
 SPLIT_AMOUNT_ADVICE = (
     "if that is meant, write it as one field with a decimal point. "
     "Otherwise put each field of the row in double quotes"
@@ -38,7 +40,8 @@ def read_rows(genesis: Genesis, path: Path) -> list[Row]:
         lines = list(file)
     reader, line = csv.reader(lines, strict=True), 1
     try:
-        header = [name.strip().lower() for name in next(reader, [])]
+        _check_characters(header := next(reader, []))
+        header = [name.strip().lower() for name in header]
         if sorted(header) != sorted(REQUIRED_COLUMNS | (OPTIONAL_COLUMNS & set(header))):
             expected = "to, amount, currency, and optionally reference and id"
             raise ValueError(f"the header is {quote_input(header)}, expected {expected}")
@@ -46,6 +49,7 @@ def read_rows(genesis: Genesis, path: Path) -> list[Row]:
             # Two stray quotes can join rows into valid CSV, whatever those rows contain.
             if reader.line_num > line:
                 raise ValueError(LINE_BREAK_ERROR)
+            _check_characters(fields)
             if any(fields := [field.strip() for field in fields]):
                 is_fully_quoted = FULLY_QUOTED_LINE.fullmatch(lines[line - 1]) is not None
                 rows.append(row := _parse_row(genesis, header, fields, is_fully_quoted))
@@ -57,6 +61,17 @@ def read_rows(genesis: Genesis, path: Path) -> list[Row]:
     if not rows:
         raise ValueError(f"{path} has no rows below its header")
     return rows
+
+
+def _check_characters(fields: list[str]) -> None:
+    for field in fields:
+        if match := REFUSED_CONTROL.search(field):
+            raise ValueError(
+                f"a field has the control character U+{ord(match[0]):04X}, so it could hide a row; "
+                "replace it with a space"
+            )
+        if has_secret_key_prefix(field):
+            raise ValueError("a field has the prefix of a secret key; remove the key from the file")
 
 
 def _parse_row(

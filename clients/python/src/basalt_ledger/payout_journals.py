@@ -1,6 +1,5 @@
 """Reads the SQLite journals of examples/payout.py from releases 0.1.0 and 0.2.0."""
 
-import re
 import sqlite3
 from collections.abc import Sequence
 from contextlib import closing
@@ -13,6 +12,7 @@ from .client import Client
 from .errors import NotAcceptedError, RejectedError
 from .keys import quote_input
 from .payment_ids import get_created_ms
+from .payout_files import REFUSED_CONTROL
 from .payout_ids import DERIVED_NAME_PREFIX, Row
 from .receipts import Receipt
 from .transactions import Attempt
@@ -33,7 +33,7 @@ def settle_journal(
                 (reference TEXT PRIMARY KEY, payment_id, is_repeat);""")
         path.chmod(path.stat().st_mode & ~0o007)
         terms = dict(journal.execute("SELECT reference, terms FROM payments ORDER BY reference"))
-        row_terms = {_replace_line_breaks(reference): text for reference, text in terms.items()}
+        row_terms = {_replace_controls(reference): text for reference, text in terms.items()}
         for transfer, _ in rows:
             expected = f"{transfer.amount} {transfer.currency} from {sender} to {transfer.to}"
             expected += f" on chain {client.genesis.chain_id.hex()}"
@@ -47,7 +47,7 @@ def settle_journal(
         query = """SELECT reference, state, payment_id
             FROM payments LEFT JOIN payment_ids USING (reference)"""
         paid_times_ms = {
-            _replace_line_breaks(reference): get_created_ms(UUID(payment_id)) if payment_id else 0
+            _replace_controls(reference): get_created_ms(UUID(payment_id)) if payment_id else 0
             for reference, state, payment_id in journal.execute(query)
             if state in PAID_STATES
         }
@@ -61,9 +61,9 @@ def settle_journal(
     return name, [row for row in rows if row.transfer.reference not in paid_times_ms]
 
 
-def _replace_line_breaks(reference: str) -> str:
-    """Earlier releases accepted line breaks, for which a file must now have spaces."""
-    return re.sub(r"\r\n?|\n", " ", reference)
+def _replace_controls(reference: str) -> str:
+    """Earlier releases accepted control characters, for which a file must now have spaces."""
+    return REFUSED_CONTROL.sub(" ", reference.replace("\r\n", "\n")).strip()
 
 
 def _settle_attempts(client: Client, journal: sqlite3.Connection) -> None:

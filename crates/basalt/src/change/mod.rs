@@ -35,7 +35,7 @@ pub enum ChangeCommand {
 #[derive(Args)]
 pub struct NetworkArguments {
     /// The file that names the genesis and the nodes
-    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK")]
+    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK", hide_env_values = true)]
     network: PathBuf,
 }
 

@@ -245,6 +245,8 @@ pub enum Fault {
     OmitsEntries,
     /// The node forwards no batch until the semaphore is closed.
     DelaysBatches(&'static Semaphore),
+    /// The node answers every single submission with a temporary error.
+    DropsSubmissions,
 }
 
 /// Returns the URL of a proxy for `node_url` that has `fault`.
@@ -271,6 +273,10 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             gate.acquire().await.unwrap_err();
+        }
+        if let (Fault::DropsSubmissions, routes::TRANSACTIONS) = (fault, path) {
+            let problem = Problem::new(ErrorCode::Internal, "mock");
+            return (StatusCode::INTERNAL_SERVER_ERROR, Json(problem)).into_response();
         }
         let request = client.request(parts.method, format!("{node_url}{}", parts.uri));
         let response = request.headers(parts.headers).body(body).send().await.unwrap();

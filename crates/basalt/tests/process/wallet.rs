@@ -7,7 +7,10 @@ use basalt_types::{AccountId, PaymentId};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Network, NetworkOptions, Workspace};
+use crate::{
+    harness::{Network, NetworkOptions, Workspace},
+    payouts::{Fault, start_faulty_node},
+};
 
 pub const NETWORK: &str = "--network net/network.json";
 
@@ -151,7 +154,14 @@ async fn errors_never_quote_a_secret_key() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, digits) = (&network.workspace, "ab".repeat(32));
     let api_url = network.ledger.nodes[0].api_url();
-    for key in [format!("basalt-secret-key-2:{digits}"), digits.clone()] {
+    for prefix in ["basalt-secret-key-2:", "BASALT-SECRET-KEY-2:", "ey-2:", "0x", "5", ""] {
+        let key = format!("{prefix}{digits}");
+        for arguments in ["balance 1", "balance --help"] {
+            let output = workspace.create_command(arguments).env("BASALT_NETWORK", &key).output();
+            let text = output.map(|output| [output.stdout, output.stderr].concat()).unwrap();
+            let text = String::from_utf8(text).unwrap();
+            assert!(text.contains("BASALT_NETWORK") && !text.contains(&digits[..16]), "{text}");
+        }
         workspace.write_file("rows.csv", format!("to,amount,currency\n{key},1,USD\n1,1,{key}\n"));
         for arguments in [
             format!("transfer --from 0 --to {key} --amount 1 {NETWORK}"),
@@ -163,14 +173,20 @@ async fn errors_never_quote_a_secret_key() {
             format!("payout {key} --from 0 --payout-id a {NETWORK}"),
             format!("payout rows.csv --from 0 --payout-id a {NETWORK}"),
             format!("audit --network {key}"),
+            format!("balance 1 --{key}"),
+            format!("balance 1 --node {api_url}/{key} --timeout 1 {NETWORK}"),
             key.clone(),
         ] {
             let output = workspace.create_command(&arguments).output().unwrap();
             let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-            let is_refused = text.contains("<redacted>") || text.contains("is a secret key");
+            let is_refused = text.contains("<redacted>") || text.contains("a secret key");
             assert!(!output.status.success() && is_refused, "{arguments}: {text}");
             assert!(!text.contains(&digits[..16]), "{arguments}: {text}");
         }
+        let request = reqwest::Client::new().post(format!("{api_url}/v1/transactions/batch"));
+        let response = request.json(&json!({"chain_id": key, "transactions": []})).send().await;
+        let text = response.unwrap().text().await.unwrap();
+        assert!(text.contains("detail") && !text.contains(&digits[..16]), "{text}");
         for path in [format!("accounts/{key}"), format!("transactions/{key}")] {
             let response = reqwest::get(format!("{api_url}/v1/{path}")).await.unwrap();
             assert_eq!(response.status(), 400);
@@ -193,6 +209,24 @@ async fn continues_with_the_successor_if_the_window_ends_during_the_command() {
         assert_eq!(first["id"], repeat["id"]);
     }
     assert_eq!(network.ledger.get_balance_changes([1]).await, [10]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timeout_covers_all_successors() {
+    let init_arguments = "--payment-id-window-ms 10000 --block-interval-ms 100";
+    let options = NetworkOptions { init_arguments, validator_count: 4, ..Default::default() };
+    let network = Network::start(options).await;
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::DropsSubmissions).await;
+    let payment_id = PaymentId::new(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, [1; 10]);
+    let order =
+        format!("transfer --from 0 --to 1 --amount 1 --payment-id {payment_id} --use-successor");
+    let arguments = format!("{order} --timeout 20 --node {url} {NETWORK}");
+    let mut process = network.workspace.spawn_command("transfer", &arguments);
+    let exit_code = process.wait_for_exit().await.code();
+    assert!(matches!(exit_code, Some(1 | 3)), "{}", process.read_output());
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [0]);
+    run_json(&network.workspace, &order);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -200,14 +200,21 @@ pub struct Problem {
 }
 
 impl Problem {
-    /// Builds a problem whose other fields follow from `code`.
+    /// Builds `wrong_chain`. It omits the request's chain id, which could be a pasted secret key.
+    pub fn from_expected_chain(expected: impl fmt::Display) -> Self {
+        let detail = format!("chain_id differs, expected {expected}");
+        Self { detail, ..Self::new(ErrorCode::WrongChain, "") }
+    }
+
+    /// Builds a problem whose other fields follow from `code`. Whatever in `detail` may be a secret
+    /// key is redacted, which includes hashes.
     pub fn new(code: ErrorCode, detail: impl fmt::Display) -> Self {
         let mut problem = Self {
             r#type: Box::default(),
             code,
             title: code.get_title().to_owned(),
             status: code.get_http_status(),
-            detail: basalt_types::redact_secret_keys(detail.to_string()),
+            detail: basalt_types::redact_secret_keys(&detail.to_string(), |_| true),
             disposition: code.get_disposition(),
             retryable: code.is_retryable(),
             retry_after_ms: code.is_retryable().then_some(RETRY_AFTER_MS),

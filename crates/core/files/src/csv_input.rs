@@ -22,7 +22,8 @@ enum QuoteState {
 pub(crate) struct CsvInput {
     input: Box<dyn Read + Send>,
     separator: u8,
-    follows_carriage_return: bool,
+    /// The last two bytes of `input`, before their conversion.
+    last_bytes: [u8; 2],
     state: QuoteState,
     line: u64,
     opening_quote_line: u64,
@@ -40,7 +41,7 @@ impl CsvInput {
             // With a final line feed, only an unclosed quote makes a record reach the end.
             input: Box::new(input.chain(&b"\n"[..])),
             separator,
-            follows_carriage_return: false,
+            last_bytes: [0; 2],
             state: QuoteState::FieldStart,
             line: 1,
             opening_quote_line: 0,
@@ -61,6 +62,11 @@ impl CsvInput {
     pub fn take_quoted_line(&mut self, line: u64) -> bool {
         let line_count = self.quoted_lines.partition_point(|&quoted_line| quoted_line <= line);
         self.quoted_lines.drain(..line_count).next_back() == Some(line)
+    }
+
+    /// Returns whether the input, once it is read to its end, had a final line break of its own.
+    pub fn has_final_line_break(&self) -> bool {
+        b"\r\n".contains(&self.last_bytes[0])
     }
 
     fn advance_state(&mut self, byte: u8) {
@@ -98,12 +104,12 @@ impl Read for CsvInput {
             self.is_at_end = input_length == 0;
             for index in 0..input_length {
                 let byte = buffer[index];
-                if byte != b'\n' || !self.follows_carriage_return {
+                if byte != b'\n' || self.last_bytes[1] != b'\r' {
                     buffer[output_length] = if byte == b'\r' { b'\n' } else { byte };
                     self.advance_state(buffer[output_length]);
                     output_length += 1;
                 }
-                self.follows_carriage_return = byte == b'\r';
+                self.last_bytes = [self.last_bytes[1], byte];
             }
         }
         Ok(output_length)

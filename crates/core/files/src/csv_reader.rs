@@ -13,8 +13,9 @@ use std::{
     str::FromStr,
 };
 
-use basalt_types::Currency;
+use basalt_types::{Currency, has_secret_key_prefix};
 use csv::ByteRecord;
+use encoding_rs::{ISO_2022_JP, UTF_16BE, UTF_16LE};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, parse_amount};
@@ -54,6 +55,20 @@ pub enum CsvError {
          stray quote, or replace the line break with a space"
     )]
     LineBreak { line: u64 },
+    #[error(
+        "line {line}: a field has the control character U+{code_point:04X}, so it could hide a row; \
+         replace it with a space"
+    )]
+    ControlCharacter { line: u64, code_point: u32 },
+    #[error("line {line}: a field has the prefix of a secret key; remove the key from the file")]
+    SecretKey { line: u64 },
+    #[error(
+        "line {line}: the UTF-16 text has no final line break or contains 8-bit text, so it could \
+         hide appended rows; check the rows, and save the file as CSV UTF-8"
+    )]
+    MixedEncodings { line: u64 },
+    #[error("an unclosed escape of ISO-2022-JP could hide rows; save the file as CSV UTF-8")]
+    StatefulEncoding,
     #[error("line {line}: field {field_number} has a value, but its column has no name")]
     UnnamedColumn { line: u64, field_number: usize },
     #[error("line {line}: column {column} is not valid UTF-8; save the file as CSV UTF-8")]
@@ -77,6 +92,7 @@ pub struct CsvReader {
     records: csv::Reader<CsvInput>,
     title_rows: Vec<(u64, ByteRecord)>,
     header: ByteRecord,
+    is_utf16: bool,
     row: CsvRow,
 }
 
@@ -115,7 +131,13 @@ impl CsvReader {
         optional: &[&'static str],
         encoding: Option<&'static Encoding>,
     ) -> Result<Self, FileError> {
-        let file = File::open(path).with_path(path)?;
+        let (mut file, mut first_bytes) = (File::open(path).with_path(path)?, Vec::new());
+        file.by_ref().take(3).read_to_end(&mut first_bytes).with_path(path)?;
+        let effective_encoding = Encoding::for_bom(&first_bytes).map(|bom| bom.0).or(encoding);
+        if effective_encoding == Some(ISO_2022_JP) {
+            return Err(CsvError::StatefulEncoding).with_path(path);
+        }
+        let file = Cursor::new(first_bytes).chain(file);
         let mut input =
             DecodeReaderBytesBuilder::new().encoding(encoding).bom_override(true).build(file);
         let mut prefix = Vec::new();
@@ -127,6 +149,7 @@ impl CsvReader {
             records: create_parser(separator, input),
             title_rows: Vec::new(),
             header: ByteRecord::new(),
+            is_utf16: [Some(UTF_16LE), Some(UTF_16BE)].contains(&effective_encoding),
             row: CsvRow { path: path.to_owned(), separator, line, is_fully_quoted, record, cells },
         };
         for _ in 0..title_row_count {
@@ -200,6 +223,10 @@ impl CsvReader {
                 return Ok(Some(&self.row));
             }
         }
+        // Appended 8-bit text has no zero bytes, so it never decodes to a line break.
+        if self.is_utf16 && !self.records.get_ref().has_final_line_break() {
+            return Err(CsvError::MixedEncodings { line: self.row.line }).with_path(&self.row.path);
+        }
         Ok(None)
     }
 
@@ -216,7 +243,28 @@ impl CsvReader {
         }
         self.row.line = line - 1;
         self.row.is_fully_quoted = self.records.get_mut().take_quoted_line(self.row.line);
+        self.check_characters().with_path(&self.row.path)?;
         Ok(true)
+    }
+
+    /// Checks every field of the record, including those of titles and ignored columns.
+    fn check_characters(&self) -> Result<(), CsvError> {
+        let line = self.row.line;
+        for field in &self.row.record {
+            let text = String::from_utf8_lossy(field);
+            // `check_quotes` reports line feeds.
+            let is_refused = |&character: &char| character != '\n' && is_refused_control(character);
+            if let Some(character) = text.chars().find(is_refused) {
+                return Err(CsvError::ControlCharacter { line, code_point: character.into() });
+            }
+            if has_secret_key_prefix(field) {
+                return Err(CsvError::SecretKey { line });
+            }
+            if self.is_utf16 && has_8_bit_account_id(&text) {
+                return Err(CsvError::MixedEncodings { line });
+            }
+        }
+        Ok(())
     }
 
     fn take_malformed_line(&mut self) -> Option<u64> {
@@ -350,6 +398,22 @@ impl CsvRow {
     }
 }
 
+/// Returns whether no field may contain `character`: a control character other than a tab, or a line
+/// or paragraph separator. Some program shows each of them as the end of a row, or as nothing.
+pub fn is_refused_control(character: char) -> bool {
+    (character.is_control() && character != '\t') || matches!(character, '\u{2028}' | '\u{2029}')
+}
+
+/// Returns whether the UTF-16 bytes of `text` contain the start of an account id in ASCII. That finds
+/// an 8-bit row between UTF-16 rows, which otherwise decodes to valid CJK characters.
+fn has_8_bit_account_id(text: &str) -> bool {
+    [u16::to_le_bytes, u16::to_be_bytes].into_iter().any(|encode_unit| {
+        Vec::from_iter(text.encode_utf16().flat_map(encode_unit)).windows(5).any(|bytes| {
+            matches!(bytes, [b'B' | b'b', b'P' | b'p', b'0'..=b'9', b'0'..=b'9', b'-'])
+        })
+    })
+}
+
 fn create_parser<R: Read>(separator: u8, input: R) -> csv::Reader<R> {
     csv::ReaderBuilder::new()
         .delimiter(separator)
@@ -464,9 +528,48 @@ mod tests {
         for (content, expected) in cases {
             assert_eq!(read_rows(content).unwrap(), expected, "{content:?}");
         }
-        let code_units = "\u{feff}host,api_port\né,1".encode_utf16();
+        let code_units = "\u{feff}host,api_port\né,1\n".encode_utf16();
         let utf16: Vec<u8> = code_units.flat_map(u16::to_le_bytes).collect();
         assert_eq!(read_rows(utf16).unwrap(), ["2:é:1"]);
+    }
+
+    #[test]
+    fn refuses_rows_that_another_encoding_hides() {
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let encode_text =
+                |text: &str| Vec::from_iter(text.encode_utf16().flat_map(encode_unit));
+            let start = encode_text("\u{feff}note,host,api_port,x\r\n,a,1,上海の本");
+            for (appended, end) in [
+                ("", ""),
+                ("\r\n,b,2,x\r\n", ""),
+                ("\r\n,b,2,xy\r\n", ""),
+                ("\r\n,BP95-1,2,xy", "\r\n,c,3,\r\n"),
+            ] {
+                let content = [&start[..], appended.as_bytes(), &encode_text(end)].concat();
+                assert_eq!(read_rows(content), Err(CsvError::MixedEncodings { line: 2 }));
+            }
+            for end in ["\r", "\n", "\r\n"] {
+                assert_eq!(read_rows([&start[..], &encode_text(end)].concat()).unwrap(), ["2:a:1"]);
+            }
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let result = CsvReader::open_with_encoding(file.path(), &["host"], &[], Some(ISO_2022_JP));
+        let kind = result.err().unwrap().kind;
+        assert!(matches!(kind, FileErrorKind::Csv(CsvError::StatefulEncoding)), "{kind}");
+    }
+
+    #[test]
+    fn checks_the_characters_of_titles_headers_and_ignored_columns() {
+        for (content, line) in [
+            ("@\nhost,api_port\na,1", 1),
+            ("host,api_port,@\na,1,", 1),
+            ("host,api_port,x\na,1,@", 2),
+        ] {
+            let expected = CsvError::ControlCharacter { line, code_point: 0 };
+            assert_eq!(read_rows(content.replace('@', "\0")), Err(expected));
+            let result = read_rows(content.replace('@', "SECRET-KEY-2:ab"));
+            assert_eq!(result, Err(CsvError::SecretKey { line }));
+        }
     }
 
     #[test]

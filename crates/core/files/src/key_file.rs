@@ -12,7 +12,8 @@ use std::{
 };
 
 use basalt_types::{
-    BlsSecretKey, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX, SecretKey, redact_secret_keys,
+    BlsSecretKey, MIN_REDACTED_DIGITS, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX, SecretKey,
+    has_secret_key_prefix, redact_secret_keys,
 };
 
 use crate::{
@@ -54,23 +55,28 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
 /// Like [`parse_public_key`], but leaves the slow [`PublicKey::has_prime_order`] to the caller.
 pub fn decode_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
     match text.trim().strip_prefix(PUBLIC_KEY_PREFIX) {
-        _ if text.contains(SECRET_KEY_PREFIX) => Err(PublicKeyError::SecretKey),
+        _ if has_secret_key_prefix(text.as_bytes()) => Err(PublicKeyError::SecretKey),
         Some(digits) => digits.parse().map_err(|_| PublicKeyError::Malformed),
         None if parse_seed(text.as_bytes()).is_some() => Err(PublicKeyError::Unmarked),
         None => Err(PublicKeyError::Malformed),
     }
 }
 
-/// Removes secret keys from the error `message` of this process. That includes each argument that
-/// may be a key without a prefix, which cannot be refused because a hash has the same form.
-pub fn redact_error_message(mut message: String) -> String {
-    for argument in std::env::args_os() {
-        let argument = argument.to_string_lossy();
-        for value in argument.split('=').filter(|value| parse_seed(value.as_bytes()).is_some()) {
-            message = message.replace(value.trim(), REDACTED_KEY);
-        }
-    }
-    redact_secret_keys(message)
+/// Redacts whatever may be a secret key in the error `message`, if it comes from the arguments or the
+/// environment of this process, or is quoted, as values from files are. Computed hashes remain.
+pub fn redact_error_message(message: String) -> String {
+    let sources = std::env::args_os().chain(std::env::vars_os().map(|(_, value)| value));
+    let mut input = String::from_iter(sources.map(|text| format!("{} ", text.display())));
+    let is_unquoted = |character| !['"', '\'', '`'].contains(&character);
+    let has_prefix = has_secret_key_prefix(message.as_bytes());
+    input += if has_prefix { &message } else { message.trim_matches(is_unquoted) };
+    input.make_ascii_lowercase();
+    // Escapes such as `%3A` can extend a run of digits, so a part of it suffices.
+    redact_secret_keys(&message, |digits| {
+        let digits = digits.to_ascii_lowercase();
+        (MIN_REDACTED_DIGITS..=digits.len())
+            .any(|end| input.contains(&digits[end - MIN_REDACTED_DIGITS..end]))
+    })
 }
 
 /// Fails if `path` is a key file, which an output must not replace.

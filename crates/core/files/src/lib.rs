@@ -12,7 +12,7 @@ mod key_file;
 mod network;
 
 pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
-pub use csv_reader::{CsvError, CsvReader, CsvRow};
+pub use csv_reader::{CsvError, CsvReader, CsvRow, is_refused_control};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
     AtomicFile, check_version, create_directory, read_genesis, read_json, refuse_protected_file,

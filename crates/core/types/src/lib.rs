@@ -65,7 +65,9 @@ pub use receipt::{
     BatchId, Credit, CreditDetails, CreditKey, MAX_CREDIT_KEY, PartialBatch, ReceiptBatch,
     ReceiptDelivery,
 };
-pub use redaction::{REDACTED_KEY, SECRET_KEY_PREFIX, redact_secret_keys};
+pub use redaction::{
+    MIN_REDACTED_DIGITS, REDACTED_KEY, SECRET_KEY_PREFIX, has_secret_key_prefix, redact_secret_keys,
+};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
 pub use slice::{SliceCertificate, SliceId};

@@ -4,7 +4,7 @@
 //! submissions only schedule resubmissions.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque},
     error::Error,
     io,
 };
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Sender,
+    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
     client::build_call_options,
     outcomes::OpenAttempts,
     submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
@@ -41,6 +41,14 @@ pub enum BatchEntry {
 }
 
 impl BatchEntry {
+    fn get_payment_id(&self) -> Option<PaymentId> {
+        match self {
+            Self::New(_) => None,
+            Self::Payment(payment_id, _) => Some(*payment_id),
+            Self::Attempted(attempt) => attempt.transaction.replay_key.get_payment_id(),
+        }
+    }
+
     fn get_operation(&self) -> &Operation {
         match self {
             Self::New(operation) | Self::Payment(_, operation) => operation,
@@ -63,7 +71,7 @@ impl Client {
     ///
     /// A receipt's state is final, `Refused` if its payment id was used with other terms, or
     /// `Unknown` if no node retains the evidence. After an error, call this again with the entries
-    /// that follow from `journal`.
+    /// that follow from `journal`. Two entries with one payment id fail the call before it sends.
     pub async fn execute_batch(
         &self,
         sender: &Sender,
@@ -71,9 +79,14 @@ impl Client {
         journal: &mut impl BatchJournal,
     ) -> Result<Vec<Receipt>, ClientError> {
         let (mut unsigned, mut attempts) = (VecDeque::new(), Vec::new());
-        let mut opening_ids = Vec::new();
+        let (mut opening_ids, mut payment_ids) = (Vec::new(), HashSet::new());
         for (index, entry) in entries.iter().enumerate() {
             self.validate_operation(sender.account(), entry.get_operation())?;
+            if let Some(id) = entry.get_payment_id().filter(|&id| !payment_ids.insert(id)) {
+                let cause =
+                    format!("entry {index} repeats the payment id {id} of an earlier entry");
+                return Err(Rejection::InvalidOperation(cause).into());
+            }
             match entry {
                 BatchEntry::New(_) => unsigned.push_back((index, None)),
                 BatchEntry::Payment(payment_id, operation) => {

@@ -15,9 +15,6 @@ pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
 }
 
 /// Runs `call`, whose requests are canceled once `timeout` has passed.
-pub(crate) fn apply_deadline<F: Future>(
-    timeout: Duration,
-    call: F,
-) -> impl Future<Output = F::Output> {
+pub fn apply_deadline<F: Future>(timeout: Duration, call: F) -> impl Future<Output = F::Output> {
     DEADLINE.scope(compute_deadline(timeout), Box::pin(call))
 }

@@ -51,6 +51,7 @@ mod verification;
 pub use agreement::{AgreementError, StatementSource};
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
+pub use deadline::apply_deadline;
 pub use epochs::EpochTracker;
 pub use error::{ClientError, Rejection};
 pub use events::StreamEvent;

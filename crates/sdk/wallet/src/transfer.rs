@@ -59,7 +59,10 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
         }
         Ok(())
     };
-    recipient_check.await.map_err(|error| arguments.payment.classify_error(error))?;
+    wallet
+        .apply_timeout(recipient_check)
+        .await
+        .map_err(|error| arguments.payment.classify_error(error))?;
     let reference = arguments.reference.unwrap_or_default();
     let operation = Operation::Transfer { to, currency, amount, reference };
     let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;

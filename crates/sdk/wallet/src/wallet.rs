@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::{
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
     Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Rejection, Sender,
+    apply_deadline,
 };
 use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
@@ -21,7 +22,7 @@ use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 #[derive(Debug, Args)]
 pub struct NetworkPath {
     /// The file that names the genesis and the nodes
-    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK")]
+    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK", hide_env_values = true)]
     #[arg(default_value = "localnet/network.json")]
     network: PathBuf,
 }
@@ -44,7 +45,7 @@ pub struct NetworkArguments {
     /// Use only these API URLs; repeat the option or separate them with commas
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
-    /// Stop retrying after this many seconds without progress
+    /// Stop a transaction after this many seconds, and a payout after that many without progress
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
 }
@@ -78,6 +79,8 @@ pub struct Wallet {
     pub client: Client,
     test_accounts: Option<TestAccounts>,
     genesis_path: PathBuf,
+    /// `--timeout` after the start of the command.
+    deadline: Instant,
 }
 
 /// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.
@@ -120,7 +123,12 @@ impl Wallet {
         let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
         let client =
             Client::new(spec.into(), endpoints, options)?.with_validator_urls(validator_urls);
-        Ok(Self { client, test_accounts, genesis_path })
+        Ok(Self { client, test_accounts, genesis_path, deadline: Instant::now() + timeout })
+    }
+
+    /// Ends the client calls in `call` once the command has run for `--timeout`.
+    pub fn apply_timeout<F: Future>(&self, call: F) -> impl Future<Output = F::Output> {
+        apply_deadline(self.deadline.saturating_duration_since(Instant::now()), call)
     }
 
     pub fn spec(&self) -> &ChainSpec {
@@ -240,7 +248,7 @@ impl Wallet {
                     Err(
                         error @ (ClientError::NotAccepted { .. }
                         | ClientError::Rejected(Rejection::PaymentIdExpired { .. })),
-                    ) => error,
+                    ) if Instant::now() < self.deadline => error,
                     result => return result,
                 };
                 match self.client.resolve_payment_id(from, payment_id).await? {
@@ -249,7 +257,7 @@ impl Wallet {
                 }
             }
         };
-        execution.await.map_err(|error| payment.classify_error(error.into()))
+        self.apply_timeout(execution).await.map_err(|error| payment.classify_error(error.into()))
     }
 }
 

@@ -13,7 +13,7 @@ use basalt_chain::ChainHead;
 use basalt_types::{ChangeError, SignedChange, ValidatorId};
 
 use super::GatewayState;
-use super::codec::{ApiError, ApiResult, Body, Format, Query};
+use super::codec::{ApiResult, Body, Format, Query};
 use crate::Gateway;
 
 /// List the proofs that lead from one validator set to the next
@@ -91,8 +91,7 @@ pub(super) async fn submit_change(
     let (Body::Json(request) | Body::Binary(request)) = body;
     let (chain_id, expected) = (request.chain_id, *gateway.spec.chain_id());
     if chain_id != expected {
-        let detail = format!("chain_id is {chain_id}, expected {expected}");
-        return Err(ApiError::new(ErrorCode::WrongChain, detail));
+        return Err(basalt_api::Problem::from_expected_chain(expected).into());
     }
     let (head, backend) = (select_chain_head(&gateway, query).await?, gateway.backend.clone());
     let handle_request = move || {

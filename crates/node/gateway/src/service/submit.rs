@@ -119,8 +119,7 @@ impl Gateway {
         let BinaryBatch { chain_id, transactions } = batch;
         check_item_count("transactions", transactions.len(), MAX_BATCH_TRANSACTIONS)?;
         if chain_id != *self.spec.chain_id() {
-            let detail = format!("chain_id is {chain_id}, expected {}", self.spec.chain_id());
-            return Err(Problem::new(ErrorCode::WrongChain, detail));
+            return Err(Problem::from_expected_chain(self.spec.chain_id()));
         }
         // Routing would wait for each distant replica in turn.
         if self.backend.get_health().is_isolated {

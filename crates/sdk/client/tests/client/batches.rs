@@ -120,6 +120,20 @@ async fn submits_nothing_if_the_journal_cannot_be_written() {
     assert!(network.submissions.lock().is_empty());
 }
 
+#[tokio::test]
+async fn refuses_two_entries_with_one_payment_id() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    let entries = [1, 2, 1].map(|seed| {
+        BatchEntry::Payment(network.create_payment_id(seed), build_transfer(RECIPIENT, 1))
+    });
+    let mut journal = MockJournal { is_full: false };
+    let error = client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
+    assert!(error.to_string().contains("entry 2 repeats the payment id"), "{error}");
+    assert_eq!(error.get_disposition(), Disposition::Rejected);
+    assert!(network.submissions.lock().is_empty());
+}
+
 /// Returns a run that pays the rows at `row_indexes` once it is awaited. Each index has its own id.
 async fn prepare_run(
     network: &Arc<MockNetwork>,

@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::AccountResponse;
 use basalt_files::{
     AmountNotation, CsvError, CsvReader, CsvRow, Encoding, FileError, FileErrorKind,
+    is_refused_control,
 };
 use basalt_types::{AccountId, Amount, CurrencyId, Operation, Reference};
 use clap::Args;
@@ -71,12 +72,13 @@ impl Payment {
         Operation::Transfer { to, currency, amount, reference }
     }
 
-    /// Returns whether these are the terms of `paid`. Earlier releases accepted line breaks in a
-    /// reference, for which a file must now have spaces.
+    /// Returns whether these are the terms of `paid`. Earlier releases accepted control characters
+    /// in a reference, for which a file must now have spaces.
     pub fn is_row_of(&self, paid: &Self) -> bool {
+        let reference =
+            paid.reference.as_str().replace("\r\n", "\n").replace(is_refused_control, " ");
         (self.to, self.currency, self.amount) == (paid.to, paid.currency, paid.amount)
-            && self.reference.as_str()
-                == paid.reference.as_str().replace("\r\n", "\n").replace(['\r', '\n'], " ")
+            && self.reference.as_str() == reference.trim()
     }
 
     pub fn format_summary(&self, wallet: &Wallet) -> String {
@@ -321,13 +323,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_space_stands_for_a_line_break_in_a_paid_reference() {
-        let [paid, row, other_row] = ["rent\nMay", "rent May", "rent June"].map(|text| Payment {
+    fn a_space_stands_for_a_control_character_in_a_paid_reference() {
+        let build_payment = |text: &str| Payment {
             to: AccountId(1),
             currency: CurrencyId(0),
             amount: Amount(1),
             reference: text.parse().unwrap(),
-        });
-        assert_eq!([row, other_row].map(|row| row.is_row_of(&paid)), [true, false]);
+        };
+        for paid in ["rent\nMay", "rent\r\nMay", "rent\u{2028}May", "rent\x0cMay\0\0"] {
+            let is_match = |text| build_payment(text).is_row_of(&build_payment(paid));
+            assert_eq!(["rent May", "rent June"].map(is_match), [true, false], "{paid:?}");
+        }
     }
 }
