@@ -315,6 +315,20 @@ The faults below were open when it ended. `A`, `B` and `C` are account ids, and 
 
 Not tried: files and homes of earlier releases, archives beside pruned nodes, production networks, other currencies and a disk that fills over days.
 
+The sixth trial's fixes had covered only its inputs, so these cover each kind.
+
+| Kind | Fix |
+|---|---|
+| Hidden rows | No field, title or header may have a control character other than a tab, or U+2028 or U+2029. A space in the file matches one in a reference that an old journal has paid |
+| Mixed encodings | UTF-16 needs a final line break, which 8-bit text never decodes to. Between UTF-16 rows, an 8-bit row is found by the bytes of its account id; line break bytes would not do, because `上` has one. ISO-2022-JP is refused. Python reads only UTF-8 |
+| Keys | Arguments and CSV fields with `secret-key-2:` in any case are refused, and help omits environment values. Errors redact runs of 40 or more hexadecimal digits, except transaction ids: all of them in the API and the Python example, and in `basalt` those from arguments, the environment or quoted values |
+| `--timeout` | One deadline covers all successors. Behind a proxy that drops submissions, `--timeout 25` ended after 25.0 s and three ids; the old binary was stopped after 60 s |
+| `execute_batch` | Two entries with one payment id fail the call before it sends. Python's `submit_attempts` still returns what `submit_attempt` would for each, as documented |
+
+In a rerun of the 225 files, the only rows skipped with status 0 were two totals that equal their sum. Of the 622 commands and 84 requests, three
+still print a key: one without a prefix in a valid `id`, where it has the form of a hash. Python's `OSError` still quotes a path that is a key.
+A payout of an unreleased build cannot be rerun if a paid row's `id` has a control character; remove the paid rows and use a new name.
+
 ## Installation, proxy and alerts
 
 A model ran each trial once, with release builds on a busy machine. Verdicts are model-labelled.
