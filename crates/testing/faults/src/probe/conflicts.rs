@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ProofVerifier, ReadQuery};
+use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ProofError, ProofVerifier, ReadQuery};
 use basalt_client::EpochTracker;
 use basalt_types::{
     AccountId, Height, Nonce, PaymentId, ReplayKey, SignedTransaction, Transaction,
 };
+use futures::TryFutureExt;
 use serde_json::json;
 
 use super::{Probe, ProbeClient, transfers::build_transfer};
@@ -115,9 +116,16 @@ impl ProbeClient<'_> {
         let reply = self.call_random_node("payments", request, |node| async {
             let query = PaymentStatusQuery { min_height, proof: Some(true) };
             let mut response = node.get_payment_statuses(&keys, query).await?;
-            if verifier.verify_payments(&keys, &response).is_err() {
-                EpochTracker::new(spec.clone()).fetch_epochs(node).await?;
-                verification = verifier.verify_payments(&keys, &response);
+            let verify_proof = || verifier.verify_payments(&keys, &response);
+            if verify_proof().is_err() {
+                let epochs = EpochTracker::new(spec.clone());
+                epochs.fetch_epochs(node).await?;
+                while let Err(ProofError::RetiredKeys { height }) = verify_proof() {
+                    let fetch_descendant =
+                        |height| epochs.fetch_descendant(verifier, node, height).map_ok(drop);
+                    verifier.link_height(height, fetch_descendant).await?;
+                }
+                verification = verify_proof();
             }
             response.proof = None;
             Ok(response)

@@ -35,7 +35,7 @@ use basalt_client::{
 };
 use basalt_files::NetworkFile;
 use basalt_types::{AccountId, ChainSpec, Height, Operation, SecretKey};
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::Value;
@@ -171,8 +171,9 @@ impl Probe {
             clients
                 .push(self.create_client("events", index).follow_events(index == 0).boxed_local());
         }
+        // With over 30 futures, `try_join_all` holds an error back until the earlier ones end.
         let result = tokio::select! {
-            result = try_join_all(clients) => result.map(drop),
+            result = FuturesUnordered::from_iter(clients).try_collect() => result,
             result = async { workload.await?; self.wait_for_progress().await } => result,
         };
         self.history.flush()?;
