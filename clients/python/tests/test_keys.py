@@ -2,7 +2,7 @@
 
 import pytest
 
-from basalt_ledger import OpenAccount, RotateKey, SigningKey
+from basalt_ledger import Client, Genesis, OpenAccount, RotateKey, SigningKey
 from basalt_ledger.keys import has_prime_order, parse_public_key
 
 
@@ -36,3 +36,11 @@ def test_does_not_quote_a_key_that_is_passed_as_a_path(prefix):
         ValueError, match=r"^path is a key, expected the path of a secret key file$"
     ):
         SigningKey.from_file(prefix + "ab" * 32)
+
+
+@pytest.mark.parametrize(
+    "load", [SigningKey.from_file, Genesis.from_file, Client.from_network_file]
+)
+def test_file_errors_omit_a_damaged_key_that_is_passed_as_a_path(load):
+    with pytest.raises(FileNotFoundError, match=r"directory: 'SECRET-KEY-2:<redacted>'$"):
+        load("SECRET-KEY-2:" + "AB" * 32)

@@ -17,7 +17,7 @@ from .errors import BasaltError, OutcomeUnknownError, RejectedError, Unavailable
 from .event_loop import get_event_loop, run_coroutine
 from .events import BlockEvents, EventIterator, EventStream
 from .genesis import EPOCHS_FILE_VERSION, Genesis
-from .keys import has_prime_order
+from .keys import has_prime_order, read_file
 from .node import Endpoint, Node, create_ssl_context, parse_api_url
 from .node_pool import NodePool, apply_deadline, system_random
 from .payment_ids import create_payment_id, derive_successor_id, get_created_ms, parse_payment_id
@@ -82,7 +82,7 @@ class Client:
     @classmethod
     def from_network_file(cls, path: str | Path, **options: Any) -> Self:
         """Create a client of the nodes and the genesis that a `network.json` names."""
-        network = json.loads(Path(path).read_bytes())
+        network = json.loads(read_file(path))
         endpoints = [Endpoint(node["api_url"], node.get("shards", ())) for node in network["nodes"]]
         system_random.shuffle(endpoints)
         return cls(Genesis.from_file(Path(path).parent / network["genesis"]), endpoints, **options)

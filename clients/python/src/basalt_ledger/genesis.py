@@ -10,7 +10,7 @@ from typing import Any, Self
 from uuid import UUID
 
 from .encoding import Domain, compute_hash, encode_list, encode_string, encode_varint
-from .keys import quote_input
+from .keys import quote_input, read_file
 from .payment_ids import get_created_ms
 from .transactions import format_account_id, parse_account_id
 
@@ -70,7 +70,7 @@ class Genesis:
     @classmethod
     def from_file(cls, path: str | Path) -> Self:
         """Read `genesis.json`, and the `genesis.epochs.json` beside it if that exists."""
-        document = json.loads(Path(path).read_bytes())
+        document = json.loads(read_file(path))
         epochs_path = Path(path).with_suffix(".epochs.json")
         if not epochs_path.exists():
             return cls(document)

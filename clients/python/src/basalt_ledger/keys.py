@@ -39,6 +39,15 @@ def quote_input(value: object) -> str:
     return redact_secret_keys(repr(value))
 
 
+def read_file(path: str | Path) -> bytes:
+    """Return the file's content. An `OSError` omits a secret key that was passed as `path`."""
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        error.filename = redact_secret_keys(str(path))
+        raise
+
+
 def has_prime_order(public_key: bytes) -> bool:
     """Return True for the public key of every secret key, but for only 1 in 16 random values."""
     y = int.from_bytes(public_key, "little") % (1 << 255)
@@ -78,7 +87,7 @@ def read_key_file(path: str | Path) -> tuple[bytes, bool]:
     pattern = f"({SECRET_KEY_PREFIX})?([0-9a-fA-F]{{64}})"
     if re.fullmatch(pattern, str(path).strip()) and not Path(path).exists():
         raise ValueError("path is a key, expected the path of a secret key file")
-    if not (match := re.fullmatch(pattern.encode(), Path(path).read_bytes().strip())):
+    if not (match := re.fullmatch(pattern.encode(), read_file(path).strip())):
         raise ValueError(f"{path}: expected a secret key file from `basalt key generate`")
     seed = bytes.fromhex(match[2].decode())
     return seed, not match[1] and has_prime_order(seed)
