@@ -43,7 +43,7 @@ pub fn check_genesis(input: &[u8]) -> Option<()> {
 
 pub fn build_csv_seeds() -> Seeds {
     let account = AccountId(4);
-    let plain = format!("to,amount,reference\n{account},12.50,\"a,\"\"b\"\"\nc\"\n{account},3,\n");
+    let plain = format!("to,amount,reference\n{account},12.50,\"a,\"\"b\"\" c\"\n{account},3,\n");
     let exported = format!("\u{feff}Payroll\r\n\r\nAmount;Name;To\r\n1.234,50;Zoë; {account}\r\n");
     let utf16 = exported.encode_utf16().flat_map(u16::to_le_bytes).collect();
     vec![plain.replace(',', "\t").replace('\n', "\r").into(), plain.into(), exported.into(), utf16]
