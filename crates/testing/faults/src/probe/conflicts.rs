@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ProofError, ProofVerifier, ReadQuery};
-use basalt_client::EpochTracker;
+use basalt_client::{EpochTracker, NodeClient, NodeError};
 use basalt_types::{
     AccountId, Height, Nonce, PaymentId, ReplayKey, SignedTransaction, Transaction,
 };
@@ -112,20 +112,14 @@ impl ProbeClient<'_> {
         );
         let min_height = self.choose_min_height(BARRIER_PROBABILITY);
         let request = json!({ "min_height": min_height, "payments": keys });
-        let (spec, mut verification) = (&self.probe.spec, Ok(()));
+        let mut verification = Ok(());
         let reply = self.call_random_node("payments", request, |node| async {
             let query = PaymentStatusQuery { min_height, proof: Some(true) };
             let mut response = node.get_payment_statuses(&keys, query).await?;
             let verify_proof = || verifier.verify_payments(&keys, &response);
-            if verify_proof().is_err() {
-                let epochs = EpochTracker::new(spec.clone());
-                epochs.fetch_epochs(node).await?;
-                while let Err(ProofError::RetiredKeys { height }) = verify_proof() {
-                    let fetch_descendant =
-                        |height| epochs.fetch_descendant(verifier, node, height).map_ok(drop);
-                    verifier.link_height(height, fetch_descendant).await?;
-                }
-                verification = verify_proof();
+            match self.verify_across_epochs(node, verifier, verify_proof).await {
+                Err(error @ NodeError::InvalidResponse(_)) => verification = Err(error),
+                result => result?,
             }
             response.proof = None;
             Ok(response)
@@ -134,5 +128,26 @@ impl ProbeClient<'_> {
             self.observe_height(response.height);
         }
         verification.context("a node's proof of payments is invalid")
+    }
+
+    /// Fetches the epochs and descendants that `verify_proof` requires from `node`. Returns
+    /// [`NodeError::InvalidResponse`] if the proof or any of those is invalid.
+    async fn verify_across_epochs(
+        &self,
+        node: &NodeClient,
+        verifier: &ProofVerifier,
+        verify_proof: impl Fn() -> Result<(), ProofError>,
+    ) -> Result<(), NodeError> {
+        if verify_proof().is_ok() {
+            return Ok(());
+        }
+        let epochs = EpochTracker::new(self.probe.spec.clone());
+        epochs.fetch_epochs(node).await?;
+        while let Err(ProofError::RetiredKeys { height }) = verify_proof() {
+            let fetch_descendant =
+                |height| epochs.fetch_descendant(verifier, node, height).map_ok(drop);
+            verifier.link_height(height, fetch_descendant).await?;
+        }
+        Ok(verify_proof()?)
     }
 }
