@@ -501,3 +501,60 @@ The second checker found no violation.
 The upgrade run was repeated on 8 machines of 2 cores with an MTU of 1500: a chain of 0.1.0, its upgrade, kills, a pause, a wipe, one partition and a power loss of all machines.
 The audit, `basalt-check` and the second checker passed, and that checker found its five planted errors. Later commits change the order of snapshots in a backfill, how long a complete block
 waits after an omission, and the wallet's payout names.
+
+# Ninth check: 46002d4 on one machine
+
+A model that wrote none of the product repeated the check with release builds, on 12 cores of one busy machine, with up to five runs at a time.
+Each seed ran once. `basalt-check` and the audit found no violation in any run, but **runs 63 and 69 failed, and the schedule of run 65 stopped early.**
+
+| Seed | Validators, shards | Faults and changes | Seconds | Late chunks | Transfers, reads checked | Result |
+|---|---|---|---|---|---|---|
+| 60 | 16, 4 | Every named step | 150 | 15 | 81,076, 32,295 | Passed |
+| 61 | 12, 3 | Upgrade from fbd5508; wipe, slow, rollback, kill-all, kill-shard, partition, pause | 120 | 1 | 74,593, 29,133 | Passed |
+| 62 | 10, 3 | Slow between five other kinds; id window of 60 s | 180 | 31 | 95,245, 38,464 | Passed |
+| 63 | 13, 3 | Random, with `contention` | 200 | 4 | 104,792, 20,190 | **Failed:** load generator |
+| 64 | 16, 4 | An addition, a rotation, a replacement and a removal; a repair after 60 blocks; all replicas of a shard wiped | 420 | 0 | 152,402, 97,149 | Passed |
+| 65 | 16, 4 | Upgrade from fbd5508; an addition; a repair after 600 blocks | 420 | 0 | 161,632, 177,834 | **Stopped:** `validator join` |
+| 66 | 7, 2 | Upgrade from fbd5508; all seven keys rotated in turn, over TCP | 420 | 1 | 165,553, 172,887 | Passed |
+| 68 | 16, 4 | Upgrade from fbd5508 at height 289; then as run 64, with a repair after 600 blocks | 420 | 1 | 188,818, 103,046 | Passed |
+| 69 | 10, 3 | Slow, with `contention` | 150 | 49 | 80,324, 33,989 | **Failed:** load generator |
+
+Runs 64 to 68 used a temporary script, with an archive and two probes. Each change had one fault after its submission and one near its activation:
+a kill, a pause, a kill of all nodes, an old or empty disk, or in run 66 a partition. Run 62 and those from 64 on had blocks of 400 or 500 ms.
+
+In all, the checker compared 46,754 credit batches, 41,173 of them in the block of their debits, and 10,665 listings. For payment ids it checked 636,117 answers
+with an outcome, 2,228 conflicts and 378,844 `expired` answers. No run had a Byzantine node, a wrong clock, a payout or lost unsynced writes.
+
+The checker rejected each of ten corruptions of one reply, in the histories of runs 64 and 68: a balance, a read's height, a block hash, a debit height, a same-block
+credit height, an executed transfer called `expired`, a used id called `pending`, an expired id called `credited`, a lost event and a repeated statement entry.
+
+## Defects
+
+These were not fixed by this check.
+
+- **`basalt load` reports correct declines in a late chunk as mismatches.** In run 63, block 60 included shard 1's chunk. Shards 0 and 2 had applied its batches
+  after their own transfers, and block 61 included them. The generator's model assumes that a credit above its debit's height precedes the chunk's transfers.
+  That explains all 13 mismatches, and all 20 of run 69, which was chosen to reproduce them. credits.md and `chunk_forms.rs` have the same false rule, that a credit
+  funds any transaction of the next block.
+
+  ```sh
+  basalt-faults run --binary target/release/basalt --dir run-69 --seed 69 --validators 10 --shards 3 \
+      --seconds 150 --workload contention --schedule slow -- --block-interval-ms 500
+  ```
+- **The directory of a test network from fbd5508 is no bundle,** contrary to the runbook: `validator join` fails because it lacks `peers.json`. Repeating
+  `testnet init` with the new binary writes that file, as run 68 did.
+- **Honest nodes still log `a replica's reply failed verification`,** up to 5 times in a run. The cause was not traced.
+
+## Review of the probe's change
+
+**46002d4 was less strict than its parent.** It recorded an invalid descendant as a failed request, and gave no verdict on the proof. The commit "Fail the probe on an invalid
+descendant or epoch proof" corrects that; no second model has reviewed it. Each version of the `conflict` clients ran behind a proxy that flipped one bit in replies.
+
+| Replies | Parent | 46002d4 | Corrected |
+|---|---|---|---|
+| Intact, across a change | Fails wrongly | Passes | Passes |
+| Corrupt payment proofs | Fails | Fails | Fails |
+| Corrupt blocks, across a change | Fails, as with intact ones | **Passes,** after 123 of them | Fails |
+
+The proxy needed corrections first: it had refused listings, and had corrupted no proof. The second probe of runs 64 to 68 was the corrected one, and linked 487 heights of
+ended epochs. No probe history of runs 60 to 68 has an invalid response, so the gap hid nothing there.
