@@ -359,3 +359,51 @@ The other trials used a502e8e with 16 validators, an archive behind `deploy/ngin
 
 A record that is corrupted in an open segment while its node is stopped is logged and repaired, but raises no `BasaltDataCorrupt`.
 That stays: a start cannot distinguish it from a write that a power loss tore. The service files did not run under systemd.
+
+## Eighth trial
+
+An eighth model used only the manual, `--help` and Python's `help`, with a release build of 46002d4. It had three test networks, one with an id
+window of 15 s, and three production networks with six currencies. Verdicts are model-labelled, and payments were checked by balances.
+The faults below were open when it ended. `A` and `B` are account ids, and `/` is a line break.
+
+| Fault | Input | Result | Plausibility |
+|---|---|---|---|
+| A journal outlives replaced blocks | Export a backup, and pay a payout. All four validators lose `data/`; `restore --offline`, reset the votes and start. Rerun the payout | "Already paid" and exit status 0, but the recipient has nothing. The same when the run sends an added row. Without the journal it pays | A rare disaster, but a rerun is the obvious way to reconcile after it |
+| A run without a name continues an older payout | With one file name: pay `jan` with A, and `feb` with A and B. Rerun `jan` with its row, and then February's rows without a name | B is paid again under `jan`, exit status 0 | Low to moderate. "Its journal's latest payout" reads as `feb` |
+| A journal without one line pays again | Pay A. One window later add B and pay. Delete line 3 of the journal, and rerun one window later | A is paid twice, exit status 0 | Low: it needs an edit or a merge |
+| Concatenated journals count a payment twice | Append another copy's journal of the same payout. The rerun is refused with "Restore the row"; add an equal row | "2 already paid" and exit status 0 after one payment | Low |
+| Two row ids share their 16-bit hash | Sender `BP66-140`, name `jan`: pay a row with the id `ORD-205`, and replace the id with `ORD-441` | Both programs call it paid and exit with status 0; the wallet does so also with its journal | Very low: 1 in 65,536 for a replaced id. The pair came from a search |
+| An appended row with another separator vanishes | `to;amount;currency;reference / A;10,00;USD;jan` without a final line break, and then `B,20.00,USD,jan` | Exit status 0, and B is unpaid | Low |
+| Clock steps add up | All validators' clocks step 40 s ahead every 6 s, 30 times. Then four restarts, 25, 50, 75 and 100 minutes ahead | The chain time led by 20 minutes after 3 minutes, and then by 100 minutes. Each step is within its bound, but the promises read as a total | Low: a faulty time source that all validators share |
+| `--results` replaces an edited key file | A secret key file with a byte order mark, a comment or its public key, or in UTF-16 | The key is lost | Low: the wallet does not accept those files as keys either |
+
+| Documented or unclear, but easy to misuse | Result |
+|---|---|
+| `protocol.retention_blocks=0`, meant as no limit | Accepted without a log line about the retention. Heights 1 to 1,024 were deleted |
+| A refused run under a new name | The previous payout's results file stays, with `credited`. A run without the name then reports that previous payout as paid, exit status 0 |
+| One wrong digit in a public key | 2 of 20 opened an account, because a key has no check digits |
+| A Cyrillic `а` or U+30FC in a paid name | A new payout |
+| A row that Python paid is missing from the file, and the journal has all other rows | Exit status 0 instead of the refusal. Nothing is sent |
+| A row id in NFD after NFC | Refused as another id |
+| `--ignore-column currency` | Accepted, and has no effect |
+| `key show` on `consensus.key` | Prints an account public key |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Files | 66 variants and 143 small files with 0, 2, 3 and 8 decimals, in dry runs. Of the 143, the wallet refused 97, two hid a row as above, and the others were read as written |
+| Kills and concurrency | Ten senders with two payouts of 618 rows each. Six rounds of four concurrent runs in both programs, with added rows, kills, a pause beyond the window, and shared, deleted and outdated journals: all balances exact |
+| Journals | Four file size limits: paid once. Six journals that were overwritten during a run, and one with CRLF: refused |
+| Rows | Added and swapped ids: refused. An equal row above a paid one, and a declined row in four concurrent runs: paid once |
+| Ids | One old order in six UUID and ULID spellings, after a key rotation and 7 minutes later: paid once. A declined successor stayed declined. An id 1,000 windows old paid once, and one 1,100 windows old named where to continue |
+| Keys | 31 commands with key files in ten forms or in the wrong argument printed no secret |
+| Backups | A new backup at height 6,298 verified from the genesis. `export` refused a directory with other files, other shards, a retention of 0 and a chain with replaced blocks |
+| Clocks | All validators a year ahead for 13 minutes, half of them restarted: the chain time stayed within 1 s |
+
+A payout of 100,000 rows ran three times, with 8 validators, 2 shards and 125,000 accounts. The nodes and the wallet shared four cores of an AMD EPYC
+by `taskset`. The machine's one-minute load average was 3 to 5, and its five-minute one 36 to 40.
+
+| Payout | Rerun | Rerun without the journal |
+|---|---|---|
+| 9.5, 9.6, 10.2 s | 1.5, 1.3, 1.3 s | 3.0, 3.1, 3.2 s |
+
+Not tried: the Rust SDK directly, mistyped check digits, files of earlier releases, payouts on pruned history and the alerts.
