@@ -10,7 +10,7 @@
 //!
 //! - Both forms have the same outcomes and `receipts_root`, so no chunk's inclusion or form depends
 //!   on another's form.
-//! - A credit funds no transaction of its own block, and any transaction of the next.
+//! - A same-block credit funds no transaction of its own chunk, and any of the shard's next chunk.
 //! - A source may be credited only if the chunk leaves none of its older batches in the inbox.
 
 use basalt_types::{BlockBody, ChunkHeader, CreditedSources, Hash, Height, IncludedChunk, ShardId};

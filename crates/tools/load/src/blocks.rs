@@ -83,6 +83,10 @@ pub async fn record_blocks(context: &RunContext, first_height: Height, last_heig
         client.wait_for_height(height).await;
         let block = fetch_block(client, nodes, height).await.block;
         let record = BlockRecord::from_block(&block, client.spec.shard_count());
-        results.lock().record.blocks.insert(height, record);
+        let mut results = results.lock();
+        results.record.blocks.insert(height, record);
+        for IncludedChunk { header, .. } in &block.body.chunks {
+            results.model.record_chunk(header.shard, height, header.delay_blocks);
+        }
     }
 }

@@ -9,8 +9,8 @@
 //! - A closing balance differs from the opening balance plus the reported outcomes. Unfinished
 //!   transfers that may have executed widen the expected value to a range.
 //! - A checked account is overdrawn at some height, or is declined although it had the funds in
-//!   every order of that height's transfers. A credit from another shard funds transfers only above
-//!   its debit's height.
+//!   every order of that height's transfers. A credit from another shard funds the transfers of its
+//!   own chunk only if its debit is below that chunk's execution height.
 //! - A credit precedes its debit, a same-shard credit is not at its debit's height, a reported
 //!   debit changes, or an existing recipient is declined as unknown.
 //! - A transfer gets a non-retryable refusal other than `expired` or `payment_expired`.
@@ -27,7 +27,9 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap};
 
-use basalt_types::{AccountId, CurrencyId, DeclineReason, Height};
+use basalt_types::{
+    AccountId, CurrencyId, DeclineReason, Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId,
+};
 
 use crate::{
     schedule::ScheduledTransfer,
@@ -39,16 +41,17 @@ pub use sample::select_balances;
 /// Identifies one balance.
 pub type BalanceKey = (AccountId, CurrencyId);
 
+/// A credit this many blocks after its debit precedes the transfers of even the latest chunk.
+const MAX_CREDIT_AGE: usize = MAX_INCLUSION_DELAY_BLOCKS as usize + 1;
+
 /// The finalized movements of one balance at one height.
 #[derive(Clone, Copy, Default)]
 struct Movements {
     debits: u64,
-    /// Credits of earlier debits, which precede the chunk's transfers.
-    inbox_credits: u64,
     /// Credits from the same shard, which are interleaved with the debits.
     local_credits: u64,
-    /// Credits from other shards at the height of their debits, which follow the transfers.
-    same_block_credits: u64,
+    /// Credits from other shards, indexed by the number of blocks since their debits.
+    remote_credits: [u64; MAX_CREDIT_AGE + 1],
     min_declined_amount: Option<u64>,
 }
 
@@ -61,6 +64,8 @@ struct TrackedBalance {
 
 pub struct Model {
     balances: HashMap<BalanceKey, TrackedBalance>,
+    /// The `delay_blocks` of each late chunk, by its shard and the height of its block.
+    chunk_delays: HashMap<(ShardId, Height), u8>,
     shard_count: u16,
     /// Every account below this number exists.
     account_count: u64,
@@ -84,8 +89,22 @@ impl Model {
             unfinished_credits: 0,
         };
         let balances = openings.into_iter().map(|(key, opening)| (key, track_balance(opening)));
-        let check = CheckResult::default();
-        Self { balances: balances.collect(), shard_count, account_count, is_partitioned, check }
+        let (chunk_delays, check) = Default::default();
+        Self {
+            balances: balances.collect(),
+            chunk_delays,
+            shard_count,
+            account_count,
+            is_partitioned,
+            check,
+        }
+    }
+
+    /// Records that block `height` has a chunk of `shard` that was executed `delay_blocks` earlier.
+    pub fn record_chunk(&mut self, shard: ShardId, height: Height, delay_blocks: u8) {
+        if delay_blocks > 0 {
+            self.chunk_delays.insert((shard, height), delay_blocks);
+        }
     }
 
     /// Records the last known state of a transfer.
@@ -114,10 +133,11 @@ impl Model {
             match result.progress {
                 Progress::Credited { debit, credit } => {
                     let movements = recipient.movements.entry(credit.height).or_default();
-                    add_amount(match (is_local, credit.height == debit.height) {
-                        (true, _) => &mut movements.local_credits,
-                        (false, true) => &mut movements.same_block_credits,
-                        (false, false) => &mut movements.inbox_credits,
+                    let age = credit.height.count_blocks_since(debit.height) as usize;
+                    add_amount(if is_local {
+                        &mut movements.local_credits
+                    } else {
+                        &mut movements.remote_credits[age.min(MAX_CREDIT_AGE)]
                     });
                 }
                 Progress::Unknown | Progress::Debited { .. } => {
@@ -174,9 +194,14 @@ impl Model {
         check: &mut CheckResult,
     ) -> i128 {
         let opening = i128::from(tracked.opening.amount.0);
+        let shard = account.get_shard(self.shard_count);
+        let sum_credits = |credits: &[u64]| credits.iter().copied().map(i128::from).sum::<i128>();
         let mut balance = opening;
         for (height, movements) in &tracked.movements {
-            balance += i128::from(movements.inbox_credits) - i128::from(movements.debits);
+            let delay_blocks = self.chunk_delays.get(&(shard, *height)).copied().unwrap_or(0);
+            let (same_block_credits, inbox_credits) =
+                movements.remote_credits.split_at(usize::from(delay_blocks) + 1);
+            balance += sum_credits(inbox_credits) - i128::from(movements.debits);
             let min_balance = (balance - tracked.unfinished_debits).max(0);
             if let Some(amount) = movements.min_declined_amount
                 && i128::from(amount) <= min_balance
@@ -193,7 +218,7 @@ impl Model {
                     "{account} was overdrawn to {max_balance} at height {height}"
                 ));
             }
-            balance += i128::from(movements.same_block_credits);
+            balance += sum_credits(same_block_credits);
         }
         balance - opening
     }

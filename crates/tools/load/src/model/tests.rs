@@ -8,6 +8,9 @@ use crate::{schedule::Schedule, transfer::Finality};
 /// The tracked account. With two shards, odd accounts are local to it and even ones are remote.
 const KEY: BalanceKey = (AccountId(1), CurrencyId(0));
 
+/// The shard, the block height and the `delay_blocks` of each late chunk.
+const LATE_CHUNKS: [(u16, u64, u8); 3] = [(1, 20, 1), (1, 30, 2), (0, 40, 2)];
+
 /// The sender, the recipient, the amount and the reported progress.
 type Row = (u64, u64, u64, Progress);
 
@@ -42,6 +45,9 @@ fn replay_rows(
         BTreeMap::from([(KEY, Balance { height: Height(height), amount: Amount(amount) })])
     });
     let mut model = Model::new(openings, 2, 10, is_partitioned);
+    for (shard, height, delay_blocks) in LATE_CHUNKS {
+        model.record_chunk(ShardId(shard), Height(height), delay_blocks);
+    }
     for &(from, to, amount, progress) in rows {
         let transfer = build_transfer(from, to, amount);
         model.record_result(&TransferResult { transfer, progress, refusal_count: 0 });
@@ -101,6 +107,25 @@ fn applies_a_same_block_credit_after_the_transfers_of_its_height() {
     ] {
         let mismatches = find_mismatches(&[credit, (1, 2, 120, progress)], closing_amount);
         assert_eq!(mismatches.len(), expected_count, "{progress:?}");
+    }
+}
+
+#[test]
+fn orders_the_credits_of_a_late_chunk_by_its_execution_height() {
+    for (debit_height, height, is_funded) in [
+        (19, 20, false),
+        (18, 20, true),
+        (28, 30, false),
+        (27, 30, true),
+        (2, 30, true),
+        (39, 40, true),
+    ] {
+        let credit = (2, 1, 20, build_credit(debit_height, height));
+        let is_accepted = [build_credit(height, height), build_decline(height)].map(|progress| {
+            let rows = [credit, (1, 2, 120, progress)];
+            replay_rows((1, 100), &rows, (50, 0), false).0.mismatches.is_empty()
+        });
+        assert_eq!(is_accepted, [is_funded, !is_funded], "{debit_height} {height}");
     }
 }
 
