@@ -131,3 +131,14 @@ without it. It then compared the limits that 0.2.0 had loosened with their origi
 `replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot` failed on seed 5 alone of seeds 1 to 30, at its precondition: no chunk of shard 0 fell back in the five heights
 that omit shard 1. The test now runs that scenario unchanged, requiring a fallback in any shard, and again with all transfers addressed to shard 0, requiring one there. Seeds 1 to 60 pass.
 A second reader accepted that. A fallback of shard 0 in a chunk with outgoing transfers still occurs on most seeds, but is no longer required.
+
+## Byzantine rounds at the start of the progress check
+
+Seed 7192 alone of 10,000 failed on 46002d4: 7 blocks in the check's 11 s instead of 10, with no safety violation. Beside 31% of Byzantine stake, 28% lost their data
+during height 20. Those validators resumed voting after the mandatory 7 s, in round 7. One Byzantine validator proposed rounds 7 and 8, which took 3.6 and 4.8 s,
+and the honest proposer of round 9 finalized the block in 0.7 s.
+
+The check allows 3 s for each Byzantine round before an honest proposer, but counted from round 0, which had ended long before. It now counts from the round
+in progress. That adds the two rounds here, and removes the allowance for Byzantine rounds that ended before the check. The limits, scenarios and seeds are unchanged.
+
+Shorter round timeouts would have passed this seed, but no timeout passes a longer sequence of Byzantine proposers that the check does not count.

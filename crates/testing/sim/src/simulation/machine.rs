@@ -374,7 +374,10 @@ impl Simulation {
             Event::HistoryUnavailable { .. } => self.counters.add("node.history_unavailable", 1),
             Event::ChainTimeDiverged { .. } => self.counters.add("node.chain_time_diverged", 1),
             Event::EpochLearned { .. } => self.counters.add("node.epoch_learned", 1),
-            Event::RoundEntered { .. } => self.counters.add("node.round_entered", 1),
+            Event::RoundEntered { height, round } => {
+                self.latest_round = self.latest_round.max((height, round));
+                self.counters.add("node.round_entered", 1);
+            }
             _ => {}
         }
         Ok(())

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_protocol::{HaltCause, Message, NodeStatus};
-use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId};
+use basalt_types::{AccountId, Amount, CurrencyId, Hash, Height, Outcome, PeerId, Round};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -79,6 +79,8 @@ pub struct Simulation {
     traffic: BTreeMap<(&'static str, bool), Traffic>,
     active_faults: BTreeMap<u64, Fault>,
     faults_end: Duration,
+    /// The latest round that an honest node has entered.
+    latest_round: (Height, Round),
     adversary: Adversary,
     interceptor: Option<Interceptor>,
     clients: Clients,
@@ -104,6 +106,7 @@ impl Simulation {
             traffic: BTreeMap::new(),
             active_faults: BTreeMap::new(),
             faults_end: Duration::ZERO,
+            latest_round: (Height(0), Round(0)),
             adversary: Adversary::new(&scenario, &chain),
             interceptor: None,
             clients: Clients::new(&scenario, &chain),

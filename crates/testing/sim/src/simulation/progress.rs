@@ -6,7 +6,8 @@
 //!   missing chunk) and 10 within 11 s. In a quarter of the seeds, up to a third of stake stays
 //!   stopped during this check.
 //! - Byzantine validators never stop. Their seeds need 10 blocks within 11 s, plus 3 s for each
-//!   round that they propose before a height's first honest proposer.
+//!   round that they propose before a height's next honest proposer. Rounds that ended before the
+//!   check do not count.
 //! - Within a further 30 s, every shard includes chunks; every honest node is current, has its
 //!   duties and its credit details, and has pruned its logs (an archive, only its endorsed chunks);
 //!   every inbox is empty; every request is answered; and every accepted transaction is executed,
@@ -120,7 +121,9 @@ impl Simulation {
             let duties = self.head().duties().clone();
             let is_byzantine =
                 |&round: &u32| !self.is_honest(duties.get_proposer(Round(round)).into());
-            let round_count = (0..).take_while(is_byzantine).count();
+            let (height, round) = self.latest_round;
+            let first_round = if height == duties.height() { round.0 } else { 0 };
+            let round_count = (first_round..).take_while(is_byzantine).count();
             window += BYZANTINE_ROUND_DELAY * round_count as u32;
             let timeout = (start + window).saturating_sub(self.now);
             self.run_until(timeout, |state| state.head().height() >= duties.height())?;
