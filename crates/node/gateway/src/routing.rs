@@ -141,9 +141,9 @@ impl<'a> Route<'a> {
         self.has_lost_reply || !self.is_local()
     }
 
-    /// Records that the latest reply failed verification.
+    /// Records that the latest reply is invalid, or that the data to verify it is unavailable.
     pub fn reject_reply(&mut self) {
-        tracing::warn!(peer = ?self.current_peer, shard = %self.shard, "a replica's reply failed verification");
+        tracing::warn!(peer = ?self.current_peer, shard = %self.shard, "a replica's reply is invalid, or its proof is unavailable");
         self.record_result::<()>(None);
     }
 
