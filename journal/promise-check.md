@@ -548,7 +548,7 @@ These were not fixed by this check.
 ## Review of the probe's change
 
 **46002d4 was less strict than its parent.** It recorded an invalid descendant as a failed request, and gave no verdict on the proof. The commit "Fail the probe on an invalid
-descendant or epoch proof" corrects that; no second model has reviewed it. Each version of the `conflict` clients ran behind a proxy that flipped one bit in replies.
+descendant or epoch proof" (12599e3) corrects that; a second model read and accepted it. Each version of the `conflict` clients ran behind a proxy that flipped one bit in replies.
 
 | Replies | Parent | 46002d4 | Corrected |
 |---|---|---|---|
@@ -558,3 +558,21 @@ descendant or epoch proof" corrects that; no second model has reviewed it. Each 
 
 The proxy needed corrections first: it had refused listings, and had corrupted no proof. The second probe of runs 64 to 68 was the corrected one, and linked 487 heights of
 ended epochs. No probe history of runs 60 to 68 has an invalid response, so the gap hid nothing there.
+
+## Fixes and their review
+
+A model that did not write it accepted "Order a late chunk's credits by its execution height in the load model". For a chunk executed at `p`, `validate_applied_ages` admits only inbox batches with
+`debit_height < p`, and a same-block source executes at `p`, so its debit is at `p` or above. The model splits credits at that height. Debit heights are inclusion heights, which covers late sources,
+and after a fallback a later chunk applies the batch from its inbox. The new sentences in credits.md and `chunk_forms.rs` follow from those rules.
+
+The two failed runs were repeated once each on 40c0867, with the same arguments, together on 12 cores of a busy machine. The load generator, `basalt-check` and the audit passed both.
+
+| Seed | Late chunks | Transfers whose credit the fix reorders | Outcomes replayed | Mismatches |
+|---|---|---|---|---|
+| 63 | 6 of 223 | 11 | 100,208 | 0 |
+| 69 | 55 of 883, 4 of them by two blocks | 82 | 75,042 | 0 |
+
+By reading, one gap remains: if the generator cannot fetch its remaining blocks within 10 s, it treats their chunks as on time, and its warning names only the chain figures. Neither run printed that warning.
+
+The runbook now gives the `testnet init` step for a test network of an earlier release. The "failed verification" warning was reworded, because `verify_events` also rejects a reply
+when its chunk cannot be fetched. That cause was found by reading, not traced in a run.

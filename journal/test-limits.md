@@ -134,11 +134,19 @@ A second reader accepted that. A fallback of shard 0 in a chunk with outgoing tr
 
 ## Byzantine rounds at the start of the progress check
 
-Seed 7192 alone of 10,000 failed on 46002d4: 7 blocks in the check's 11 s instead of 10, with no safety violation. Beside 31% of Byzantine stake, 28% lost their data
-during height 20. Those validators resumed voting after the mandatory 7 s, in round 7. One Byzantine validator proposed rounds 7 and 8, which took 3.6 and 4.8 s,
+Seed 7192 alone of 10,000 failed on 46002d4: 7 blocks in the check's 11 s instead of 10, with no safety violation. Beside 31% of Byzantine stake, 28% lost power
+during height 20. Those validators resumed voting after the mandatory 7 s, which ended round 6. One Byzantine validator proposed rounds 7 and 8, which took 3.6 and 4.8 s,
 and the honest proposer of round 9 finalized the block in 0.7 s.
 
 The check allows 3 s for each Byzantine round before an honest proposer, but counted from round 0, which had ended long before. It now counts from the round
 in progress. That adds the two rounds here, and removes the allowance for Byzantine rounds that ended before the check. The limits, scenarios and seeds are unchanged.
 
 Shorter round timeouts would have passed this seed, but no timeout passes a longer sequence of Byzantine proposers that the check does not count.
+
+A second model traced the seed and accepted the change. The scenario names `EmptyDisk`, but the simulator substituted three power losses, so no validator voted with an empty disk.
+
+- **Strictness.** Only the height in progress at the check's start is affected, and only past round 0. The check is looser if more consecutive Byzantine proposers start at that round than at round 0,
+  and stricter if fewer do. The round in progress gets all 3 s, although round 7 had 0.6 s left. The seed does not depend on that: its 10 blocks take 13.1 s, of 17 s allowed.
+- **No defect or broken promise.** The first block came 16.1 s after the fault, and promises.md lets a minority delay the chain. simulation.md states the 10 s bound without the Byzantine allowance, as it did before.
+- **Two costs remain.** Rounds 7 and 8 each exceeded 3 s because timeouts had grown, so a longer Byzantine sequence can still fail the check. The resumed validators sent their timeout votes at once,
+  which ended round 6, with an honest proposal, 9 ms later.
