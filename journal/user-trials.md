@@ -407,3 +407,16 @@ by `taskset`. The machine's one-minute load average was 3 to 5, and its five-min
 | 9.5, 9.6, 10.2 s | 1.5, 1.3, 1.3 s | 3.0, 3.1, 3.2 s |
 
 Not tried: the Rust SDK directly, mistyped check digits, files of earlier releases, payouts on pruned history and the alerts.
+
+Three of the faults had one cause: the wallet trusted its journal, which is only a cache.
+
+| Kind | Fix |
+|---|---|
+| Replaced blocks | Each record of journal version 4 names the highest verified block, and every run compares the last one with the chain. Earlier versions name only their first block, and a pruned block cannot be compared |
+| Missing and repeated lines | Each record has the previous line's checksum |
+| A run without a name | Refused if the journal has several payouts |
+| An appended row | Both programs refuse a last field with an account id and a row's number of separators |
+| Edited key files | No output replaces a file with the secret prefix in its first 1,024 bytes, also in UTF-16 |
+| `retention_blocks=0` | Refused |
+
+Two faults remain. Clock steps still add up, and the promise now says that its bounds hold for each step. The hash of a row id still has 16 bits, because the payment id has no free ones.

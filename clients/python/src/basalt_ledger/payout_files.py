@@ -19,6 +19,7 @@ NUMBER_WITH_COMMA = re.compile(
 )
 # A number, date, time or account id, such as 2027-10.
 DIGIT_RUN = r"\d(?:[-/:.'\u2019\d]*\d)?"
+ACCOUNT_ID_START = re.compile("[Bb][Pp][0-9]{2}-")
 FULLY_QUOTED_LINE = re.compile(r'(?:"[^"]*"|,)*\s*')
 # Control characters other than a tab, and the line and paragraph separators.
 REFUSED_CONTROL = re.compile(r"[\x00-\x08\x0a-\x1f\x7f-\x9f\u2028\u2029]")
@@ -50,6 +51,7 @@ def read_rows(genesis: Genesis, path: Path) -> list[Row]:
             if reader.line_num > line:
                 raise ValueError(LINE_BREAK_ERROR)
             _check_characters(fields)
+            _check_last_field(fields)
             if any(fields := [field.strip() for field in fields]):
                 is_fully_quoted = FULLY_QUOTED_LINE.fullmatch(lines[line - 1]) is not None
                 rows.append(row := _parse_row(genesis, header, fields, is_fully_quoted))
@@ -72,6 +74,17 @@ def _check_characters(fields: list[str]) -> None:
             )
         if has_secret_key_prefix(field):
             raise ValueError("a field has the prefix of a secret key; remove the key from the file")
+
+
+def _check_last_field(fields: list[str]) -> None:
+    if (
+        len(fields) > 1
+        and ACCOUNT_ID_START.search(fields[-1])
+        and max(map(fields[-1].count, ",;\t|")) + 1 >= len(fields)
+    ):
+        raise ValueError(
+            "the last field contains a row with another separator; give it its own line"
+        )
 
 
 def _parse_row(

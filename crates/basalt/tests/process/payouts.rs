@@ -148,7 +148,11 @@ async fn pays_a_file_once_for_each_name() {
     workspace
         .write_file("rows.csv", "to,amount,reference\n1,1.00,\n1,1.00,000123\n1,1.00,2027-01\n");
     assert_eq!(run_payout(workspace, &morning), [3, 0]);
+    fs::copy(workspace.resolve_path("rows.payout-journal"), workspace.resolve_path("morning"))
+        .unwrap();
+    assert_eq!(run_payout(workspace, payout), [0, 3]);
     assert_eq!(run_payout(workspace, &evening), [3, 0]);
+    assert_failure(workspace, payout, "it has several payouts");
     for name in ["Morning", "mor ning", "mórning"] {
         let mut command = workspace.create_command(&format!("{payout} --journal lost {NETWORK}"));
         let output = command.args(["--payout-id", name]).output().unwrap();
@@ -157,7 +161,7 @@ async fn pays_a_file_once_for_each_name() {
     }
     let read_journal = || fs::read(workspace.resolve_path("rows.payout-journal")).unwrap();
     let finished_journal = read_journal();
-    let summary = workspace.run_command(&format!("{payout} {NETWORK}"));
+    let summary = workspace.run_command(&format!("{evening} {NETWORK}"));
     assert_eq!(read_journal(), finished_journal);
     assert!(summary.contains("Payout \"evening\" is already paid, 0 sent"), "{summary}");
 
@@ -168,8 +172,36 @@ async fn pays_a_file_once_for_each_name() {
                         warning: 2 row(s) were paid with another reference";
         assert!(summary.starts_with(expected), "{summary}");
     }
-    assert_failure(workspace, payout, "the row had another reference");
+    assert_failure(
+        workspace,
+        &format!("{payout} --journal morning"),
+        "the row had another reference",
+    );
     assert_eq!(network.ledger.get_balance_changes([1]).await, [700]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_journal_whose_latest_block_the_chain_lacks() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --payout-id a");
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    let credit_height = run_json(workspace, payout)["rows"][0]["credit_height"].as_u64().unwrap();
+    let journal = fs::read_to_string(workspace.resolve_path("rows.payout-journal")).unwrap();
+    let (earlier_lines, last_line) = journal.trim_end().rsplit_once('\n').unwrap();
+    let mut record: Value = serde_json::from_str(last_line.split_once(' ').unwrap().1).unwrap();
+    let height = record["header"]["height"].as_u64().unwrap();
+    assert!(height >= credit_height, "{record}");
+
+    // A restored chain has another block at that height, or has not reached it.
+    for other_height in [height - 1, height + 1_000_000] {
+        record["header"]["height"] = json!(other_height);
+        let checksum = blake3::hash(record.to_string().as_bytes()).to_hex();
+        workspace.write_file(
+            "rows.payout-journal",
+            format!("{earlier_lines}\n{checksum:.16} {record}\n"),
+        );
+        assert_failure(workspace, payout, &format!("the chain lacks its block {other_height},"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

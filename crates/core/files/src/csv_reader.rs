@@ -56,6 +56,10 @@ pub enum CsvError {
     )]
     LineBreak { line: u64 },
     #[error(
+        "line {line}: the last field contains a row with another separator; give it its own line"
+    )]
+    AppendedRow { line: u64 },
+    #[error(
         "line {line}: a field has the control character U+{code_point:04X}, so it could hide a row; \
          replace it with a space"
     )]
@@ -287,6 +291,9 @@ impl CsvReader {
         if field_count > column_count || !self.header.iter().skip(field_count).all(is_blank) {
             return Err(CsvError::FieldCount { line, field_count, column_count });
         }
+        if self.row.record.iter().next_back().is_some_and(|field| has_row(field, field_count)) {
+            return Err(CsvError::AppendedRow { line });
+        }
         for (index, (name, field)) in self.header.iter().zip(&self.row.record).enumerate() {
             // Data frames export their row numbers as an unnamed first column.
             let is_row_number = || index == 0 && field.iter().all(u8::is_ascii_digit);
@@ -408,10 +415,20 @@ pub fn is_refused_control(character: char) -> bool {
 /// an 8-bit row between UTF-16 rows, which otherwise decodes to valid CJK characters.
 fn has_8_bit_account_id(text: &str) -> bool {
     [u16::to_le_bytes, u16::to_be_bytes].into_iter().any(|encode_unit| {
-        Vec::from_iter(text.encode_utf16().flat_map(encode_unit)).windows(5).any(|bytes| {
-            matches!(bytes, [b'B' | b'b', b'P' | b'p', b'0'..=b'9', b'0'..=b'9', b'-'])
-        })
+        has_account_id(&Vec::from_iter(text.encode_utf16().flat_map(encode_unit)))
     })
+}
+
+fn has_account_id(text: &[u8]) -> bool {
+    text.windows(5)
+        .any(|bytes| matches!(bytes, [b'B' | b'b', b'P' | b'p', b'0'..=b'9', b'0'..=b'9', b'-']))
+}
+
+/// Returns whether `field` has an account id and splits into `field_count` fields or more.
+fn has_row(field: &[u8], field_count: usize) -> bool {
+    let is_row =
+        |separator| memchr::memchr_iter(separator, field).count() + 1 >= field_count.max(2);
+    has_account_id(field) && SEPARATORS.into_iter().any(is_row)
 }
 
 fn create_parser<R: Read>(separator: u8, input: R) -> csv::Reader<R> {

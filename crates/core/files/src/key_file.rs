@@ -81,7 +81,11 @@ pub fn redact_error_message(message: String) -> String {
 
 /// Fails if `path` is a key file, which an output must not replace.
 pub(crate) fn refuse_key_file(path: &Path) -> Result<(), FileError> {
-    let has_key = |content: Vec<u8>| parse_seed(&content).is_some();
+    let has_key = |mut content: Vec<u8>| {
+        // An editor may have added a byte order mark, or saved the file as UTF-16.
+        content.retain(u8::is_ascii_graphic);
+        has_secret_key_prefix(&content) || parse_seed(&content).is_some()
+    };
     if path.is_file() && File::open(path).and_then(read_prefix).is_ok_and(has_key) {
         return Err(FileErrorKind::KeyExists).with_path(path);
     }
@@ -180,6 +184,21 @@ mod tests {
     use std::fs::{self, Permissions};
 
     use super::*;
+
+    #[test]
+    fn never_overwrites_an_edited_key_file() {
+        let (file, digits) = (tempfile::NamedTempFile::new().unwrap(), "5e".repeat(32));
+        for text in [format!("\u{feff}{digits}"), format!("# Payroll\n{SECRET_KEY_PREFIX}{digits}")]
+        {
+            for content in
+                [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.into_bytes()]
+            {
+                fs::write(&file, content).unwrap();
+                let error = crate::write_atomically(file.path(), b"line,to,amount").unwrap_err();
+                assert!(matches!(error.kind, FileErrorKind::KeyExists), "{error}");
+            }
+        }
+    }
 
     #[test]
     fn never_overwrites_key_file() {

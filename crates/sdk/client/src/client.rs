@@ -10,7 +10,9 @@ use basalt_api::{
     AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse, StatementQuery,
     StatementResponse,
 };
-use basalt_types::{AccountId, Block, ChainSpec, Chunk, ChunkHeader, Height, ShardId, ValidatorId};
+use basalt_types::{
+    AccountId, Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId, ValidatorId,
+};
 use rand::seq::SliceRandom;
 
 use crate::{
@@ -108,6 +110,11 @@ impl Client {
     /// Returns the greatest height whose commit this client has verified, or 0.
     pub fn get_verified_height(&self) -> Height {
         self.verifier.get_height()
+    }
+
+    /// Returns the height and hash of the highest block that this client has verified.
+    pub fn get_verified_block(&self) -> Option<(Height, Hash)> {
+        self.verifier.proofs.get_highest_block()
     }
 
     /// Returns the chain's time: the timestamp of the latest verified head or block, or 0.

@@ -50,6 +50,11 @@ impl ProofVerifier {
         Ok(())
     }
 
+    /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.
+    pub fn get_highest_block(&self) -> Option<(Height, Hash)> {
+        self.headers.lock().final_headers.iter().map(|&(_, height, hash)| (height, hash)).max()
+    }
+
     /// Checks that the ancestors of `descendant` are final, and links the two that it names.
     pub fn verify_descendant(&self, descendant: &FinalizedHeader) -> Result<(), ProofError> {
         let FinalizedHeader { header, commit } = descendant;

@@ -14,6 +14,7 @@ const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 pub struct ProtocolConfig {
     /// Minimum number of recent heights whose blocks and chunks stay on disk. Unset, a replica
     /// deletes nothing, because this node may hold the only copy.
+    #[serde(deserialize_with = "deserialize_retention")]
     pub retention_blocks: Option<u64>,
     /// Heights below this one are neither kept nor backfilled, for history that no copy has left.
     pub retention_start_height: u64,
@@ -118,9 +119,33 @@ impl ProtocolConfig {
     }
 }
 
+/// Refuses 0, which many programs read as no limit.
+fn deserialize_retention<'de, D: serde::Deserializer<'de>>(
+    input: D,
+) -> Result<Option<u64>, D::Error> {
+    match u64::deserialize(input)? {
+        0 => Err(serde::de::Error::custom("retention_blocks is 0; omit it to keep all history")),
+        retention_blocks => Ok(Some(retention_blocks)),
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use serde::de::value::{Error, MapDeserializer};
+
     use super::*;
+
+    #[test]
+    fn refuses_a_retention_of_zero() {
+        let parse_config = |value: Option<u64>| {
+            let entries = value.map(|value| ("retention_blocks", value)).into_iter();
+            ProtocolConfig::deserialize(MapDeserializer::<_, Error>::new(entries))
+        };
+        assert_eq!(parse_config(None).unwrap().retention_blocks, None);
+        assert_eq!(parse_config(Some(1)).unwrap().retention_blocks, Some(1));
+        let error = parse_config(Some(0)).unwrap_err();
+        assert!(error.to_string().contains("omit it to keep all history"), "{error}");
+    }
 
     #[test]
     fn keeps_all_history_until_a_retention_is_set() {

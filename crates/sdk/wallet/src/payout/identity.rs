@@ -1,6 +1,7 @@
-//! Decides which payout a run belongs to: the named one, or else the journal's latest.
+//! Decides which payout a run belongs to: the named one, or else the journal's only one.
 
 use anyhow::{Context, ensure};
+use basalt_api::ErrorCode;
 use basalt_types::AccountId;
 
 use super::{
@@ -43,18 +44,14 @@ pub async fn select_payout(
          remove the rows that it paid. Name a payout with --payout-id, such as salaries-2027-01, \
          and use that name in every rerun",
     )?;
-    let (height, block_hash) = match headers.last() {
-        Some(header) => (header.height, header.block_hash),
-        None => {
-            let height = wallet.client.get_head_height().await?;
-            (height, wallet.client.get_block(height).await?.header.compute_hash())
-        }
-    };
+    ensure!(
+        payout_id.is_some()
+            || headers.iter().all(|header| header.is_legacy() || header.payout_id == name),
+        "it has several payouts; nothing was sent. Name one with --payout-id"
+    );
     let mut state = PayoutState {
         chain_id: *wallet.spec().chain_id(),
         sender,
-        height,
-        block_hash,
         payout_id: name.to_owned(),
         is_latest_record: last_name == Some(name),
         ..Default::default()
@@ -78,10 +75,17 @@ async fn check_header(
         header.chain_id
     );
     ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
-    let is_recreated_network = wallet.is_test_network()
-        && (client.get_head_height().await? < header.height
-            || (client.get_block(header.height).await)
-                .is_ok_and(|block| block.header.compute_hash() != header.block_hash));
-    ensure!(!is_recreated_network, "it belongs to an earlier test network with the same genesis");
+    let is_same_chain = client.get_head_height().await? >= header.height
+        && match client.get_block(header.height).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => true,
+            block => block?.header.compute_hash() == header.block_hash,
+        };
+    ensure!(
+        is_same_chain,
+        "the chain lacks its block {}, as after a restore from a backup or on a recreated test \
+         network; nothing was sent. If its payout has a name, move the journal away and run that \
+         payout again",
+        header.height
+    );
     Ok(())
 }

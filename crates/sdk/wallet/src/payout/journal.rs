@@ -1,7 +1,8 @@
 //! The append-only record of a payout's proved payments, which saves reading the statement again.
 //!
 //! Each line is a checksum, a space and a JSON [`Record`]. A last line without its line feed is
-//! discarded. Any other damage is an error, because a lost payment would be paid again.
+//! discarded. Any other damage is an error, because a lost payment would be paid again. From version 4
+//! on, a record has the previous line's checksum, which reveals a missing or repeated line.
 
 use std::{
     fs::{File, TryLockError},
@@ -23,7 +24,7 @@ use super::{
 };
 
 /// The version of new headers. Payouts of versions 1 and 2 have no name.
-pub const JOURNAL_VERSION: u16 = 3;
+pub const JOURNAL_VERSION: u16 = 4;
 const CHECKSUM_DIGITS: usize = 16;
 
 /// A payout and its proved payments.
@@ -32,9 +33,12 @@ pub struct PayoutState {
     pub version: u16,
     pub chain_id: Hash,
     pub sender: AccountId,
-    /// A finalized block. It distinguishes test networks that were created from the same seed.
+    /// A finalized block, which a recreated or restored chain lacks. From version 4 on, it is at or
+    /// above every height in the journal.
     pub height: Height,
     pub block_hash: Hash,
+    /// The checksum of the previous line, or empty in the first. `None` before version 4.
+    pub previous_checksum: Option<String>,
     /// Empty before version 3.
     #[serde(default)]
     pub payout_id: String,
@@ -116,9 +120,9 @@ pub enum JournalError {
     Version { version: u16 },
 }
 
-/// Returns the records of the journal `bytes`, and the length of its complete lines.
-fn parse_journal(bytes: &[u8]) -> Result<(Vec<Record>, u64), JournalError> {
-    let (mut records, mut byte_count) = (Vec::new(), 0);
+/// Returns the records of `bytes`, and a journal without a file that continues after them.
+fn parse_journal(bytes: &[u8]) -> Result<(Vec<Record>, Journal), JournalError> {
+    let (mut records, mut journal) = (Vec::new(), Journal::default());
     for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
         let (&terminator, content) = line.split_last().expect("a split piece is not empty");
         match (decode_record(content), terminator == b'\n') {
@@ -127,14 +131,25 @@ fn parse_journal(bytes: &[u8]) -> Result<(Vec<Record>, u64), JournalError> {
             (Some(Record::Header(state)), _) if state.version > JOURNAL_VERSION => {
                 return Err(JournalError::Version { version: state.version });
             }
+            (Some(record), _) if !is_successor(&record, records.last(), &journal.last_checksum) => {
+                return Err(JournalError::Corrupt { line: index + 1 });
+            }
             (Some(record), true) if index > 0 || matches!(record, Record::Header(_)) => {
                 records.push(record)
             }
             _ => return Err(JournalError::Corrupt { line: index + 1 }),
         }
-        byte_count += line.len() as u64;
+        journal.record_line(line);
     }
-    Ok((records, byte_count))
+    Ok((records, journal))
+}
+
+/// Returns whether `record` may follow `previous`, whose line has `checksum`.
+fn is_successor(record: &Record, previous: Option<&Record>, checksum: &str) -> bool {
+    match record {
+        Record::Header(PayoutState { previous_checksum: Some(stated), .. }) => stated == checksum,
+        _ => !matches!(previous, Some(Record::Header(state)) if state.previous_checksum.is_some()),
+    }
 }
 
 /// Returns whether `line` starts like a record. A power loss can leave zeros for any of its bytes.
@@ -166,9 +181,15 @@ pub struct Journal {
     file: Option<File>,
     /// Length of the complete lines in `file`.
     byte_count: u64,
+    last_checksum: String,
 }
 
 impl Journal {
+    fn record_line(&mut self, line: &[u8]) {
+        self.byte_count += line.len() as u64;
+        self.last_checksum = String::from_utf8_lossy(&line[..CHECKSUM_DIGITS]).into_owned();
+    }
+
     /// Opens the journal at `path` and returns its records, or returns an empty one without
     /// creating a file.
     pub fn open(path: &Path) -> Result<(Self, Vec<Record>), JournalError> {
@@ -178,10 +199,10 @@ impl Journal {
         };
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let (records, byte_count) = parse_journal(&bytes)?;
+        let (records, journal) = parse_journal(&bytes)?;
         // Release 0.1.0 created journals that all users could read.
         revoke_public_access(path);
-        Ok((Self { file: Some(file), byte_count }, records))
+        Ok((Self { file: Some(file), ..journal }, records))
     }
 
     /// Creates the file at the absolute `path` unless it was opened.
@@ -206,15 +227,16 @@ impl Journal {
         if state.is_latest_record && paid.is_empty() {
             return Ok(());
         }
+        let (version, previous_checksum) = (JOURNAL_VERSION, Some(self.last_checksum.clone()));
         let record =
-            PayoutState { version: JOURNAL_VERSION, payout_id, paid, date: None, ..*state };
+            PayoutState { version, previous_checksum, payout_id, paid, date: None, ..*state };
         let json = serde_json::to_string(&Record::Header(record))?;
         let line = format!("{} {json}\n", compute_checksum(&json));
         let file = self.file.as_ref().expect("create_file precedes every write");
         file.set_len(self.byte_count)?;
         file.write_all_at(line.as_bytes(), self.byte_count)?;
         file.sync_data()?;
-        self.byte_count += line.len() as u64;
+        self.record_line(line.as_bytes());
         (state.saved_count, state.is_latest_record) = (state.paid.len(), true);
         Ok(())
     }
@@ -246,13 +268,36 @@ mod tests {
     }
 
     #[test]
+    fn extends_version_3_and_detects_missing_and_repeated_lines() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let header = Record::Header(PayoutState { version: 3, ..Default::default() });
+        let json =
+            serde_json::to_string(&header).unwrap().replace(r#""previous_checksum":null,"#, "");
+        fs::write(&file, format!("{} {json}\n", compute_checksum(&json))).unwrap();
+        for checked_height in [1, 2].map(Height) {
+            let (mut journal, records) = Journal::open(file.path()).unwrap();
+            assert_eq!(records[0], header);
+            journal.save_state(&mut PayoutState { checked_height, ..Default::default() }).unwrap();
+        }
+        let text = fs::read_to_string(&file).unwrap();
+        assert_eq!(parse_journal(text.as_bytes()).unwrap().0.len(), 3);
+        let lines = Vec::from_iter(text.split_inclusive('\n'));
+        for indexes in [&[1, 2][..], &[0, 2], &[0, 1, 1], &[0, 2, 1], &[0, 1, 0, 1]] {
+            let edited = String::from_iter(indexes.iter().map(|&index| lines[index]));
+            let result = parse_journal(edited.as_bytes());
+            assert!(matches!(result, Err(JournalError::Corrupt { .. })), "{indexes:?}");
+        }
+    }
+
+    #[test]
     fn refuses_another_file_without_a_line_feed() {
         let digits = "5e".repeat(32);
         for text in [format!("basalt-secret-key-2:{digits}"), digits, "to,amount\r1,5\r".into()] {
             let result = parse_journal(text.as_bytes());
             assert!(matches!(result, Err(JournalError::Corrupt { line: 1 })), "text={text}");
         }
-        assert_eq!(parse_journal(&[0; 100]).unwrap(), (Vec::new(), 0));
+        let (records, journal) = parse_journal(&[0; 100]).unwrap();
+        assert_eq!((records.len(), journal.byte_count), (0, 0));
     }
 
     #[test]
@@ -267,7 +312,12 @@ mod tests {
         let (mut journal, mut records) = Journal::open(&path).unwrap();
         assert!(matches!(Journal::open(&path), Err(JournalError::Locked)));
         assert!(matches!(Journal::default().create_file(&path), Err(JournalError::Locked)));
-        let create_state = || PayoutState { version: JOURNAL_VERSION, ..Default::default() };
+        let checksum = journal.last_checksum.clone();
+        let create_state = || PayoutState {
+            version: JOURNAL_VERSION,
+            previous_checksum: Some(checksum.clone()),
+            ..Default::default()
+        };
         journal.save_state(&mut create_state()).unwrap();
         drop(journal);
         records.push(Record::Header(create_state()));

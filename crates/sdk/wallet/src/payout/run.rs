@@ -70,6 +70,12 @@ impl PayoutRun<'_> {
         self.state.paid.push(credit);
     }
 
+    fn save_state(&mut self) -> io::Result<()> {
+        let block = self.wallet.client.get_verified_block();
+        (self.state.height, self.state.block_hash) = block.expect("the sender's account is proved");
+        self.journal.save_state(&mut self.state)
+    }
+
     fn is_paid(&self) -> bool {
         self.state.paid.len() == self.matcher.rows.len()
     }
@@ -139,7 +145,7 @@ impl PayoutRun<'_> {
     pub async fn send_rows(&mut self, mut step: Step) -> anyhow::Result<()> {
         let mut idle_step_count = 0;
         while idle_step_count < MAX_IDLE_STEPS {
-            self.journal.save_state(&mut self.state)?;
+            self.save_state()?;
             let paid_count = self.state.paid.len();
             match step {
                 Step::Done => return Ok(()),
@@ -249,7 +255,7 @@ impl BatchJournal for PayoutRun<'_> {
                 self.add_credit(receipt.into(), receipt.is_repeat);
             }
         }
-        self.journal.save_state(&mut self.state)?;
+        self.save_state()?;
         let (paid_count, row_count) = (self.state.paid.len(), self.matcher.rows.len());
         print_progress(format_args!("{paid_count} of {row_count} rows are final"));
         Ok(())
