@@ -420,3 +420,37 @@ Three of the faults had one cause: the wallet trusted its journal, which is only
 | `retention_blocks=0` | Refused |
 
 Two faults remain. Clock steps still add up, and the promise now says that its bounds hold for each step. The hash of a row id still has 16 bits, because the payment id has no free ones.
+
+## Ninth trial
+
+A ninth model used the manual, `--help` and the eighth trial's scripts, with a release build of 7347ed6, one test network and five production
+networks. Verdicts are model-labelled, and payments were checked by balances.
+
+The eighth trial's inputs are now refused for replaced blocks after a real restore, a run without a name among several payouts, a missing
+line, concatenated journals, an appended row, edited key files and a retention of 0. The two row ids still collide. Clock steps that add up were not repeated.
+
+| Fault, open when the trial ended | Input | Result | Plausibility |
+|---|---|---|---|
+| A run without a name continues the journal's only payout | Pay `jan` with A, without a reference. Add B for February, run without `--payout-id`, and then with `feb`. `pay.jan` and `pay.feb` also share a journal | The second run pays B under `jan`, skips A and exits with status 0. The third pays B again | Low to moderate: one omitted option in the second month |
+| `retention_start_height` above the head | Start a validator with a Unix time as its value | It deletes all closed block segments within seconds, without a log line | Low, and no default |
+| A journal of version 3 outlives replaced blocks | With 46002d4: pay, export a backup, and pay an added row or a second name. Restore, and rerun with 7347ed6 | "Already paid" and exit status 0, but the later payment is undone | Very low. The runbook says to rerun without journals |
+| An appended row with fewer fields vanishes | `to;amount;currency;reference / A;10,00;USD;jan` without a final line break, and then `B,20.00,USD` | The dry run lists only A, exit status 0 | Very low |
+| A journal outlives a replaced block that is pruned | Pay after an export, restore it, and run all validators with `retention_blocks=100` until none serves that block. Rerun | "Already paid" and exit status 0, but the recipient has nothing | Very low: it needs a restore, a retention and no archive |
+
+| Refusal or unclear message | Result |
+|---|---|
+| A rerun during a halt, or through one disconnected observer | "cannot use the journal: no node gave a valid answer", although the journal is valid. It succeeds after the recovery |
+| The quoted reference `refund of BP92-2, inv 1, 2, 3` in the last column | Refused as a second row |
+| A journal that is refused after a restore | The earlier results file stays, with `credited` |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Valid journals | Accepted in 50 consecutive runs through five nodes, with a lagging and a current node, in 43 runs during the key rotations of all four validators, after five kills of all validators and on pruned history. Those of 46002d4 were accepted after the rotations and on pruned history |
+| Concurrency | The eighth trial's ten senders with kills and concurrent runs: all balances exact |
+| Pruned history | An added row, a lost journal, Python and a new backup were refused, and a used payment id was unknown, also with `--use-successor`. With an archive from a backup, the wallet paid each row and order once |
+| Check digits | 91 mistyped payment ids or senders in the wallet, the API and Python, 45 ids of an opening, 104 transaction ids and 12 account ids: no second payment or wrong state |
+| Files | Of 79 dry runs, three hid an appended row with fewer fields or spaces as separators. The others were refused or read as written |
+| Keys | Five output options replaced none of five key files, nor a journal |
+| Clocks | All validators 2 hours behind, 3 hours ahead and 400 days behind, each for 18 s with a restart: the chain time stayed within 18 s. A wallet without its journal and up to 400 days off paid nothing again |
+
+Not tried: the Rust SDK directly, journals, homes and backups of 0.1.0 and 0.2.0, and the alerts.
