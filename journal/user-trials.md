@@ -454,3 +454,5 @@ line, concatenated journals, an appended row, edited key files and a retention o
 | Clocks | All validators 2 hours behind, 3 hours ahead and 400 days behind, each for 18 s with a restart: the chain time stayed within 18 s. A wallet without its journal and up to 400 days off paid nothing again |
 
 Not tried: the Rust SDK directly, journals, homes and backups of 0.1.0 and 0.2.0, and the alerts.
+
+Every run of a named payout now needs its name, which removes the wallet's last guess about identity. The message during a halt says to keep the journal. The other faults remain.

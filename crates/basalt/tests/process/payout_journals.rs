@@ -108,6 +108,9 @@ async fn finishes_the_journals_of_earlier_releases() {
         );
         let copy = format!("{payout} --journal {name}.copy");
         assert_eq!(run_payout(workspace, &copy), [0, unpaid_count + paid_count], "{name}");
+        let rows = fs::read_to_string(workspace.resolve_path(&format!("{name}.csv"))).unwrap();
+        workspace.write_file(&format!("{name}.csv"), format!("{}x\n", rows.trim_end()));
+        assert_failure(workspace, &payout, "the row had another reference");
     }
     let expected = [0, 0, 300, 800, 0, 0, 300, 400];
     assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4, 21, 22, 23, 24]).await, expected);

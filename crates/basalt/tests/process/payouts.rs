@@ -148,11 +148,9 @@ async fn pays_a_file_once_for_each_name() {
     workspace
         .write_file("rows.csv", "to,amount,reference\n1,1.00,\n1,1.00,000123\n1,1.00,2027-01\n");
     assert_eq!(run_payout(workspace, &morning), [3, 0]);
-    fs::copy(workspace.resolve_path("rows.payout-journal"), workspace.resolve_path("morning"))
-        .unwrap();
-    assert_eq!(run_payout(workspace, payout), [0, 3]);
+    assert_failure(workspace, payout, r#"its latest payout is "morning""#);
     assert_eq!(run_payout(workspace, &evening), [3, 0]);
-    assert_failure(workspace, payout, "it has several payouts");
+    assert_failure(workspace, payout, r#"its latest payout is "evening""#);
     for name in ["Morning", "mor ning", "mórning"] {
         let mut command = workspace.create_command(&format!("{payout} --journal lost {NETWORK}"));
         let output = command.args(["--payout-id", name]).output().unwrap();
@@ -172,11 +170,6 @@ async fn pays_a_file_once_for_each_name() {
                         warning: 2 row(s) were paid with another reference";
         assert!(summary.starts_with(expected), "{summary}");
     }
-    assert_failure(
-        workspace,
-        &format!("{payout} --journal morning"),
-        "the row had another reference",
-    );
     assert_eq!(network.ledger.get_balance_changes([1]).await, [700]);
 }
 

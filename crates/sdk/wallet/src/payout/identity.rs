@@ -1,4 +1,4 @@
-//! Decides which payout a run belongs to: the named one, or else the journal's only one.
+//! Decides which payout a run belongs to: the named one, or else that of an earlier release.
 
 use anyhow::{Context, ensure};
 use basalt_api::ErrorCode;
@@ -45,9 +45,9 @@ pub async fn select_payout(
          and use that name in every rerun",
     )?;
     ensure!(
-        payout_id.is_some()
-            || headers.iter().all(|header| header.is_legacy() || header.payout_id == name),
-        "it has several payouts; nothing was sent. Name one with --payout-id"
+        payout_id.is_some() || headers.last().is_some_and(PayoutState::is_legacy),
+        "its latest payout is {name:?}; nothing was sent. Pass that name as --payout-id to \
+         continue it, or a new name for a new payout"
     );
     let mut state = PayoutState {
         chain_id: *wallet.spec().chain_id(),
@@ -75,10 +75,11 @@ async fn check_header(
         header.chain_id
     );
     ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
-    let is_same_chain = client.get_head_height().await? >= header.height
+    let context = "the chain is unavailable, so keep the journal and run the command again";
+    let is_same_chain = client.get_head_height().await.context(context)? >= header.height
         && match client.get_block(header.height).await {
             Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => true,
-            block => block?.header.compute_hash() == header.block_hash,
+            block => block.context(context)?.header.compute_hash() == header.block_hash,
         };
     ensure!(
         is_same_chain,

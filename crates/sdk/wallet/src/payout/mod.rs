@@ -38,7 +38,7 @@ pub struct PayoutArguments {
     #[arg(long, value_name = "ACCOUNT")]
     from: String,
     /// The payout's name, such as salaries-2027-01. Runs with one name pay each row once, and
-    /// another name pays again [default: the name in the journal]
+    /// another name pays again. Omit it only to finish a payout of a release before 0.3.0
     #[arg(long, value_name = "NAME", value_parser = ids::parse_payout_id)]
     payout_id: Option<String>,
     #[command(flatten)]
