@@ -92,7 +92,6 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         state,
         outcomes: Vec::new(),
         batch_rows: Vec::new(),
-        requires_equal_references: payout_id.is_none(),
         start_height: account.height,
         new_credits: Default::default(),
         has_concurrent_run: false,

@@ -37,8 +37,6 @@ pub struct PayoutRun<'a> {
     pub outcomes: Vec<Option<Outcome>>,
     /// The row index of each entry of the current batch. It is empty for a lock.
     pub batch_rows: Vec<usize>,
-    /// Without a stated name, a file with other references may be meant as a new payout.
-    pub requires_equal_references: bool,
     /// A verified height before the run sent anything.
     pub start_height: Height,
     /// The payments since then.
@@ -83,20 +81,21 @@ impl PayoutRun<'_> {
     /// Sets `outcomes` to the payout's credits. Fails if a credit has no row: that row may have
     /// been edited, and paying the new version would pay it twice.
     pub fn match_rows(&mut self) -> anyhow::Result<()> {
+        // Without a name, a file with other references may be meant as a new payout.
+        let is_named = !self.state.is_legacy();
         let mut credits = Vec::from_iter(self.state.paid.iter().map(Some));
         let matches = self.matcher.match_payments(&self.state.paid);
         self.outcomes =
             Vec::from_iter(self.matcher.rows.iter().zip(matches).map(|(row, index)| {
-                let accepts_any = !self.requires_equal_references;
                 credits[index?]
-                    .take_if(|credit| accepts_any || row.payment.is_row_of(&credit.payment))
+                    .take_if(|credit| is_named || row.payment.is_row_of(&credit.payment))
                     .cloned()
             }));
         let Some(Outcome { payment, .. }) = credits.iter().flatten().next() else { return Ok(()) };
         let get_terms = |payment: &Payment| (payment.to, payment.currency, payment.amount);
         let cause = if self.iter_unsent_rows().all(|row| get_terms(row) != get_terms(payment)) {
             "the file has no such row. Restore the row, and add any correction as a new row"
-        } else if self.requires_equal_references {
+        } else if !is_named {
             "the row had another reference or id. Restore it"
         } else {
             "that run's name was spelled differently, or the row had another id. \
