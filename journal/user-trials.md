@@ -418,6 +418,7 @@ Three of the faults had one cause: the wallet trusted its journal, which is only
 | An appended row | Both programs refuse a last field with an account id and a row's number of separators |
 | Edited key files | No output replaces a file with the secret prefix in its first 1,024 bytes, also in UTF-16 |
 | `retention_blocks=0` | Refused |
+| A key as a path, from the seventh trial | Python's `OSError` redacts it for key, genesis and network files |
 
 Two faults remain. Clock steps still add up, and the promise now says that its bounds hold for each step. The hash of a row id still has 16 bits, because the payment id has no free ones.
 
