@@ -122,7 +122,11 @@ class Client:
 
     def get_block_version(self, height: int) -> int:
         """Return the proved protocol version of the block at a retained `height`."""
-        return self._read_at_head(partial(self._session.fetch_block_version, height))
+        return self._read_at_head(partial(self._session.fetch_block_header, height)).version
+
+    def get_block_timestamp_ms(self, height: int) -> int:
+        """Return the proved timestamp of the block at a retained `height`."""
+        return self._read_at_head(partial(self._session.fetch_block_header, height)).timestamp_ms
 
     def get_account(self, account_id: str, height: int | None = None) -> Account | None:
         """Return the proved account, now or at a retained `height`; None if it is not opened."""

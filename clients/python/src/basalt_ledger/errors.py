@@ -41,6 +41,8 @@ class UnavailableError(BasaltError):
     """The most specific error code that a node gave, such as `not_retained`."""
     is_temporary: bool = True
     """Whether any of the causes may end by itself."""
+    missing_heights: range | None = None
+    """The heights that a node has named with the code `not_retained`."""
 
 
 class ProofError(BasaltError):

@@ -178,6 +178,9 @@ class _Call(Generic[T]):
         error = UnavailableError(f"no node gave a valid answer; {'; '.join(causes)}")
         error.code = ranked[0][1].code
         error.is_temporary = ranked[-1][1].is_temporary
+        match ranked[0][1].problem.get("missing_heights"):
+            case {"first": int(first), "last": int(last)} if error.code == "not_retained":
+                error.missing_heights = range(first, last + 1)
         return error
 
     async def _send_request(self, node: Node) -> NodeError | None:

@@ -125,14 +125,14 @@ class Session:
         height = await self.verify_response(node, partial(self.verifier.verify_header, head))
         check_min_height(height, min_height or 1)
 
-    async def fetch_block_version(self, height: int) -> int:
-        async def fetch_from_node(node: Node) -> int:
+    async def fetch_block_header(self, height: int) -> BlockHeader:
+        async def fetch_from_node(node: Node) -> BlockHeader:
             block = await node.fetch_json(f"blocks/{height}", None, MAX_BULK_BYTES)
             await self.verify_response(node, partial(self.verifier.verify_header, block))
             header = BlockHeader.from_reader(Reader(bytes.fromhex(block["header"])))
             if header.height != height:
                 raise ProofError(f"the block has height {header.height}, expected {height}")
-            return header.version
+            return header
 
         return await self.call_any(fetch_from_node, None)
 
