@@ -11,6 +11,13 @@ use rand_chacha::ChaCha8Rng;
 /// `BASALT_MUTATION_COUNT` overrides it for longer runs.
 const DEFAULT_MUTATION_COUNT: u64 = 2000;
 const BOUNDARY_VALUES: [u64; 8] = [0, 1, 127, 255, 65_535, u32::MAX as u64, 1 << 63, u64::MAX];
+/// The targets whose inputs a peer or an API client chooses, and that have lists with a `u32` length.
+const REMOTE_TARGETS: [&str; 7] =
+    ["message", "block", "checkpoint", "chunk", "peer-query", "peer-reply", "api-request"];
+/// Repetitions of these are the shortest encodings of the first variants of each element type.
+const ELEMENT_PATTERNS: [&[u8]; 4] = [&[0], &[1], &[1, 0], &[2, 0]];
+/// At this size, twice the permitted growth per input byte exceeds the fixed allowance.
+const LONG_LIST_BYTES: usize = 128 << 10;
 
 fn mutate_input(rng: &mut impl Rng, input: &mut Vec<u8>) {
     let start = rng.random_range(0..=input.len());
@@ -43,6 +50,22 @@ fn run_regressions(target: &Target) {
     }
 }
 
+/// Replaces each possible list of `valid_input` by an endless one of minimal elements.
+fn run_long_lists(target: &Target, valid_input: &[u8]) {
+    for (offset, length_bytes) in valid_input.windows(4).enumerate() {
+        if matches!(length_bytes, [0..=16, 0, 0, 0]) {
+            for pattern in ELEMENT_PATTERNS {
+                let elements = pattern.repeat(LONG_LIST_BYTES / pattern.len());
+                let input = [&valid_input[..offset], &u32::MAX.to_le_bytes(), &elements].concat();
+                if panic::catch_unwind(|| target.run_input(&input)).is_err() {
+                    let prefix = hex::encode(&valid_input[..offset]);
+                    panic!("target {} failed on a list of {pattern:?} after {prefix}", target.name);
+                }
+            }
+        }
+    }
+}
+
 /// The targets share one test, because heap growth is measured for the whole process.
 #[test]
 fn decoders_keep_their_properties_on_mutated_inputs() {
@@ -51,6 +74,9 @@ fn decoders_keep_their_properties_on_mutated_inputs() {
     for target in TARGETS {
         let valid_inputs = target.prepare_seeds();
         run_regressions(target);
+        if REMOTE_TARGETS.contains(&target.name) {
+            valid_inputs.iter().for_each(|input| run_long_lists(target, input));
+        }
         let is_mutation_accepted = |&seed: &u64| {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let mut input = valid_inputs.choose(&mut rng).unwrap().clone();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::read_bounded_list;
 use crate::genesis::validate_currencies;
 use crate::{
     AccountId, AggregateSignature, BlsPublicKey, BlsSignature, CertificateError, Currency,
@@ -75,6 +76,7 @@ pub struct Change {
     /// The last height whose block may include it.
     pub expiry_height: Height,
     /// Applied in order.
+    #[borsh(deserialize_with = "read_bounded_list::<MAX_CHANGE_EDITS, _, _>")]
     pub edits: Vec<Edit>,
 }
 
@@ -331,4 +333,22 @@ fn validate_region(region: &str) -> Result<String, ChangeError> {
     let is_valid =
         (1..=MAX_REGION_BYTES).contains(&region.len()) && !region.contains(char::is_control);
     is_valid.then(|| region.to_owned()).ok_or(ChangeError::Region)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::{decode, encode};
+
+    #[test]
+    fn decodes_at_most_the_permitted_number_of_edits() {
+        let decode_edits = |edit_count| {
+            let edits = vec![Edit::RemoveValidator { validator: ValidatorId(0) }; edit_count];
+            let bytes = encode(&Change { epoch: 1, expiry_height: Height(1), edits });
+            decode::<Change>(&bytes).map(|change| change.edits.len()).map_err(|error| error.0)
+        };
+        assert_eq!(decode_edits(MAX_CHANGE_EDITS), Ok(MAX_CHANGE_EDITS));
+        let expected = "the list has 129 elements, expected at most 128";
+        assert_eq!(decode_edits(MAX_CHANGE_EDITS + 1), Err(expected.into()));
+    }
 }

@@ -31,6 +31,20 @@ pub fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> 
     T::deserialize_reader(reader)
 }
 
+/// Reads a list, and rejects one of over `MAX_COUNT` elements before it allocates them. A list needs
+/// this if its elements are much larger in memory than their shortest encoding.
+pub fn read_bounded_list<const MAX_COUNT: usize, T: BorshDeserialize, R: Read>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let element_count = u32::deserialize_reader(reader)? as usize;
+    if element_count > MAX_COUNT {
+        let message =
+            format!("the list has {element_count} elements, expected at most {MAX_COUNT}");
+        return Err(build_invalid_data(message));
+    }
+    (0..element_count).map(|_| read_value(reader)).collect()
+}
+
 /// Writes `value` as an unsigned LEB128 varint.
 #[inline(always)]
 pub fn write_varint<T: Copy + Into<u64>, W: Write>(value: &T, writer: &mut W) -> io::Result<()> {
