@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Upgrade a local network under load, one validator at a time, and activate the new version.
 
-The new build is a copy of this source that also has protocol version 4 and the next wire version.
-Version 4 hashes its headers in another domain, so this build cannot follow it. One validator stays
+The new build is a copy of this source that also has protocol version 5 and the next wire version.
+Version 5 hashes its headers in another domain, so this build cannot follow it. One validator stays
 on this build until after the activation, and must halt. The script fails unless every transfer is
 credited and the history check and the audit pass.
 """
@@ -25,20 +25,20 @@ from typing import Any
 Node = dict[str, Any]
 
 ROOT = Path(__file__).resolve().parents[1]
-NEXT_VERSION = 4
+NEXT_VERSION = 5
 TIMEOUT_SECONDS = 120
 NETWORK = "--network net/network.json"
 HALT_METRIC = b'basalt_halted{cause="outdated_release"} 1'
 # Each entry has a file under crates/, a pattern with exactly one match, and its replacement.
 SUCCESSOR_EDITS = [
-    ("core/types/src/rules.rs", r"V3 = 3,", r"\g<0> /** The successor. */ V4 = 4,"),
-    ("core/types/src/rules.rs", r"(LATEST: Self = Self::)V3", r"\1V4"),
-    ("core/types/src/rules.rs", r"3 => Ok\(Self::V3\),", r"\g<0> 4 => Ok(Self::V4),"),
-    ("core/types/src/rules.rs", r"; 2\]( = \[.*V3)\];", r"; 3]\1, ProtocolVersion::V4];"),
+    ("core/types/src/rules.rs", r"V4 = 4,", r"\g<0> /** The successor. */ V5 = 5,"),
+    ("core/types/src/rules.rs", r"(LATEST: Self = Self::)V4", r"\1V5"),
+    ("core/types/src/rules.rs", r"4 => Ok\(Self::V4\),", r"\g<0> 5 => Ok(Self::V5),"),
+    ("core/types/src/rules.rs", r"; 3\]( =\s+\[.*V4)\];", r"; 4]\1, ProtocolVersion::V5];"),
     (
         "core/types/src/block.rs",
-        r"ProtocolVersion::V3 => HashDomain::BlockHeaderV3,",
-        r"\g<0> ProtocolVersion::V4 => HashDomain::BlockHeaderV2,",
+        r"ProtocolVersion::V4 => HashDomain::BlockHeaderV4,",
+        r"\g<0> ProtocolVersion::V5 => HashDomain::BlockHeaderV2,",
     ),
     ("node/network/src/tls.rs", r"(WIRE_VERSIONS: .* = \d+\.\.=\d+);", r"\1 + 1;"),
 ]

@@ -11,7 +11,12 @@ from .errors import ProofError
 from .genesis import Genesis
 from .validators import SIGNATURE_BYTES, ValidatorSet
 
-HEADER_DOMAINS = {1: Domain.BLOCK_HEADER_V1, 2: Domain.BLOCK_HEADER_V2, 3: Domain.BLOCK_HEADER_V3}
+HEADER_DOMAINS = {
+    1: Domain.BLOCK_HEADER_V1,
+    2: Domain.BLOCK_HEADER_V2,
+    3: Domain.BLOCK_HEADER_V3,
+    4: Domain.BLOCK_HEADER_V4,
+}
 MAX_LINKED_HASHES = 65_536
 ZERO_HASH = bytes(HASH_BYTES)
 

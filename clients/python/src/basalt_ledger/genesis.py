@@ -14,7 +14,7 @@ from .keys import quote_input, read_file
 from .payment_ids import get_created_ms
 from .transactions import format_account_id, parse_account_id
 
-GENESIS_VERSIONS = (1, 2, 3)
+GENESIS_VERSIONS = (1, 2, 3, 4)
 EPOCHS_FILE_VERSION = 1
 VERSION_1_PAYMENT_ID_WINDOW_MS = 3_600_000
 
@@ -46,7 +46,7 @@ class Genesis:
         self.epoch_proofs = list(epoch_proofs)
         """The trusted proofs of later validator sets, in hexadecimal."""
         if document["version"] not in GENESIS_VERSIONS:
-            raise ValueError(f"version is {document['version']}, expected 1 to 3")
+            raise ValueError(f"version is {document['version']}, expected 1 to 4")
         self.version: int = document["version"]
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])

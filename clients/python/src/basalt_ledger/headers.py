@@ -77,6 +77,8 @@ class ChunkHeader:
         delay_blocks = reader.read_integer(1) if version > 2 else 0
         has_partial_batch = version > 2 and reader.read_integer(1)
         partial_batch = PartialBatch.from_reader(reader) if has_partial_batch else None
+        for _unknown_recipient in range(reader.read_integer(4) if version > 3 else 0):
+            reader.read_varint()
         return cls(
             height,
             height - delay_blocks,

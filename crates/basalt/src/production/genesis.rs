@@ -11,7 +11,9 @@ use basalt_files::{CsvReader, NetworkNode, format_amount};
 use basalt_genesis::{
     CommitteePolicy, GenesisPlan, Host, OpeningState, UserAccounts, ValidatorPlan,
 };
-use basalt_types::{Amount, ChainSpec, CurrencyId, Parameters, ShardId, ValidatorId};
+use basalt_types::{
+    Amount, ChainSpec, CurrencyId, GENESIS_VERSION, Parameters, ShardId, ValidatorId,
+};
 use clap::{Args, Subcommand};
 use rayon::prelude::*;
 
@@ -82,6 +84,7 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
     let issued_amounts: Vec<u128> =
         (0..currencies.len() as u8).map(|index| users.sum_balances(CurrencyId(index))).collect();
     let mut plan = GenesisPlan {
+        version: GENESIS_VERSION,
         name,
         parameters: Parameters::default(),
         committee: CommitteePolicy::default(),

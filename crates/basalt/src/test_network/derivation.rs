@@ -38,7 +38,7 @@ impl Derivation {
             return Ok(Self { plan, genesis, has_state_roots: false });
         };
         let reference = read_genesis(reference_path)?;
-        plan.parameters = reference.parameters.clone();
+        (plan.version, plan.parameters) = (reference.version, reference.parameters.clone());
         plan.committee.sizes = reference.committee_sizes.clone();
         plan.committee.allows_unsafe_sizes = true;
         let mut genesis = options.build_genesis(&mut plan)?;

@@ -399,7 +399,7 @@ fn open_files(fixture: Fixture) {
     workspace.write_file("currencies.csv", currencies.replace(digits, &treasury_key));
     workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");
-    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [3, 60_000]);
+    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [4, 60_000]);
 
     let test_chain_id = read_chain_id("net");
     let init = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1 --validators 4

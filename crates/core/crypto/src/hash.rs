@@ -25,6 +25,7 @@ pub enum HashDomain {
     BlockHeaderV2 = 32,
     /// Each version has its own domain, so that an older client rejects the commit of a newer header.
     BlockHeaderV3 = 64,
+    BlockHeaderV4 = 65,
     Objection = 33,
     BlockBody = 10,
     ChainState = 11,

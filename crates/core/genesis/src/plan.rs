@@ -3,7 +3,7 @@
 use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
     BlsPublicKey, BlsSignature, DEFAULT_CREDIT_LIMIT, Genesis, GenesisShard, GenesisValidator,
-    Hash, MAX_VALIDATOR_COUNT, Parameters, PublicKey, ShardId,
+    Hash, MAX_VALIDATOR_COUNT, Parameters, ProtocolVersion, PublicKey, ShardId,
 };
 
 use crate::{CommitteePolicy, Host, OpeningState, PlanError, error::check_count, placement};
@@ -21,6 +21,8 @@ pub struct ValidatorPlan {
 
 /// Every input of a genesis. Equal plans give equal chain ids on every machine.
 pub struct GenesisPlan {
+    /// The protocol version of the first block. `parameters` must have the fields of that version.
+    pub version: ProtocolVersion,
     /// Distinguishes chains that are otherwise equal.
     pub name: String,
     /// Limits and timings.
@@ -60,7 +62,7 @@ impl GenesisPlan {
             account_count: self.opening_state.count_shard_accounts(ShardId(shard)),
         };
         let mut genesis = Genesis {
-            version: self.parameters.get_genesis_version(),
+            version: self.version,
             name: self.name.clone(),
             parameters: self.parameters.clone(),
             committee_sizes: Vec::new(),

@@ -3,7 +3,8 @@
 use basalt_files::TestAccounts;
 use basalt_runtime::Account;
 use basalt_types::{
-    AccountId, Amount, Currency, CurrencyId, MAX_VALIDATOR_COUNT, Parameters, ValidatorId,
+    AccountId, Amount, Currency, CurrencyId, GENESIS_VERSION, MAX_VALIDATOR_COUNT, Parameters,
+    ValidatorId,
 };
 use rayon::prelude::*;
 
@@ -53,6 +54,7 @@ impl TestNetwork {
         check_count("validator count", self.validator_count.into(), 4, MAX_VALIDATOR_COUNT as u64)?;
         check_count("host count", self.hosts.len() as u64, 1, MAX_VALIDATOR_COUNT as u64)?;
         Ok(GenesisPlan {
+            version: GENESIS_VERSION,
             name: format!("testnet-{}", self.seed),
             parameters: Parameters::default(),
             committee: CommitteePolicy::default(),

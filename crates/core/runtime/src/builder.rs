@@ -7,8 +7,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use basalt_types::{
-    BatchId, Chunk, ChunkBody, Credit, CreditKey, Hash, ReceiptDelivery, SignedTransaction,
-    Transaction,
+    BatchId, Chunk, ChunkBody, Credit, CreditKey, Hash, ProtocolVersion, ReceiptDelivery,
+    SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 
@@ -272,6 +272,18 @@ impl<'a> Selector<'a> {
         (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)
     }
 
+    /// Returns whether `transaction` has an unknown recipient on another shard, and the parent block
+    /// lacks this shard's chunk. Opening that recipient invalidates a late chunk, so without this
+    /// delay a sender could invalidate every chunk of a shard whose chunks are all late.
+    fn is_decline_deferred(&self, transaction: &Transaction) -> bool {
+        let ChunkInput { spec, shard, height, version, before, .. } = self.input;
+        version >= ProtocolVersion::V4
+            && before.last_chunk.height.next() < height
+            && transaction.operation.get_credit().is_some_and(|Credit { account, .. }| {
+                spec.get_shard(account) != shard && !self.context.ledger.has_account(account)
+            })
+    }
+
     fn lacks_grant(&self, credit: Credit) -> bool {
         let destination = self.context.spec.get_shard(credit.account);
         destination != self.state.shard
@@ -297,6 +309,9 @@ impl<'a> Selector<'a> {
         let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
+        if self.is_decline_deferred(transaction) {
+            return None;
+        }
         let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
         let credit = self.find_applied_credit(transaction, sender_index);
         // A transfer that only adds to the demand must not use one of the chunk's page reads.

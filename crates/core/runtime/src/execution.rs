@@ -5,7 +5,7 @@
 //! opened account is usable from the next height. A key rotation applies to the later transactions
 //! of the same chunk.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
@@ -166,6 +166,22 @@ impl<'a> ChunkInput<'a> {
         }
     }
 
+    /// Returns the header's `unknown_recipients`, given the `outcomes` of the transactions.
+    fn list_unknown_recipients(&self, outcomes: &[Outcome]) -> Vec<AccountId> {
+        let mut lowest_accounts = BTreeMap::new();
+        for (signed, &outcome) in self.transactions.iter().zip(outcomes) {
+            if outcome == Outcome::Declined(DeclineReason::UnknownRecipient)
+                && self.version >= ProtocolVersion::V4
+                && let Operation::Transfer { to, .. } = signed.transaction.operation
+                && self.spec.get_shard(to) != self.shard
+            {
+                let lowest = lowest_accounts.entry(self.spec.get_shard(to)).or_insert(to);
+                *lowest = to.min(*lowest);
+            }
+        }
+        lowest_accounts.into_values().collect()
+    }
+
     fn has_recipient(&self, transaction_index: usize, recipient: AccountId) -> bool {
         match self.recipients {
             RecipientSource::Ledger(ledger) => ledger.has_account(recipient),
@@ -284,6 +300,7 @@ pub(crate) fn apply_chunk(
         partial_batch,
         payments: payments.apply_chunk(input, &transaction_hashes, &outcomes)?,
         same_block_credits: input.same_block_credits.cloned(),
+        unknown_recipients: input.list_unknown_recipients(&outcomes),
     };
     Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, state })
 }

@@ -1,7 +1,7 @@
 //! The rules that every voter checks on a chunk header, without the body.
 
 use basalt_types::{
-    BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD,
+    AccountId, BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD,
     MAX_INCLUSION_DELAY_BLOCKS, PartialBatch, ProtocolVersion, ShardId, ShardSummary,
 };
 
@@ -49,6 +49,10 @@ pub enum HeaderError {
     CreditedSources { shard: ShardId, shard_count: u16 },
     #[error("the chunk applies a batch of its own height before the older batch {id:?}")]
     OvertakenBatch { id: BatchId },
+    #[error("the chunk declines a transfer to {account} as unknown, but that account exists")]
+    OpenedRecipient { account: AccountId },
+    #[error("the unknown_recipients of shard {shard} must be in strictly ascending order of shard")]
+    RecipientOrder { shard: ShardId },
 }
 
 /// Checks that `previous` is the latest chunk of `summary`.
@@ -90,6 +94,7 @@ impl LedgerState {
         if !(minimum..=MAX_ACCOUNTS_PER_SHARD).contains(&actual) {
             return Err(HeaderError::AccountCount { actual, minimum });
         }
+        self.validate_unknown_recipients(spec, header)?;
         self.validate_outgoing_credits(spec, header)?;
         self.validate_applied_ages(spec, header)?;
         self.validate_credited_sources(spec, header)
@@ -107,6 +112,22 @@ impl LedgerState {
             return Err(HeaderError::ExecutionHeight { execution_height, min_execution_height });
         }
         Ok(())
+    }
+
+    /// Checks that no block since the execution has opened a recipient that `header` declined. The
+    /// accounts of a shard are opened in ascending order, so the lowest one stands for all.
+    fn validate_unknown_recipients(
+        &self,
+        spec: &ChainSpec,
+        header: &ChunkHeader,
+    ) -> Result<(), HeaderError> {
+        let accounts = &header.unknown_recipients;
+        if !accounts.is_sorted_by(|&first, &second| spec.get_shard(first) < spec.get_shard(second))
+        {
+            return Err(HeaderError::RecipientOrder { shard: header.shard });
+        }
+        let opened = accounts.iter().find(|&&account| self.has_account(account));
+        opened.map_or(Ok(()), |&account| Err(HeaderError::OpenedRecipient { account }))
     }
 
     /// Checks the only rules that the credited form of a chunk has beyond its fallback form.

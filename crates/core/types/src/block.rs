@@ -86,6 +86,7 @@ impl BlockHeader {
             ProtocolVersion::V1 => HashDomain::BlockHeaderV1,
             ProtocolVersion::V2 => HashDomain::BlockHeaderV2,
             ProtocolVersion::V3 => HashDomain::BlockHeaderV3,
+            ProtocolVersion::V4 => HashDomain::BlockHeaderV4,
         };
         Hash::from_value(domain, self)
     }

@@ -8,7 +8,7 @@ use crate::encoding::{
     build_invalid_data, read_value, read_varint, read_varints, write_varint, write_varints,
 };
 use crate::{
-    BatchId, CreditKey, GenesisShard, Hash, HashDomain, Height, MAX_CREDIT_KEY, Outcome,
+    AccountId, BatchId, CreditKey, GenesisShard, Hash, HashDomain, Height, MAX_CREDIT_KEY, Outcome,
     PartialBatch, PaymentSetSummary, ProtocolVersion, ReceiptBatch, SameBlockCredits, ShardId,
     SignedTransaction,
 };
@@ -72,6 +72,9 @@ pub struct ChunkHeader {
     pub payments: PaymentSetSummary,
     /// Present if the chunk applies batches of its own height. Absent in version 1.
     pub same_block_credits: Option<SameBlockCredits>,
+    /// For each other shard, the lowest of its accounts that a transfer was declined for as unknown,
+    /// if there is one. In ascending order of shard. Absent before version 4.
+    pub unknown_recipients: Vec<AccountId>,
 }
 
 impl BorshSerialize for ChunkHeader {
@@ -92,7 +95,8 @@ impl BorshSerialize for ChunkHeader {
             ProtocolVersion::V3,
             &(self.delay_blocks, self.partial_batch),
             writer,
-        )
+        )?;
+        self.version.write_field(ProtocolVersion::V4, &self.unknown_recipients, writer)
     }
 }
 
@@ -131,6 +135,7 @@ impl BorshDeserialize for ChunkHeader {
             same_block_credits: version.read_field(ProtocolVersion::V2, reader)?,
             delay_blocks: version.read_field(ProtocolVersion::V3, reader)?,
             partial_batch: version.read_field(ProtocolVersion::V3, reader)?,
+            unknown_recipients: version.read_field(ProtocolVersion::V4, reader)?,
         })
     }
 }

@@ -72,15 +72,6 @@ impl Parameters {
         self.repair_after_blocks.unwrap_or(DEFAULT_REPAIR_AFTER_BLOCKS)
     }
 
-    /// Returns the latest genesis version of which these parameters have a field.
-    pub fn get_genesis_version(&self) -> ProtocolVersion {
-        match (self.payment_id_window_ms, self.repair_after_blocks) {
-            (None, None) => ProtocolVersion::V1,
-            (_, None) => ProtocolVersion::V2,
-            _ => ProtocolVersion::V3,
-        }
-    }
-
     /// Returns these parameters with exactly the fields that a genesis of `version` has.
     pub fn convert_to_version(&self, version: ProtocolVersion) -> Self {
         Self {

@@ -26,6 +26,8 @@ pub enum ProtocolVersion {
     V2 = 2,
     /// The version with epochs.
     V3 = 3,
+    /// A block includes a late chunk only while the recipients that it declined are still unknown.
+    V4 = 4,
 }
 
 /// A version number that this release does not implement.
@@ -35,7 +37,7 @@ pub struct UnsupportedVersion(pub u16);
 
 impl ProtocolVersion {
     /// The highest version that this release implements, and that of a new genesis.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
     /// A chain below this version switches to it as soon as its validators run this release. Every
     /// later version waits for a change that activates it, so its release is installed node by node.
     pub const FIRST_ROLLING: Self = Self::V3;
@@ -80,6 +82,7 @@ impl TryFrom<u16> for ProtocolVersion {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             _ => Err(UnsupportedVersion(number)),
         }
     }
@@ -111,7 +114,8 @@ pub struct ProtocolRules {
 }
 
 /// The versions that a chain can activate, in ascending order.
-const ACTIVATED_VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V2, ProtocolVersion::V3];
+const ACTIVATED_VERSIONS: [ProtocolVersion; 3] =
+    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
 
 /// The height of a chain state and the versions up to it. It is the first field of an encoded
 /// state, and tells the decoder the version of the others.
@@ -204,7 +208,7 @@ impl BorshDeserialize for ChainPosition {
 
 #[cfg(test)]
 mod tests {
-    use super::ProtocolVersion::{V1, V2, V3};
+    use super::ProtocolVersion::{V1, V2, V3, V4};
     use super::*;
     use crate::encoding::{decode, encode};
 
@@ -213,7 +217,7 @@ mod tests {
         for height in [0, 1, 127, 128, 256, 1 << 14, u64::MAX].map(Height) {
             let mut position = ChainPosition { height, ..ChainPosition::from_genesis(V1) };
             assert_eq!(encode(&position), encode(&height));
-            for version in [V1, V2, V3] {
+            for version in [V1, V2, V3, V4] {
                 position.activate_version(version);
                 assert_eq!(decode(&encode(&position)), Ok(position));
             }
@@ -230,7 +234,7 @@ mod tests {
         assert!(decode_fields(3, &[4, 4, 5]).is_ok());
         assert!(decode_fields(3, &[4, 3, 5]).is_err());
         assert!(decode_fields(1, &[5, 5]).is_err());
-        assert_eq!(decode_fields(4, &[5]).unwrap_err().0, UnsupportedVersion(4).to_string());
+        assert_eq!(decode_fields(5, &[5]).unwrap_err().0, UnsupportedVersion(5).to_string());
     }
 
     #[test]

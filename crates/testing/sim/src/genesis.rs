@@ -9,8 +9,8 @@ use basalt_protocol::Role;
 use basalt_runtime::{Account, ShardState};
 use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{
-    AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId, Hash,
-    HashDomain, PeerId, PublicKey, SecretKey, ValidatorId, ValidatorKeys,
+    AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId,
+    GENESIS_VERSION, Hash, HashDomain, PeerId, PublicKey, SecretKey, ValidatorId, ValidatorKeys,
 };
 
 use crate::Scenario;
@@ -92,6 +92,7 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         committee.set_seat_count(seat_count);
     }
     GenesisPlan {
+        version: GENESIS_VERSION,
         name: format!("simulation-{}", scenario.seed),
         parameters: scenario.parameters.clone(),
         committee,

@@ -4,7 +4,10 @@ use basalt_runtime::testing::{
     OPENING_BALANCE, TestConfig, TestLedger, build_transfer, derive_account_key,
 };
 use basalt_runtime::{BuiltChunk, ExecutionError, HeaderError, TransactionError, validate_witness};
-use basalt_types::{AccountId, Amount, Height, Nonce, ProtocolVersion, ShardId, Transaction};
+use basalt_types::{
+    AccountId, Amount, DeclineReason, Height, Nonce, Operation, Outcome, ProtocolVersion, ShardId,
+    Transaction,
+};
 
 const SOURCE: ShardId = ShardId(0);
 const DESTINATION: ShardId = ShardId(1);
@@ -146,4 +149,51 @@ fn an_omitted_source_keeps_its_grants_and_their_space_is_not_granted_again() {
     assert_eq!(get_grant(&fixture, 0), held_grant);
     fixture.advance_without(&[SOURCE], &[]);
     assert_ne!(get_grant(&fixture, 0), held_grant, "a stalled source holds a grant for good");
+}
+
+/// Returns the account that the next opening of the destination gets.
+fn get_next_account(fixture: &TestLedger) -> AccountId {
+    let account_count = fixture.ledger().shards()[DESTINATION.as_index()].account_count;
+    AccountId::from_leaf_index(DESTINATION, account_count, fixture.spec().shard_count())
+}
+
+#[test]
+fn a_late_chunk_is_invalid_once_a_recipient_that_it_declined_is_opened() {
+    for (version, leaf_offset, is_valid) in [
+        (ProtocolVersion::V4, 0, false),
+        (ProtocolVersion::V4, 1, true),
+        (ProtocolVersion::V3, 0, true),
+    ] {
+        let mut fixture = TestLedger::from_version(&TestConfig::default(), version);
+        let shard_count = u64::from(fixture.spec().shard_count());
+        let account = AccountId(get_next_account(&fixture).0 + leaf_offset * shard_count);
+        let recipients = [AccountId(account.0 + 9 * shard_count), account];
+        let transfers =
+            [0, 1].map(|index| fixture.sign_transfer(SENDER, recipients[index], 7, index as u64));
+        let mut chunk = fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk;
+        assert_eq!(chunk.body.outcomes, [Outcome::Declined(DeclineReason::UnknownRecipient); 2]);
+
+        let registrar = fixture.spec().get_registrar_account(DESTINATION);
+        let public_key = derive_account_key(account).get_public_key();
+        let opening = fixture.sign_operation(registrar, 0, Operation::OpenAccount { public_key });
+        fixture.advance_without(&[SOURCE], &[opening]);
+        chunk.header.set_inclusion_height(Height(2)).unwrap();
+        assert_eq!(
+            fixture.ledger().validate_header(fixture.spec(), &chunk.header),
+            if is_valid { Ok(()) } else { Err(HeaderError::OpenedRecipient { account }) },
+            "version {version}, leaf_offset {leaf_offset}"
+        );
+    }
+}
+
+#[test]
+fn the_chunk_after_an_omission_leaves_an_unknown_recipient_to_the_next_one() {
+    let mut fixture = TestLedger::default();
+    fixture.advance_without(&[SOURCE], &[]);
+    let transfers = [fixture.sign_transfer(SENDER, get_next_account(&fixture), 7, 0)];
+    let built = fixture.build_chunk(SOURCE, &transfers, usize::MAX);
+    assert_eq!((built.chunk.body.outcomes.len(), built.invalid.len()), (0, 0));
+    fixture.include_chunks(&[built]);
+    let outcomes = fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk.body.outcomes;
+    assert_eq!(outcomes, [Outcome::Declined(DeclineReason::UnknownRecipient)]);
 }

@@ -31,7 +31,7 @@ fn finalize_activity(cluster: &mut Cluster) {
     cluster.finalize_block(&[], &[ShardId(0)]);
     cluster.finalize_block(
         &[
-            ledger.sign_transfer(ACCOUNT, AccountId(99), 1, 1),
+            ledger.sign_transfer(ACCOUNT, AccountId(98), 1, 1),
             ledger.sign_transfer(ACCOUNT, ACCOUNT, 5, 2),
         ],
         &[],

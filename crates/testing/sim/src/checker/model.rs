@@ -212,7 +212,13 @@ impl Model {
             credit_result = credit_result.and(self.apply_credits(chunk, false));
             for (index, signed) in chunk.body.transactions.iter().enumerate() {
                 let hash = self.authorize_transaction(signed, execution_height)?;
-                let expected = self.execute_transaction(&signed.transaction, execution_height);
+                // From version 4 on, a recipient is unknown only if it is so before the including block.
+                let has_current_recipients = chunk.header.version >= ProtocolVersion::V4;
+                let expected = self.execute_transaction(
+                    &signed.transaction,
+                    execution_height,
+                    has_current_recipients,
+                );
                 let actual = chunk.body.outcomes.get(index).copied();
                 if actual != Some(expected) {
                     return Err(Violation::WrongOutcome { hash, actual, expected });
@@ -327,12 +333,14 @@ impl Model {
         &mut self,
         transaction: &Transaction,
         execution_height: Height,
+        has_current_recipients: bool,
     ) -> Outcome {
         let (from, height) = (transaction.from, self.height());
         let source = self.spec.get_shard(from);
         match transaction.operation {
             Operation::Transfer { to, currency, amount, .. } => {
-                if self.find_account(to, execution_height.saturating_sub(1)).is_none() {
+                let lookup_height = if has_current_recipients { height } else { execution_height };
+                if self.find_account(to, lookup_height.saturating_sub(1)).is_none() {
                     return Outcome::Declined(DeclineReason::UnknownRecipient);
                 }
                 if self.get_balance(from, currency) < amount.0 {

@@ -8,8 +8,8 @@ use basalt_sim::{
 };
 use basalt_types::{
     AccountId, Amount, Block, ChangeError, Commit, CurrencyId, Edit, FinalizedBlock, Height,
-    Operation, PeerId, Reference, Round, ShardId, SigningPayload, Transaction, ValidatorId, Vote,
-    VoteKind,
+    Operation, PeerId, ProtocolVersion, Reference, Round, ShardId, SigningPayload, Transaction,
+    ValidatorId, Vote, VoteKind,
 };
 
 use crate::support::*;
@@ -150,9 +150,28 @@ fn shard_recovers_from_the_holders_of_an_earlier_epoch() -> TestResult {
 }
 
 #[test]
+fn chain_of_version_3_switches_to_version_4_with_the_epoch_that_activates_it() -> TestResult {
+    let scenario = Scenario::new(get_seed(), 8, 4);
+    let mut scenario = Scenario { genesis_version: ProtocolVersion::V3, ..scenario };
+    scenario.workload.requests_per_second = 10;
+    scenario.plan_change(vec![Edit::ActivateVersion { version: 4, is_forced: false }]);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    simulation.inject_fault(POWER_LOSS, simulation.scenario().iter_nodes(), SECOND);
+    simulation.run_until_recovered()?;
+    for record in simulation.blocks() {
+        let header = &record.finalized.block.header;
+        let expected = if header.epoch == 0 { ProtocolVersion::V3 } else { ProtocolVersion::V4 };
+        assert_eq!(header.version, expected, "height {}", header.height);
+    }
+    assert_eq!(simulation.head().ledger().rules().version, ProtocolVersion::V4);
+    Ok(())
+}
+
+#[test]
 fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 4, 2);
-    scenario.plan_change(vec![Edit::ActivateVersion { version: 4, is_forced: false }]);
+    scenario.plan_change(vec![Edit::ActivateVersion { version: 5, is_forced: false }]);
     let mut simulation = start_simulation(scenario)?;
     approach_epoch(&mut simulation, 1, 2)?;
     let first_height = simulation.head().height().saturating_add(2);
@@ -163,7 +182,7 @@ fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> Tes
         );
         Some(std::time::Duration::ZERO)
     }));
-    let cause = HaltCause::OutdatedRelease { min_version: 4 };
+    let cause = HaltCause::OutdatedRelease { min_version: 5 };
     for _ in 0..2 {
         while let Err(violation) = simulation.run_for(10 * SECOND) {
             assert!(
