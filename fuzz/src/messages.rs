@@ -12,8 +12,8 @@ use basalt_runtime::testing::{derive_consensus_key, derive_network_key};
 use basalt_types::bls::ShareSigner;
 use basalt_types::encoding::encode;
 use basalt_types::{
-    Bitmap, Commit, FinalizedBlock, Height, Round, ShardId, ValidatorId, Vote, VoteCertificate,
-    VoteKind,
+    Bitmap, Change, Commit, Edit, FinalizedBlock, Height, Round, ShardId, SignedChange,
+    ValidatorId, Vote, VoteCertificate, VoteKind,
 };
 use borsh::BorshDeserialize;
 
@@ -83,6 +83,7 @@ pub fn build_message_seeds() -> Seeds {
         Request::AppliedReceipts { shard, heights: vec![height] },
         Request::SnapshotOffer { shard },
         Request::SnapshotPart { shard, height, index: 0 },
+        Request::SnapshotRange { key: (shard, height, 0), offset: 20 },
     ];
     let reply = HeadReply {
         allows_observers: true,
@@ -94,6 +95,9 @@ pub fn build_message_seeds() -> Seeds {
     };
     let height_messages = build_height_messages(&block, signed);
     let content = MulticastContent::Chunk { chunk: Arc::new(chunk.clone()), receipts: Vec::new() };
+    let edits = vec![Edit::RemoveValidator { validator: SENDER }];
+    let change = Change { epoch: 1, expiry_height: height, edits };
+    let change = SignedChange { change, approvals: block.commit.precommits.clone() };
     let mut messages = vec![
         Message::Multicast {
             multicast: Multicast { origin: SENDER, height, shard, content },
@@ -115,6 +119,10 @@ pub fn build_message_seeds() -> Seeds {
         Message::HeadQuery { nonce: 1 },
         Message::HeadReply(reply),
         Message::Head(height),
+        Message::Change(Arc::new(change)),
+        Message::EpochProofs(Vec::new()),
+        Message::AddressRequest(vec![SENDER]),
+        Message::Addresses(Vec::new()),
         Message::Safety(SafetyMessage::Head(block.to_finalized_header().into())),
         Message::Safety(SafetyMessage::LatestVote(signed)),
         Message::Ping { nonce: 1 },
@@ -128,6 +136,12 @@ pub fn build_message_seeds() -> Seeds {
         Message::Checkpoint { block, state: chain::build_checkpoint_seeds().remove(0) },
         Message::SnapshotOffer { shard, summary: LEDGER.states[0].summary() },
         Message::SnapshotPart { shard, height, index: 0, bytes: vec![1; 20] },
+        Message::SnapshotRange(basalt_protocol::PartRange {
+            key: (shard, height, 0),
+            part_bytes: 40,
+            offset: 20,
+            bytes: vec![1; 20],
+        }),
     ];
     messages.extend(requests.map(Message::Request));
     messages.extend(height_messages.into_iter().map(|message| Message::AtHeight(height, message)));

@@ -72,6 +72,7 @@ pub(crate) struct Mesh {
     outbound_budget: OutboundBudget,
     message_arrived: Notify,
     handshake_warnings: WarningLimit,
+    size_warnings: WarningLimit,
 }
 
 impl Mesh {
@@ -110,6 +111,7 @@ impl Mesh {
             outbound_budget: OutboundBudget::default(),
             message_arrived: Notify::new(),
             handshake_warnings: WarningLimit::default(),
+            size_warnings: WarningLimit::default(),
         });
         mesh.update_peers(&config.validators, &BTreeSet::new(), &config.observers)?;
         Ok((mesh, quic_driver))
@@ -123,6 +125,11 @@ impl Mesh {
         expires_at: Instant,
     ) {
         if header.message_bytes > self.max_message_bytes {
+            if self.size_warnings.admit_warning() {
+                let (message_bytes, max_message_bytes) =
+                    (header.message_bytes, self.max_message_bytes);
+                tracing::warn!(message_bytes, max_message_bytes, "dropped an oversized message");
+            }
             return self.metrics.record_drop(header.priority, "oversized");
         }
         if let Some(local_id) = self.local_id.filter(|id| recipients.contains(id)) {

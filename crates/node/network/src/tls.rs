@@ -38,7 +38,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{config::NetworkConfig, socket};
 
 /// The peer protocol versions that this release speaks. Peers without a common one do not connect.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 4..=4;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 4..=5;
 
 /// Applies once the peer has answered. A retry would repeat the work that made a busy peer slow.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -10,7 +10,8 @@ use basalt_runtime::{Account, ShardState};
 use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{
     AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId,
-    GENESIS_VERSION, Hash, HashDomain, PeerId, PublicKey, SecretKey, ValidatorId, ValidatorKeys,
+    GENESIS_VERSION, Hash, HashDomain, Height, Nonce, PeerId, PublicKey, SecretKey, ValidatorId,
+    ValidatorKeys,
 };
 
 use crate::Scenario;
@@ -49,6 +50,7 @@ pub(crate) fn derive_public_keys(key_id: ValidatorId) -> ValidatorKeys {
 
 struct FundedAccounts {
     account_count: u64,
+    nonce_range_count: u64,
 }
 
 impl UserAccounts for FundedAccounts {
@@ -62,7 +64,12 @@ impl UserAccounts for FundedAccounts {
 
     fn create_accounts(&self, ids: &[AccountId]) -> Vec<Account> {
         let balances = (0..CURRENCY_CODES.len() as u8).map(|id| (CurrencyId(id), OPENING_BALANCE));
-        vec![Account::new(ACCOUNT_KEYS[0].0, balances); ids.len()]
+        let mut account = Account::new(ACCOUNT_KEYS[0].0, balances);
+        for number in 1..=self.nonce_range_count {
+            let result = account.authority.nonces.insert(Nonce(number << 52), Height(1 << 40), 0);
+            result.expect("nonce_range_count is at most MAX_NONCE_RANGES");
+        }
+        vec![account; ids.len()]
     }
 }
 
@@ -85,7 +92,8 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         let currency = Currency { code: code.into(), decimals: 2, supply, treasury: AccountId(0) };
         CurrencyPlan { currency, treasury_key: key }
     });
-    let users = Box::new(FundedAccounts { account_count });
+    let users =
+        Box::new(FundedAccounts { account_count, nonce_range_count: scenario.nonce_range_count });
     let opening_state = OpeningState::new(users, currencies.into(), key, scenario.shard_count);
     let mut committee = CommitteePolicy { allows_unsafe_sizes: true, ..Default::default() };
     if let Some(seat_count) = scenario.seat_count {

@@ -35,6 +35,8 @@ pub struct Scenario {
     pub shard_count: u16,
     /// Number of funded accounts.
     pub account_count: u64,
+    /// The used nonce ranges of each funded account. Their gaps never close.
+    pub nonce_range_count: u64,
     /// Forces a committee size, even an unsafe one. `None` derives the default size.
     pub seat_count: Option<u16>,
     /// The version of the genesis. After an older one, the first block is a switch block.
@@ -74,6 +76,7 @@ impl Scenario {
             hardware: Hardware::default(),
             shard_count,
             account_count: 8 * u64::from(shard_count),
+            nonce_range_count: 0,
             seat_count: None,
             genesis_version: ProtocolVersion::LATEST,
             parameters: Parameters::default(),

@@ -113,6 +113,14 @@ impl Node {
                     replica.snapshots.handle_part(&mut context.outbox, peer, height, index, bytes)
                 });
             }
+            (Message::SnapshotRange(range), sender) => {
+                if let Some(from) = sender {
+                    self.slices.handle_range(context, from, &range);
+                }
+                self.visit_replica(range.key.0, |context, replica| {
+                    replica.snapshots.handle_range(context, peer, &range)
+                });
+            }
             // Observers may only ask, and supply the data of shards.
             (_, None) => {}
             (Message::AtHeight(height, message), Some(from)) => {

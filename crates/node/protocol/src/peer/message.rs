@@ -11,8 +11,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, HistoryCopy, HistoryRecords, HistoryRequest, Multicast, PartRoles, PayloadId,
-    Route, SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
+    BatchOffer, HistoryCopy, HistoryRecords, HistoryRequest, Multicast, PartKey, PartRange,
+    PartRoles, PayloadId, Route, SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -153,6 +153,8 @@ pub enum Request {
     EpochProofs { known_epoch: u32 },
     /// Former replica to replicas: whether they keep all that it would delete.
     HistoryCopy(HistoryCopy),
+    /// The range at `offset` of a part that a [`Message::SnapshotRange`] has announced.
+    SnapshotRange { key: PartKey, offset: u32 },
 }
 
 /// A validator's answer to [`Message::HeadQuery`].
@@ -270,6 +272,8 @@ pub enum Message {
     Addresses(Vec<basalt_types::AddressRecord>),
     /// Confirms a [`Request::HistoryCopy`].
     HistoryKept(HistoryCopy),
+    /// Answers a request for a snapshot part that is too large for one message.
+    SnapshotRange(PartRange),
 }
 
 impl Message {
@@ -338,7 +342,8 @@ impl Message {
             | Self::HistoryKept(_)
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }
-            | Self::SnapshotPart { .. } => Priority::Sync,
+            | Self::SnapshotPart { .. }
+            | Self::SnapshotRange(_) => Priority::Sync,
         }
     }
 }

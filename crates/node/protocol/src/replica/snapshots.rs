@@ -23,6 +23,7 @@ use super::holder_sources::HolderSources;
 use super::job::{ReplicaJobResult, spawn_replica_job};
 use crate::context::outbox::Outbox;
 use crate::context::timers::Timers;
+use crate::sync::large_part::{LargePart, PartRange, RangeResult};
 use crate::sync::part_sources::PartSources;
 use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
 
@@ -66,6 +67,7 @@ struct Download {
     is_from_holders: bool,
     started_at: Duration,
     progressed_at: Duration,
+    large_part: LargePart,
 }
 
 pub(crate) struct Snapshots {
@@ -166,6 +168,32 @@ impl Snapshots {
             Ok(ReplicaJobResult::SnapshotPartStored { download_id, from, index, result })
         };
         spawn_replica_job(outbox, shard, Lane::Maintenance, "store_snapshot_part", work);
+    }
+
+    pub fn handle_range(&mut self, context: &mut Context, from: PeerId, range: &PartRange) {
+        let (_, height, index) = range.key;
+        let download = self.download.as_mut();
+        let Some(download) = download.filter(|one| one.summary.last_chunk.height == height) else {
+            return;
+        };
+        // Only the source of a current request may start a transfer.
+        let is_permitted =
+            |request: &PartRequest| request.source == from || !range.bytes.is_empty();
+        if !download.in_flight.get(&index).is_some_and(is_permitted) {
+            return;
+        }
+        match download.large_part.handle_range(from, range) {
+            RangeResult::Ignored => {}
+            RangeResult::Appended => {
+                // The source counts as slow, so that another offer can replace an endless part.
+                download.sources.record_response(from, context.timers.scale_ms(PART_TIMEOUT_MS));
+                download.timeout_counts.entry(from).and_modify(|count| *count = 0);
+                download.progressed_at = context.timers.now();
+            }
+            RangeResult::Complete(bytes) => {
+                self.handle_part(&mut context.outbox, from, height, index, bytes)
+            }
+        }
     }
 
     pub(super) fn finish_part(
@@ -405,6 +433,7 @@ impl Snapshots {
             is_from_holders: false,
             started_at: progressed_at,
             progressed_at,
+            large_part: LargePart::default(),
         })
     }
 
@@ -469,6 +498,7 @@ impl Download {
             context
                 .send([source], Message::Request(Request::SnapshotPart { shard, height, index }));
         }
+        self.large_part.poll(context, |(_, _, index)| self.in_flight.contains_key(&index));
         missing_indexes.is_empty() && self.in_flight.is_empty()
     }
 }

@@ -12,6 +12,7 @@ use rand::RngExt;
 
 use super::SliceJobResult;
 use crate::context::{Context, job::JobResult};
+use crate::sync::large_part::{LargePart, PartKey, PartRange, RangeResult};
 use crate::{Event, Lane, Message, Request, peer::retry::Retry};
 
 /// The time between the first requests for two parts is random, so that the holders' requests spread
@@ -45,6 +46,7 @@ pub(super) struct SliceDownload {
     /// The earliest time of the first request for the next part.
     next_request_at: Duration,
     phase: Phase,
+    large_part: LargePart,
 }
 
 impl SliceDownload {
@@ -66,6 +68,7 @@ impl SliceDownload {
             last_source: None,
             next_request_at: Duration::ZERO,
             phase: Phase::Working,
+            large_part: LargePart::default(),
         };
         let (height, indexes) = (cycle.snapshot_height(), cycle.get_slice_parts(slice.index));
         download.spawn_job(context, "list_slice_parts", move |store| {
@@ -94,10 +97,7 @@ impl SliceDownload {
         key: (ShardId, Height, u32),
         bytes: &[u8],
     ) {
-        if !matches!(self.phase, Phase::Requesting(_))
-            || self.get_next_key() != Some(key)
-            || !self.asked_peers.contains(&from)
-        {
+        if !self.is_requested(from, key) {
             return;
         }
         let (summary, bytes) = (self.summary, bytes.to_vec());
@@ -108,6 +108,20 @@ impl SliceDownload {
             }
             Ok(SliceJobResult::PartStored { from, result: result.map_err(|e| e.to_string()) })
         });
+    }
+
+    pub fn handle_range(&mut self, context: &mut Context, from: ValidatorId, range: &PartRange) {
+        if self.is_requested(from, range.key)
+            && let RangeResult::Complete(bytes) = self.large_part.handle_range(from.into(), range)
+        {
+            self.handle_part(context, from, range.key, &bytes);
+        }
+    }
+
+    fn is_requested(&self, from: ValidatorId, key: PartKey) -> bool {
+        matches!(self.phase, Phase::Requesting(_))
+            && self.get_next_key() == Some(key)
+            && self.asked_peers.contains(&from)
     }
 
     pub fn finish_part(
@@ -132,6 +146,8 @@ impl SliceDownload {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        let next_key = self.get_next_key();
+        self.large_part.poll(context, |key| Some(key) == next_key);
         match &mut self.phase {
             Phase::Working => {}
             Phase::Requesting(retry) => {

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use basalt_types::{Height, ShardId, SignatureShare, SliceCertificate, SliceId, ValidatorId};
 
 use self::{collector::ShareCollector, download::SliceDownload, pool::CertificatePool};
+use crate::PartRange;
 use crate::consensus::tally::Aggregation;
 use crate::context::{Context, height_context::HeightContext};
 
@@ -63,6 +64,12 @@ impl Slices {
     ) {
         for download in self.open.values_mut().filter_map(|open| open.download.as_mut()) {
             download.handle_part(context, from, key, bytes);
+        }
+    }
+
+    pub fn handle_range(&mut self, context: &mut Context, from: ValidatorId, range: &PartRange) {
+        for download in self.open.values_mut().filter_map(|open| open.download.as_mut()) {
+            download.handle_range(context, from, range);
         }
     }
 

@@ -13,6 +13,7 @@ use basalt_types::{
 use borsh::BorshSerialize;
 
 use super::backfill::{MAX_HISTORY_RECORDS, read_history};
+use super::large_part::{PartKey, build_part_answer};
 use super::request_queue::RequestQueue;
 use crate::context::job::JobResult;
 use crate::{Lane, Message, Request, context::Context};
@@ -52,6 +53,8 @@ impl Server {
             }
             Request::History(_) | Request::HistoryCopy(_) => MAX_HISTORY_RECORDS,
             Request::EpochProofs { .. } => crate::context::epochs::MAX_EPOCH_PROOFS,
+            // Each range costs a read of the whole part.
+            Request::SnapshotRange { .. } => MAX_REQUEST_ITEMS,
             _ => 1,
         };
         if item_count > MAX_REQUEST_ITEMS
@@ -71,7 +74,7 @@ impl Server {
 
     pub fn finish_request(&mut self, context: &mut Context, peer: PeerId, answer: Option<Message>) {
         self.queue.finish_request(peer);
-        if let Some(message) = answer {
+        for message in answer.into_iter().flat_map(split_answer) {
             context.send_answer(peer, message);
         }
         self.start_request(context);
@@ -168,14 +171,26 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
         }
         Request::SnapshotPart { shard, height, index } => {
-            let bytes =
-                match (store.slice_parts().get(&(shard, height, index))?, store.get_shard(shard)) {
-                    (None, Some(stored)) => stored.snapshots().read_part(height, index)?,
-                    (bytes, _) => bytes,
-                };
-            Ok(bytes.map(|bytes| Message::SnapshotPart { shard, height, index, bytes }))
+            read_part(store, (shard, height, index), None)
         }
+        Request::SnapshotRange { key, offset } => read_part(store, key, Some(offset)),
     }
+}
+
+fn read_part(store: &Store, key @ (shard, height, index): PartKey, offset: Option<u32>) -> Answer {
+    let part = match (store.slice_parts().get(&key)?, store.get_shard(shard)) {
+        (None, Some(stored)) => stored.snapshots().read_part(height, index)?,
+        (part, _) => part,
+    };
+    Ok(part.map(|part| build_part_answer(key, part, offset)))
+}
+
+/// Splits an answer with credit batches, so that each message has at most one large batch.
+fn split_answer(answer: Message) -> Vec<Message> {
+    let Message::Receipts(deliveries) = answer else { return vec![answer] };
+    let mut deliveries = deliveries.into_iter().map(Ok);
+    let collect_next = || collect_answer(deliveries.by_ref(), Message::Receipts).ok()?;
+    std::iter::from_fn(collect_next).collect()
 }
 
 fn collect_answer<T: BorshSerialize>(
@@ -315,4 +330,27 @@ fn read_applied_receipts(
     Ok(pairs
         .map(|(batch, transfers)| ReceiptDelivery { id: batch.id, transfers, proof: Vec::new() })
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::{TestLedger, build_transfer};
+    use basalt_types::AccountId;
+
+    use super::*;
+
+    #[test]
+    fn splits_the_batches_of_two_full_chunks_into_two_messages() {
+        let transfer = TestLedger::default().build_transaction(
+            AccountId(0),
+            0,
+            build_transfer(AccountId(1), 1),
+        );
+        let transfers = vec![transfer.clone(); (8 << 20) / count_encoded_bytes(&transfer)];
+        let id = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
+        let delivery = ReceiptDelivery { id, transfers, proof: Vec::new() };
+        let answer = Message::Receipts(vec![delivery.clone(); 2]);
+        assert!(count_encoded_bytes(&answer) > crate::MAX_MESSAGE_BYTES);
+        assert!(split_answer(answer) == vec![Message::Receipts(vec![delivery]); 2]);
+    }
 }

@@ -41,7 +41,9 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
         | Message::Inventory { .. }
         | Message::SnapshotOffer { .. } => &[FalseSyncData],
         Message::SliceShare { .. } | Message::SliceCertificate(_) => &[CorruptData, WithholdData],
-        Message::SnapshotPart { .. } => &[FalseSyncData, FalseSnapshotOffers],
+        Message::SnapshotPart { .. } | Message::SnapshotRange(_) => {
+            &[FalseSyncData, FalseSnapshotOffers]
+        }
         _ => &[],
     }
 }

@@ -89,6 +89,20 @@ fn shard_recovers_once_its_first_snapshot_is_certified() -> TestResult {
 }
 
 #[test]
+fn parts_above_the_message_limit_are_certified_and_restore_replicas() -> TestResult {
+    // The only part of each shard has over 10 MiB.
+    let scenario = Scenario::new(get_seed(), 8, 2);
+    let scenario = Scenario { account_count: 2400, nonce_range_count: 1000, ..scenario };
+    let mut simulation = Simulation::new(scenario);
+    certify_new_snapshot(&mut simulation)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    wipe_disks(&mut simulation, &replicas[..1])?;
+    simulation.run_until_recovered()?;
+    assert!(simulation.take_traffic().keys().any(|&(kind, _)| kind == "snapshot_range"));
+    Ok(())
+}
+
+#[test]
 fn replicas_that_withhold_snapshots_release_nothing() -> TestResult {
     let mut simulation = Simulation::new(build_scenario());
     let cycle = certify_new_snapshot(&mut simulation)?;
