@@ -195,7 +195,10 @@ pub(super) fn start_transfer_build(
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
     plan.byte_budget = plan.byte_budget.min(max_witness_bytes) / budget_divisor;
     let byte_budget = plan.byte_budget.min(allowance.get_max_witness_bytes());
-    let BuildInput { view, batches, candidates } = source.select_input(byte_budget);
+    let BuildInput { view, batches, mut candidates } = source.select_input(byte_budget);
+    if context.is_chain_time_behind() {
+        candidates.clear();
+    }
     let setup = ChunkSetup {
         recipients,
         plan,

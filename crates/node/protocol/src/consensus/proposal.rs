@@ -107,7 +107,8 @@ impl Consensus {
             None => {
                 header.version == context.chain.head.duties().get_block_version()
                     && header.proposer == self.round_state.proposer
-                    && header.timestamp_ms <= context.compute_max_timestamp_ms()
+                    && (context.compute_min_timestamp_ms()..=context.compute_max_timestamp_ms())
+                        .contains(&header.timestamp_ms)
             }
         }
     }

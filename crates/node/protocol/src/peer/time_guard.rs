@@ -2,13 +2,14 @@
 //!
 //! The monotonic clock shows how much time has really passed. While the network time is over
 //! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: each block has its lowest valid timestamp.
-//! A halt of any length is no step, because both clocks advance during it.
+//! A halt of any length is no step, because both clocks advance during it. A step is measured from the
+//! time that the process first accepted, so smaller steps do not add up.
 //!
 //! A new process cannot tell downtime from a wrong clock. It *claims* a bounded downtime after the
 //! head's time, or after a confirmed time. Its operator can confirm a time at once, and its wall clock
 //! does so after [`STEADY_CLOCK_DURATION`]. A step needs the claims of over a third of stake, one of
-//! which is honest. Until then a new process accepts no transactions, which would be dated at the
-//! halt. See `journal/chain-time.md`.
+//! which is honest. Until then no chunk has transactions, which would be dated at the halt.
+//! See `journal/chain-time.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,6 +21,8 @@ use crate::{Event, TimeClaim, context::Context};
 const MAX_STEP_MS: u64 = 60_000;
 /// Voters accept this much more, so that a step near the limit costs no rounds.
 const VOTER_MARGIN_MS: u64 = 10_000;
+/// Only a confirmation or a restart moves the chain time this far beyond the time of a running process.
+const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
@@ -33,6 +36,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct TimeGuard {
     /// The highest accepted time. It never decreases, so that the correction of slow clocks is no step.
     origin_ms: i128,
+    /// The monotonic time of the latest head, in whole seconds.
+    observed_seconds: u64,
     confirmed_origin_ms: i128,
     /// The wall clock's origin, and the start of the period in which it has been steady.
     steady_clock: Option<(i128, Duration)>,
@@ -125,6 +130,26 @@ impl Context {
             })
     }
 
+    /// Returns whether a chunk's transactions would be dated over [`MAX_STEP_MS`] too early.
+    pub fn is_chain_time_behind(&self) -> bool {
+        if !self.time_guard.is_measured {
+            return self.is_awaiting_time_step();
+        }
+        let [chain_origin_ms, network_origin_ms] =
+            [self.chain.head.get_next_timestamp_ms(), self.estimate_network_time_ms()]
+                .map(|time_ms| self.compute_origin_ms(time_ms));
+        chain_origin_ms + i128::from(MAX_STEP_MS) < self.time_guard.origin_ms.min(network_origin_ms)
+    }
+
+    /// Returns the lowest timestamp of a new block that this validator prevotes. Every block but the
+    /// first has a lower bound in its parent.
+    pub fn compute_min_timestamp_ms(&self) -> u64 {
+        match self.chain.head.height().0 {
+            0 => self.estimate_network_time_ms().saturating_sub(MAX_STEP_MS),
+            _ => 0,
+        }
+    }
+
     /// Accepts the time of the stored head, and records the time that the operator has confirmed.
     pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
@@ -153,11 +178,22 @@ impl Context {
     /// Must follow each new head. `is_live` tells whether the node has seen that block's proposal.
     pub fn observe_chain_time(&mut self, is_live: bool) {
         let chain_time_ms = self.chain.head.get_next_timestamp_ms();
-        self.accept_time(chain_time_ms);
+        let TimeGuard { origin_ms, observed_seconds, is_measured, .. } = self.time_guard;
+        let step_ms = self.compute_origin_ms(chain_time_ms) - origin_ms;
+        if !is_measured || step_ms > MIN_CONFIRMED_STEP_MS.into() {
+            self.accept_time(chain_time_ms);
+        }
         let time_ms = self.estimate_network_time_ms();
         let is_held = !self.is_within_step(self.time_guard.origin_ms, time_ms);
+        self.time_guard.observed_seconds = self.timers.now().as_secs();
         if !is_held {
+            // The two clocks may drift apart by a millisecond each second.
+            let drift_ms = self.time_guard.observed_seconds - observed_seconds;
+            let max_origin_ms = self.time_guard.origin_ms + i128::from(drift_ms);
             self.accept_time(time_ms);
+            if is_measured {
+                self.time_guard.origin_ms = self.time_guard.origin_ms.min(max_origin_ms);
+            }
             self.time_guard.is_measured = true;
             self.time_guard.claims.clear();
         }

@@ -1,10 +1,11 @@
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use basalt_protocol::Message;
+use basalt_protocol::{HeightMessage, Message, Proposal};
 use basalt_sim::{
     Behavior, Fault, FaultKind, Outage, START_UNIX_MS, Scenario, Simulation, Violation,
+    derive_network_key,
 };
-use basalt_types::{PeerId, ValidatorId};
+use basalt_types::{AccountId, PeerId, ShardId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -101,6 +102,46 @@ fn step_of_all_clocks_is_reported_and_moves_neither_the_chain_time_nor_the_block
         assert_chain_time_is_true(&simulation);
         check_schedule(&mut simulation, 5).map(drop)
     })
+}
+
+#[test]
+fn small_steps_of_all_clocks_do_not_add_up() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    for step_count in 1..=10 {
+        let kind = FaultKind::ClockSkew { offset_ms: 40_000 * step_count };
+        inject_everywhere(&mut simulation, kind, 6 * SECOND);
+        simulation.run_for(6 * SECOND)?;
+        let lead_ms = get_chain_lead_ms(&simulation);
+        assert!(lead_ms <= 60_000, "lead_ms {lead_ms} after {step_count} steps");
+    }
+    assert!(get_chain_lead_ms(&simulation) > 30_000, "the first step is permitted");
+    Ok(())
+}
+
+#[test]
+fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 7, 2);
+    let head = Simulation::new(scenario.clone()).head().clone();
+    let proposer = head.duties().get_base_proposer();
+    scenario.adversary.validators = vec![proposer];
+    let mut simulation = Simulation::new(scenario);
+    simulation.set_interceptor(Some(Box::new(move |_, _, message| {
+        let mut message = message.clone();
+        if let Message::AtHeight(_, HeightMessage::Proposal { proposal, signature, .. }) =
+            &mut message
+            && (proposal.block.header.height.0, proposal.block.header.proposer) == (1, proposer)
+        {
+            let body = proposal.block.body.clone();
+            let block = head.build_block(proposer, head.get_next_timestamp_ms(), body).unwrap();
+            *proposal = Arc::new(Proposal { block: Arc::new(block), ..Proposal::clone(proposal) });
+            *signature =
+                derive_network_key(proposer).sign(&proposal.compute_digest(head.spec().chain_id()));
+        }
+        vec![(Duration::ZERO, message)]
+    })));
+    let header = finalize_blocks(&mut simulation, 1)?[0].finalized.block.header.clone();
+    assert!(header.timestamp_ms.abs_diff(START_UNIX_MS) < 10_000, "{header:?}");
+    Ok(())
 }
 
 #[test]
@@ -262,6 +303,30 @@ fn steady_clocks_end_an_unmeasured_halt_of_weeks_after_ten_minutes() -> TestResu
     simulation.run_for(20 * SECOND)?;
     assert_chain_time_is_true(&simulation);
     assert_eq!(count_awaiting_validators(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn transfer_that_a_surviving_replica_accepts_is_not_dated_at_the_halt() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    let survivor = list_replicas(&simulation, ShardId(0))[0];
+    let restarted = Vec::from_iter(iter_validators(&simulation).filter(|&node| node != survivor));
+    let halt = 3600 * SECOND;
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), restarted, halt);
+    simulation.run_for(halt)?;
+    finalize_blocks(&mut simulation, 5)?;
+    assert_eq!(count_awaiting_validators(&simulation), 6);
+    let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 1);
+    let hash = simulation.submit_transaction(survivor, transfer);
+    let blocks = finalize_blocks(&mut simulation, 20)?;
+    assert_eq!(count_chunks(blocks), 40);
+    assert!(
+        blocks
+            .iter()
+            .flat_map(|block| &block.chunks)
+            .all(|chunk| chunk.body.transactions.is_empty())
+    );
+    assert!(simulation.is_accepted(&hash));
     Ok(())
 }
 
