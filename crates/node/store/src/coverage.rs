@@ -27,6 +27,7 @@ impl ChunkCoverage {
         chunks: &RecordLog<Height, Chunk>,
         heights: RangeInclusive<Height>,
     ) -> Result<Option<Vec<RangeInclusive<Height>>>> {
+        chunks.take_pruned_keys().into_iter().for_each(|pruned| self.0.remove_range(pruned));
         chunks.list_corrupt_keys().into_iter().for_each(|height| self.0.remove(height));
         let stored_ranges = (self.0.list_gaps(heights.clone()).into_iter())
             .flat_map(|unknown| iter_gaps(unknown.clone(), chunks.iter_gaps(unknown)));

@@ -33,3 +33,22 @@ pub enum StoreError {
     #[error("the snapshot download {path} lacks {missing_part_count} parts")]
     IncompleteDownload { path: String, missing_part_count: usize },
 }
+
+impl StoreError {
+    /// Returns whether stored data could not be read. Such data may be intact, and readable later.
+    pub fn is_read_error(&self) -> bool {
+        matches!(self, Self::Io { operation: "read" | "open", kind, .. }
+            if *kind != ErrorKind::PermissionDenied)
+    }
+}
+
+/// Logs a read error and maps it to `None`.
+pub(crate) fn allow_read_error<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_read_error() => {
+            tracing::warn!(%error, "unreadable data");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

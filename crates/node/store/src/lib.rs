@@ -1,7 +1,8 @@
 //! The durable state of a node: the vote log, record logs and state snapshots.
 //!
-//! Every method blocks and is thread-safe, and no read waits for an fsync. Corrupt data is reported
-//! as absent. A failed write poisons the store: the state of the page cache is then unknown, so
+//! Every method blocks and is thread-safe, and no read waits for an fsync. Corrupt and unreadable
+//! records are reported as absent. Neither is deleted for that reason, and both are read again
+//! later. A failed write poisons the store: the state of the page cache is then unknown, so
 //! every later write fails until the store is opened again.
 //!
 //! The fault model: a power loss keeps any subset of the unsynced sectors and directory changes,

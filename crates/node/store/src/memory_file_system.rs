@@ -69,11 +69,13 @@ struct Contents {
     synced_bytes: Vec<u8>,
     /// The byte ranges of the sectors that the next sync writes.
     dirty_ranges: Vec<Range<usize>>,
+    /// A read that overlaps these bytes fails.
+    unreadable_range: Range<usize>,
 }
 
 impl Contents {
     fn from_synced_bytes(bytes: Vec<u8>) -> Self {
-        Self { dirty_ranges: Vec::new(), synced_bytes: bytes.clone(), bytes }
+        Self { synced_bytes: bytes.clone(), bytes, ..Self::default() }
     }
 
     fn mark_dirty(&mut self, Range { start, end }: Range<usize>) {
@@ -216,6 +218,13 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Fails the reads of the file at `path` that overlap `range`. An empty range ends the failures.
+    /// Copies of the file system do not inherit them.
+    pub fn fail_reads(&self, path: &str, range: Range<usize>) -> io::Result<()> {
+        self.state.lock().get_contents(path)?.lock().unreadable_range = range;
+        Ok(())
+    }
+
     /// Flips one bit of one non-empty file, both chosen by `seed`, and returns the file's path.
     pub fn flip_random_bit(&self, seed: u64) -> Option<String> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -334,6 +343,10 @@ impl File for MemoryFile {
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (contents, offset) = (self.contents.lock(), offset as usize);
+        let Range { start, end } = contents.unreadable_range;
+        if start.max(offset) < end.min(offset + buffer.len()) {
+            return Err(io::Error::other("injected read error"));
+        }
         let bytes = contents.bytes.get(offset..offset + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

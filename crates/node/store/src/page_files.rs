@@ -64,8 +64,8 @@ impl PageFile {
             None => RecordFile::open(&self.volume, &self.path)
                 .and_then(|file| file.map_or(Ok(None), |file| file.read_value(extent))),
         };
-        if !matches!(result, Ok(Some(_))) {
-            self.corrupt_offsets.lock().insert(extent.offset);
+        if !matches!(result, Ok(Some(_))) && self.corrupt_offsets.lock().insert(extent.offset) {
+            self.volume.report_corruption(&self.path, "a page is absent");
         }
         result
     }
@@ -136,6 +136,12 @@ impl PageFiles {
         let _guard = self.discard_lock.lock();
         let exists = self.volume.open_file(&self.build_path(number))?.is_some();
         Ok(exists.then(|| self.register_file(number, None)))
+    }
+
+    /// Returns a set with every file that exists now.
+    pub fn get_existing_files(&self) -> FileSet {
+        let last_number = self.next_number.load(Ordering::Relaxed).checked_sub(1);
+        FileSet(last_number.map(|last_number| (0, last_number)).into_iter().collect())
     }
 
     pub fn create_writer(&self) -> PageFileWriter<'_> {

@@ -82,15 +82,11 @@ impl RecordFile {
     /// Returns the value of the record at `extent`, unless the record is corrupt.
     pub fn read_value(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
         let bytes = self.file.read_bytes(extent.offset, extent.byte_count as usize)?;
-        let value = bytes.and_then(|mut bytes| {
+        Ok(bytes.and_then(|mut bytes| {
             let (header, _) = self.decode_prefix(extent.offset, &bytes)?;
             bytes.drain(..header.count_prefix_bytes());
             (crc32fast::hash(&bytes) == header.value_checksum).then_some(bytes)
-        });
-        if value.is_none() {
-            self.file.volume.report_corruption(&self.file.path, "a record is absent");
-        }
-        Ok(value)
+        }))
     }
 
     /// Returns whether the file ends within the record at `offset`, as after an interrupted write.
@@ -104,18 +100,27 @@ impl RecordFile {
         Ok(byte_count < record_bytes)
     }
 
-    /// Refuses a newer format version. A corrupt header is no error, because records have their own
-    /// checksums.
+    /// Refuses a newer format version. A corrupt or unreadable header is no error, because records
+    /// have their own checksums.
     pub fn check_version(&self, magic: Magic) -> Result<()> {
-        let header = self.file.read_bytes(0, FILE_HEADER_BYTES)?.unwrap_or_default();
+        let header = self.file.read_bytes(0, FILE_HEADER_BYTES).ok().flatten().unwrap_or_default();
         self.file.volume.check_header(&self.file.path, magic, &header).map(drop)
     }
 
     /// Lists the records up to the first corrupt prefix, without reading their values.
     pub fn scan_keys<K: BorshDeserialize>(&self, magic: Magic) -> Result<Vec<(K, Extent)>> {
+        let mut records = Vec::new();
+        self.scan_keys_into(magic, &mut records).map(|()| records)
+    }
+
+    /// Like [`Self::scan_keys`]. After an error, `records` has those that precede it.
+    pub fn scan_keys_into<K: BorshDeserialize>(
+        &self,
+        magic: Magic,
+        records: &mut Vec<(K, Extent)>,
+    ) -> Result<()> {
         self.check_version(magic)?;
         let (mut offset, size) = (FILE_HEADER_BYTES as u64, self.file.get_size()?);
-        let mut records = Vec::new();
         while offset < size
             && let byte_count = (size - offset).min(MAX_PREFIX_BYTES as u64) as usize
             && let Some(bytes) = self.file.read_bytes(offset, byte_count)?
@@ -127,7 +132,7 @@ impl RecordFile {
             offset = extent.get_end();
             records.extend((offset <= size).then_some((key, extent)));
         }
-        Ok(records)
+        Ok(())
     }
 }
 
@@ -155,7 +160,12 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         reader.file.rewrite_synced()?;
         let mut records = Vec::new();
         for (key, extent) in reader.scan_keys(magic)? {
-            records.extend(reader.read_value(extent)?.map(|_| (key, extent)));
+            match reader.read_value(extent)? {
+                Some(_) => records.push((key, extent)),
+                None => {
+                    reader.file.volume.report_corruption(&reader.file.path, "a record is absent")
+                }
+            }
         }
         let mut writer = Self { reader, records, synced_size: 0 };
         let (file, file_header) = (&writer.reader.file, encode_file_header(magic));

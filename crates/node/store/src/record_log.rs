@@ -5,6 +5,9 @@
 //!
 //! New and backfilled records go to separate segments. A backfill thus never delays a write of the
 //! current height, and no segment is kept long for a few keys that are newer than the others.
+//!
+//! A record that cannot be read leaves the listings, so that it is fetched again. Its segment stays
+//! for as long as its key is needed, and it is listed again once a read succeeds.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
@@ -19,9 +22,9 @@ use parking_lot::{Mutex, RwLock};
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::run_map::{Run, RunMap, iter_gaps, iter_runs};
 use crate::segment::{LoadedSegment, SegmentFiles};
-use crate::segment_groups::SegmentGroups;
+use crate::segment_groups::{Group, SegmentGroups};
 use crate::volume::Volume;
-use crate::{LogKey, Result, StoreError};
+use crate::{LogKey, Result};
 
 const CACHED_INDEX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// One call of [`RecordLog::scrub_records`] ends at either limit.
@@ -38,7 +41,7 @@ pub(crate) struct SegmentLimits {
 }
 
 /// A durable ordered map. Keys may be put in any order, and the last put of a key wins. A corrupt
-/// record counts as never written.
+/// or unreadable record counts as absent.
 pub struct RecordLog<K, V> {
     files: SegmentFiles,
     limits: SegmentLimits,
@@ -50,14 +53,21 @@ pub struct RecordLog<K, V> {
     backfill_writer: Mutex<Writer<K>>,
     /// The lower bound of the next keys to scrub.
     scrub_start: Mutex<Bound<K>>,
+    /// The lower bound of the next corrupt keys to read again.
+    retry_start: Mutex<Bound<K>>,
     value_type: PhantomData<fn() -> V>,
 }
 
 struct Index<K> {
     /// The active segment or the group of each key.
     segments: RunMap<K, u32>,
-    /// The segment of each key whose record was found corrupt and has not been put again.
+    /// The segment of each key whose last read has failed, and that has not been put again.
     corrupt_keys: BTreeMap<K, u32>,
+    /// The segments that could not be loaded, and whether all their keys have been read since. They
+    /// are groups without key bounds, and are never deleted.
+    unreadable_segments: BTreeMap<u32, bool>,
+    /// The bounds of the keys that were deleted since [`RecordLog::take_pruned_keys`].
+    pruned_keys: Option<(K, K)>,
     /// Sealed segments are opened for each read, so that a log holds at most two file descriptors.
     sealed_segments: SegmentGroups<K>,
     active_segments: BTreeMap<u32, (RecordFile, BTreeMap<K, Extent>)>,
@@ -65,6 +75,16 @@ struct Index<K> {
 }
 
 impl<K: LogKey> Index<K> {
+    /// Returns the group of `segment`, or `segment` itself if it is active.
+    fn find_group(&self, segment: u32) -> u32 {
+        self.sealed_segments.find_segments(segment).map_or(segment, |group| *group.start())
+    }
+
+    /// Returns the active segment or the group of `key`, even if it is corrupt.
+    fn find_segment(&self, key: K) -> Option<u32> {
+        self.segments.get(key).or_else(|| Some(self.find_group(*self.corrupt_keys.get(&key)?)))
+    }
+
     /// Lists the sealed `segment`, which `segments` already refers to.
     fn add_sealed_segment(&mut self, segment: u32, keys: &[K]) {
         self.sealed_segments.insert(segment, keys.iter().copied());
@@ -98,6 +118,8 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             index: RwLock::new(Index {
                 segments: RunMap::new(volume.scratch_file.clone().filter(|_| K::IS_HISTORY)),
                 corrupt_keys: BTreeMap::new(),
+                unreadable_segments: BTreeMap::new(),
+                pruned_keys: None,
                 sealed_segments: SegmentGroups(BTreeMap::new()),
                 active_segments: BTreeMap::new(),
                 next_segment: 0,
@@ -106,13 +128,14 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             writer: create_writer(),
             backfill_writer: create_writer(),
             scrub_start: Mutex::new(Bound::Unbounded),
+            retry_start: Mutex::new(Bound::Unbounded),
             value_type: PhantomData,
         };
         log.files
             .open_directory()?
             .into_iter()
             .try_for_each(|segment| log.load_segment(segment))?;
-        Ok(log)
+        log.rescan_unreadable_segments().map(|()| log)
     }
 
     /// Registers `segment`, which is newer than all registered ones.
@@ -133,8 +156,28 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
                 index.active_segments.insert(segment, (file.reader.clone(), extents));
                 writer.active = Some((segment, file));
             }
+            LoadedSegment::Unreadable => {
+                self.files.volume.count_corrupt_record();
+                index.unreadable_segments.insert(segment, false);
+                index.add_sealed_segment(segment, &[]);
+            }
         }
         index.next_segment = segment + 1;
+        Ok(())
+    }
+
+    /// Lists the records of the unreadable segments that can be read now.
+    fn rescan_unreadable_segments(&self) -> Result<()> {
+        let segments = self.index.read().unreadable_segments.clone();
+        for (segment, _) in segments.into_iter().filter(|&(_, is_scanned)| !is_scanned) {
+            let (records, is_scanned) = self.files.read_extents(segment)?;
+            let (mut index, mut keys) = (self.index.write(), list_record_keys(&records));
+            index.unreadable_segments.insert(segment, is_scanned);
+            keys.retain(|&key| index.find_segment(key).is_none());
+            index.corrupt_keys.extend(keys.iter().map(|&key| (key, segment)));
+            drop(index);
+            keys.iter().try_for_each(|key| self.get(key).map(drop))?;
+        }
         Ok(())
     }
 
@@ -224,13 +267,41 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.sync_writer(&mut writer).map(|()| records.len())
     }
 
-    /// Returns the value of `key`. If its record is corrupt, returns `None` and unlists the key.
+    /// Returns the value of `key`. If its record is corrupt or unreadable, returns `None` and unlists
+    /// the key until a later call succeeds.
     pub fn get(&self, key: &K) -> Result<Option<V>> {
-        let Some(segment) = self.index.read().segments.get(*key) else { return Ok(None) };
-        match self.read_value(*key, segment)?.and_then(|bytes| decode(&bytes).ok()) {
-            None if !self.unlist_corrupt_key(*key, segment) => self.get(key),
-            value => Ok(value),
+        self.read_record(*key, |bytes| decode(&bytes).ok())
+    }
+
+    /// Like [`Self::get`], with `parse_value` in place of the decoder.
+    fn read_record<T>(&self, key: K, parse_value: fn(Vec<u8>) -> Option<T>) -> Result<Option<T>> {
+        let index = self.index.read();
+        let Some(segment) = index.find_segment(key) else { return Ok(None) };
+        let was_listed = !index.corrupt_keys.contains_key(&key);
+        drop(index);
+        let (value, read_error) = match self.read_value(key, segment) {
+            Err(error) if error.is_read_error() => (None, Some(error)),
+            result => (result?.and_then(parse_value), None),
+        };
+        if was_listed && value.is_some() {
+            return Ok(value);
         }
+        let mut index = self.index.write();
+        // A put, a merge or pruning has moved the key during the read.
+        if index.find_segment(key) != Some(segment) {
+            drop(index);
+            return self.read_record(key, parse_value);
+        }
+        if value.is_some() {
+            index.corrupt_keys.remove(&key);
+            index.segments.insert(key, segment);
+        } else if index.corrupt_keys.insert(key, segment).is_none() {
+            index.segments.remove(key);
+            drop(index);
+            self.files.volume.count_corrupt_record();
+            self.files.report_absent_record(segment, read_error);
+        }
+        Ok(value)
     }
 
     fn read_value(&self, key: K, segment: u32) -> Result<Option<Vec<u8>>> {
@@ -263,7 +334,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             // A segment that is missing, empty or unreadable must not hide the others.
             let middle = low.midpoint(high);
             let probe = (middle..high).find_map(|segment| {
-                let records =
+                let (records, _) =
                     self.files.read_extents(segment).map_err(|error| result = Err(error)).ok()?;
                 Some((segment, records.first()?.0, records))
             });
@@ -281,33 +352,32 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         result
     }
 
-    /// Returns false if `key` has left `segment` during the read, by a put, a merge or pruning.
-    fn unlist_corrupt_key(&self, key: K, segment: u32) -> bool {
-        let mut index = self.index.write();
-        let is_listed = index.segments.get(key) == Some(segment);
-        if is_listed {
-            index.segments.remove(key);
-            index.corrupt_keys.insert(key, segment);
-            self.files.volume.count_corrupt_record();
+    /// Reads the next corrupt records again, up to the first that still fails.
+    fn retry_corrupt_keys(&self) -> Result<()> {
+        let mut start = self.retry_start.lock();
+        for _ in 0..MAX_SCRUB_RECORDS {
+            let index = self.index.read();
+            let next = index.corrupt_keys.range((*start, Bound::Unbounded)).next();
+            let Some((&key, _)) = next.or(index.corrupt_keys.first_key_value()) else { break };
+            drop(index);
+            *start = Bound::Excluded(key);
+            if self.get(&key)?.is_none() {
+                break;
+            }
         }
-        is_listed
+        Ok(())
     }
 
     /// Verifies the checksums of the next 256 records or 512 KiB, and unlists the corrupt and the
-    /// unreadable ones. Repeated calls cycle through the log.
+    /// unreadable ones. Repeated calls cycle through the log, and through the unlisted records.
     pub fn scrub_records(&self) -> Result<()> {
+        self.retry_corrupt_keys()?;
         let (mut start, mut byte_count) = (self.scrub_start.lock(), 0);
         for _ in 0..MAX_SCRUB_RECORDS {
             let run = self.index.read().segments.iter_runs((*start, Bound::Unbounded)).next();
             *start = run.map_or(Bound::Unbounded, |run| Bound::Excluded(run.first));
             let Some(run) = run else { break };
-            match self.read_value(run.first, run.value) {
-                Ok(Some(bytes)) => byte_count += bytes.len(),
-                Ok(None) | Err(StoreError::Io { operation: "read", .. }) => {
-                    self.unlist_corrupt_key(run.first, run.value);
-                }
-                Err(error) => return Err(error),
-            }
+            byte_count += self.read_record(run.first, |bytes| Some(bytes.len()))?.unwrap_or(0);
             if byte_count >= MAX_SCRUB_BYTES {
                 break;
             }
@@ -315,8 +385,13 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         Ok(())
     }
 
-    /// Returns the keys that were unlisted as corrupt and have not been put again.
-    pub(crate) fn list_corrupt_keys(&self) -> Vec<K> {
+    /// Returns the bounds of the keys that were deleted since the last call.
+    pub(crate) fn take_pruned_keys(&self) -> Option<RangeInclusive<K>> {
+        self.index.write().pruned_keys.take().map(|(first, last)| first..=last)
+    }
+
+    /// Returns the keys that are unlisted because their last read has failed, in ascending order.
+    pub fn list_corrupt_keys(&self) -> Vec<K> {
         self.index.read().corrupt_keys.keys().copied().collect()
     }
 
@@ -372,16 +447,20 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().segments.get_last_key()
     }
 
-    /// Deletes every group of segments without a key for which `is_needed` holds. Unneeded keys in
-    /// other groups stay readable. Puts and syncs do not wait for the deletions.
+    /// Deletes every group of segments without a key, listed or corrupt, for which `is_needed` holds.
+    /// Unneeded keys in other groups stay readable. Puts and syncs do not wait for the deletions.
     pub fn prune(&self, is_needed: impl Fn(&K) -> bool) -> Result<()> {
+        self.rescan_unreadable_segments()?;
         let mut writer = self.backfill_writer.lock();
         // The last segment of a backfill never becomes full.
         if !writer.active.iter().flat_map(|(_, file)| &file.records).any(|(key, _)| is_needed(key))
         {
             self.seal_segment(&mut writer)?;
         }
-        let mut obsolete = self.index.read().sealed_segments.0.clone();
+        let index = self.index.read();
+        let mut obsolete = index.sealed_segments.0.clone();
+        obsolete.retain(|first, _| !index.unreadable_segments.contains_key(first));
+        drop(index);
         // `is_needed` runs without the index lock, so that it may read this log.
         for run in self.iter_runs(..) {
             if obsolete.contains_key(&run.value) && run.iter_keys().any(|key| is_needed(&key)) {
@@ -392,18 +471,51 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         if obsolete.is_empty() {
             return Ok(());
         }
+        // A concurrent read may list or unlist a key, so the corrupt keys and the listed ones of the
+        // few remaining groups come from one view of the index.
+        for run in self.list_group_keys(&obsolete) {
+            if run.iter_keys().any(|key| is_needed(&key)) {
+                obsolete.remove(&run.value);
+            }
+        }
         // An obsolete segment may hold the only durable value of a key that was put again.
         self.sync()?;
         let mut index = self.index.write();
         // A group that a put has merged in the meantime waits for the next call.
         obsolete.retain(|first, group| index.sealed_segments.0.get(first) == Some(group));
+        for key in Vec::from_iter(index.corrupt_keys.keys().copied()) {
+            if index.find_segment(key).is_some_and(|first| obsolete.contains_key(&first)) {
+                index.corrupt_keys.remove(&key);
+            }
+        }
+        index.pruned_keys = (obsolete.values().filter_map(|group| group.key_bounds))
+            .chain(index.pruned_keys)
+            .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
         index.sealed_segments.0.retain(|first, _| !obsolete.contains_key(first));
         index.segments.retain_values(|first| !obsolete.contains_key(&first));
         drop(index);
-        let mut segments =
-            obsolete.into_iter().flat_map(|(first, group)| first..=group.last_segment);
-        segments.try_for_each(|segment| self.files.remove_segment(segment))?;
+        if obsolete.is_empty() {
+            return Ok(());
+        }
+        for segment in obsolete.into_iter().flat_map(|(first, group)| first..=group.last_segment) {
+            self.files.remove_segment(segment, K::IS_HISTORY)?;
+        }
         self.files.sync_directory()
+    }
+
+    /// Returns the listed and the corrupt keys of `groups`.
+    fn list_group_keys(&self, groups: &BTreeMap<u32, Group<K>>) -> Vec<Run<K, u32>> {
+        let index = self.index.read();
+        let listed = groups.iter().flat_map(|(&group_number, group)| {
+            let runs = group.key_bounds.map(|(first, last)| index.segments.iter_runs(first..=last));
+            runs.into_iter().flatten().filter(move |run| run.value == group_number)
+        });
+        let corrupt = index.corrupt_keys.iter().map(|(&key, &segment)| Run {
+            first: key,
+            last: key,
+            value: index.find_group(segment),
+        });
+        listed.chain(corrupt.filter(|run| groups.contains_key(&run.value))).collect()
     }
 
     /// Deletes every record.

@@ -136,6 +136,15 @@ impl<K: LogKey, V: Copy + Eq + PageValue> RunMap<K, V> {
         }
     }
 
+    pub fn remove_range(&mut self, range: RangeInclusive<K>) {
+        // Removing both ends first splits the runs that cross them.
+        self.remove(*range.start());
+        self.remove(*range.end());
+        for run in Vec::from_iter(self.iter_runs(range)) {
+            self.0.remove(run.last);
+        }
+    }
+
     /// Maps the keys in `range` that have `old_value`, none of whose runs may cross its ends, to
     /// `new_value`.
     pub fn replace_value(&mut self, range: RangeInclusive<K>, old_value: V, new_value: V) {

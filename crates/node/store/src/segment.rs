@@ -1,17 +1,18 @@
 //! The files of a log: numbered segments, and an index file for each sealed one.
 //!
-//! An index file is derived data: it is not synced, and a missing or corrupt one is rebuilt from its
-//! segment.
+//! An index file is derived data: it is not synced, and a missing, corrupt or unreadable one is rebuilt
+//! from its segment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use basalt_types::encoding::{decode, encode};
 
+use crate::error::allow_read_error;
 use crate::format::{FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_file::{Extent, RecordFile, RecordWriter};
 use crate::volume::Volume;
-use crate::{LogKey, Result};
+use crate::{LogKey, Result, StoreError};
 
 const SEGMENT_MAGIC: Magic = b"BSLTSEGM";
 const INDEX_MAGIC: Magic = b"BSLTINDX";
@@ -22,6 +23,8 @@ const INDEX_EXTENSION: &str = ".index";
 pub(crate) enum LoadedSegment<K> {
     Sealed(Vec<(K, Extent)>),
     Active(RecordWriter<K>),
+    /// It has no usable index file, and a read of it has failed. It is left unchanged.
+    Unreadable,
 }
 
 /// The directory of one log.
@@ -68,26 +71,58 @@ impl SegmentFiles {
         RecordFile::open(&self.volume, &self.build_path(segment, SEGMENT_EXTENSION))
     }
 
-    pub fn remove_segment(&self, segment: u32) -> Result<()> {
-        self.volume.remove_file(&self.build_path(segment, SEGMENT_EXTENSION))?;
+    /// Logs that a record of the group that starts at `segment` has failed its checksum or its read.
+    pub fn report_absent_record(&self, segment: u32, read_error: Option<StoreError>) {
+        let path = self.build_path(segment, SEGMENT_EXTENSION);
+        match read_error {
+            Some(error) => tracing::warn!(%error, "a record is unreadable"),
+            None => self.volume.report_corruption(&path, "a record is absent"),
+        }
+    }
+
+    pub fn remove_segment(&self, segment: u32, is_history: bool) -> Result<()> {
+        let path = self.build_path(segment, SEGMENT_EXTENSION);
+        if is_history {
+            tracing::info!(path = self.volume.describe_path(&path), "deleting history");
+        }
+        self.volume.remove_file(&path)?;
         self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))
     }
 
     /// Reads the index file of `segment`, or else recovers the segment itself.
     pub fn load_segment<K: LogKey>(&self, segment: u32) -> Result<Option<LoadedSegment<K>>> {
+        let result = allow_read_error(self.recover_segment(segment))?;
+        Ok(result.unwrap_or(Some(LoadedSegment::Unreadable)))
+    }
+
+    fn recover_segment<K: LogKey>(&self, segment: u32) -> Result<Option<LoadedSegment<K>>> {
         let Some(reader) = self.open_segment(segment)? else { return Ok(None) };
-        if let Some(records) = self.read_index_file(segment, &reader)? {
+        if let Some(records) = allow_read_error(self.read_index_file(segment, &reader))?.flatten() {
             reader.check_version(SEGMENT_MAGIC)?;
             return Ok(Some(LoadedSegment::Sealed(records)));
         }
+        let writer = RecordWriter::recover(reader, SEGMENT_MAGIC)?;
         self.volume.remove_file(&self.build_path(segment, INDEX_EXTENSION))?;
-        Ok(Some(LoadedSegment::Active(RecordWriter::recover(reader, SEGMENT_MAGIC)?)))
+        Ok(Some(LoadedSegment::Active(writer)))
     }
 
-    /// Returns the records of the sealed `segment`, oldest first, or none if it is missing.
-    pub fn read_extents<K: LogKey>(&self, segment: u32) -> Result<Vec<(K, Extent)>> {
-        let Some(file) = self.open_segment(segment)? else { return Ok(Vec::new()) };
-        self.read_index_file(segment, &file)?.map_or_else(|| file.scan_keys(SEGMENT_MAGIC), Ok)
+    /// Returns the records of the sealed `segment`, oldest first, and whether no read error has cut
+    /// that list short. A missing segment has none.
+    pub fn read_extents<K: LogKey>(&self, segment: u32) -> Result<(Vec<(K, Extent)>, bool)> {
+        let mut records = Vec::new();
+        let result = self.open_segment(segment).and_then(|file| {
+            let Some(file) = file else { return Ok(()) };
+            match self.read_index_file(segment, &file) {
+                Ok(Some(indexed)) => records = indexed,
+                Err(error) if !error.is_read_error() => return Err(error),
+                _ => file.scan_keys_into(SEGMENT_MAGIC, &mut records)?,
+            }
+            Ok(())
+        });
+        match result {
+            Err(error) if !error.is_read_error() => Err(error),
+            result => Ok((records, result.is_ok())),
+        }
     }
 
     /// Omits the records beyond the end of `reader`, the file of `segment`.

@@ -14,7 +14,7 @@ const MAX_GROUP_COUNT: usize = 256;
 pub(crate) struct Group<K> {
     pub last_segment: u32,
     /// The smallest and the largest key in the files. `None` without records.
-    key_bounds: Option<(K, K)>,
+    pub key_bounds: Option<(K, K)>,
 }
 
 /// The group `higher`, whose files have keys in `keys`, has become part of the group `lower`.

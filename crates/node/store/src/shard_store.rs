@@ -11,9 +11,10 @@ use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId, Shard
 use parking_lot::Mutex;
 
 use crate::coverage::ChunkCoverage;
+use crate::error::allow_read_error;
 use crate::record_log::SegmentLimits;
 use crate::volume::Volume;
-use crate::{RecordLog, Result, SnapshotStore, StoreError, subtract_ranges};
+use crate::{RecordLog, Result, SnapshotStore, subtract_ranges};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
 
@@ -120,6 +121,29 @@ impl ShardStore {
         self.coverage.lock().find_gaps(&self.chunks, heights)
     }
 
+    /// Returns the ranges of `heights` whose states cannot be rebuilt, in ascending order. A state
+    /// needs a snapshot at or below its height, and every chunk in between. `chunk_gaps` must
+    /// ascend, and cover the heights from the last snapshot at or below the first of `heights`.
+    pub fn list_state_gaps(
+        &self,
+        heights: RangeInclusive<Height>,
+        chunk_gaps: &[RangeInclusive<Height>],
+    ) -> Vec<RangeInclusive<Height>> {
+        let (mut readable, last_height) = (Vec::new(), *heights.end());
+        let find_next = |start| self.snapshots.find_earliest(start);
+        let mut base = (self.snapshots.find_latest(*heights.start()))
+            .or_else(|| find_next(Bound::Excluded(*heights.start())));
+        while let Some(first) = base.map(|summary| summary.last_chunk.height)
+            && first <= last_height
+        {
+            let gap = chunk_gaps.iter().find(|gap| !gap.is_empty() && *gap.end() > first);
+            let last = gap.map_or(last_height, |gap| gap.start().saturating_sub(1).max(first));
+            readable.push(first..=last);
+            base = find_next(Bound::Excluded(last));
+        }
+        subtract_ranges(heights, readable)
+    }
+
     /// Returns the ranges of `heights` that have chunks and no credit details, in ascending order.
     pub fn list_credit_detail_gaps(
         &self,
@@ -130,10 +154,11 @@ impl ShardStore {
     }
 
     /// Scrubs the next records of each log, and the next snapshot part. A snapshot with a corrupt
-    /// part cannot be loaded, and is quarantined.
+    /// part is quarantined, and one with an unreadable part is suspended.
     pub fn scrub_records(&self) -> Result<()> {
         self.chunks.scrub_records()?;
         self.credit_details.scrub_records()?;
+        self.snapshots.resume_snapshots()?;
         let mut position = self.scrub_position.lock();
         let first_summary = self.snapshots.find_earliest(Bound::Included(position.0));
         let mut summaries = std::iter::successors(first_summary, |summary| {
@@ -146,12 +171,27 @@ impl ShardStore {
         });
         *position = next_part.map(|(height, index)| (height, index + 1)).unwrap_or_default();
         let Some((height, index)) = next_part else { return Ok(()) };
-        match self.snapshots.read_part(height, index) {
-            Ok(None) | Err(StoreError::Io { operation: "read", .. }) => {
-                self.quarantine_snapshot(height)
-            }
-            result => result.map(drop),
+        self.check_snapshot(height, index, || self.snapshots.read_part(height, index)).map(drop)
+    }
+
+    /// Returns the result of `read_snapshot`, which reads the snapshot at `height` from its part
+    /// `index`. Without a result, the snapshot is suspended or quarantined.
+    fn check_snapshot<T>(
+        &self,
+        height: Height,
+        index: u32,
+        read_snapshot: impl FnOnce() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        // A payment set reports an unreadable page like a corrupt one, so the count decides.
+        let error_count = self.volume.get_read_error_count();
+        let value = allow_read_error(read_snapshot())?.flatten();
+        if value.is_none() && self.volume.get_read_error_count() == error_count {
+            self.quarantine_snapshot(height)?;
+        } else if value.is_none() {
+            self.volume.count_corrupt_record();
+            self.snapshots.suspend_snapshot(height, index);
         }
+        Ok(value)
     }
 
     fn quarantine_snapshot(&self, height: Height) -> Result<()> {
@@ -168,16 +208,19 @@ impl ShardStore {
         self.snapshots.quarantine_snapshot(height)
     }
 
-    /// Loads the newest valid snapshot at or below `through`, quarantining corrupt ones, and applies
-    /// each stored chunk that continues it, up to `through`. Returns `None` without such a snapshot.
+    /// Loads the newest valid snapshot at or below `through`, unlisting corrupt and unreadable ones,
+    /// and applies each stored chunk that continues it, up to `through`. Returns `None` without such
+    /// a snapshot.
     pub fn load_state(&self, spec: &ChainSpec, through: Height) -> Result<Option<ShardState>> {
         let summaries = self.snapshots.iter_descending();
         for summary in summaries.filter(|summary| summary.last_chunk.height <= through) {
-            if let Some(mut state) = self.load_snapshot(summary)? {
+            let height = summary.last_chunk.height;
+            if let Some(mut state) =
+                self.check_snapshot(height, 0, || self.load_snapshot(summary))?
+            {
                 self.replay_chunks(spec, &mut state, through)?;
                 return Ok(Some(state));
             }
-            self.quarantine_snapshot(summary.last_chunk.height)?;
         }
         Ok(None)
     }

@@ -6,6 +6,9 @@
 //!
 //! A snapshot of the node's own state lists the pages of its payment set instead of that set's
 //! parts, which are derived on request. Consecutive snapshots share most of their pages.
+//!
+//! A snapshot with a read error is *suspended*: it is not listed, so that it is fetched again, and
+//! its files stay unchanged until it can be read, is replaced or is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -21,6 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
+use crate::error::allow_read_error;
 use crate::format::Magic;
 use crate::page_files::{FileSet, PageFiles};
 use crate::paged_map::PagedMap;
@@ -102,6 +106,14 @@ impl OpenSnapshot {
         Ok(index.map(|index| Self::new(file, index)))
     }
 
+    /// Returns the snapshot at `path` with its page files, unless it is missing or corrupt.
+    fn load_file(volume: &Arc<Volume>, path: &str) -> Result<Option<(Arc<Self>, FileSet)>> {
+        let Some(file) = RecordFile::open(volume, path)? else { return Ok(None) };
+        let Some(snapshot) = Self::from_file(file)? else { return Ok(None) };
+        let page_files = snapshot.read_value(snapshot.index.page_files)?;
+        Ok(page_files.map(|numbers| (snapshot, FileSet::new(numbers))))
+    }
+
     /// Returns the value at `extent`, the default without an extent, or `None` if it is corrupt.
     fn read_value<T: BorshDeserialize + Default>(
         &self,
@@ -135,6 +147,8 @@ pub struct SnapshotStore {
     pages: PageFiles,
     /// The summary and the page files of each complete snapshot. Locked for one entry at a time.
     complete: RwLock<PagedMap<Height, (ShardSummary, FileSet)>>,
+    /// The page files that each suspended snapshot may refer to, and the part to read again.
+    suspended: Mutex<BTreeMap<Height, (FileSet, u32)>>,
     /// The recently used complete snapshots. Never held during I/O.
     open: Mutex<LruCache<Height, Arc<OpenSnapshot>>>,
     download: Mutex<Option<PartialSnapshot>>,
@@ -148,24 +162,33 @@ impl SnapshotStore {
         let mut complete = PagedMap::new(volume.scratch_file.clone());
         let mut open = LruCache::new(MAX_OPEN_SNAPSHOTS);
         let names = volume.open_directory(directory)?;
+        let pages = PageFiles::open(volume, directory, &names)?;
         let mut discard_pages: DiscardFile = Volume::remove_file;
-        for path in names.iter().map(|name| format!("{directory}/{name}")) {
-            if path.ends_with(TEMPORARY_EXTENSION) {
+        let mut suspended = BTreeMap::new();
+        for name in &names {
+            let path = format!("{directory}/{name}");
+            if name.ends_with(TEMPORARY_EXTENSION) {
                 volume.remove_file(&path)?;
-            } else if path.ends_with(COMPLETE_EXTENSION)
-                && let Some(file) = RecordFile::open(volume, &path)?
-            {
-                if let Some(snapshot) = OpenSnapshot::from_file(file)?
-                    && let Some(page_files) = snapshot.read_value(snapshot.index.page_files)?
-                {
+            }
+            let Some(stem) = name.strip_suffix(COMPLETE_EXTENSION) else { continue };
+            match allow_read_error(OpenSnapshot::load_file(volume, &path))? {
+                Some(Some((snapshot, page_files))) => {
                     let summary = snapshot.index.summary;
-                    complete.insert(summary.last_chunk.height, (summary, FileSet::new(page_files)));
+                    complete.insert(summary.last_chunk.height, (summary, page_files));
                     open.put(summary.last_chunk.height, snapshot);
-                } else {
+                }
+                // The writer of a read-only store has deleted it.
+                Some(None) if volume.open_file(&path)?.is_none() => {}
+                Some(None) => {
                     volume.report_corruption(&path, "the snapshot is quarantined");
                     volume.count_corrupt_record();
                     volume.quarantine_file(&path)?;
                     discard_pages = Volume::quarantine_file;
+                }
+                None => {
+                    volume.count_corrupt_record();
+                    let height = stem.parse().ok().map(Height);
+                    suspended.extend(height.map(|key| (key, (pages.get_existing_files(), 0))));
                 }
             }
         }
@@ -175,8 +198,9 @@ impl SnapshotStore {
         let store = Self {
             volume: volume.clone(),
             directory: directory.into(),
-            pages: PageFiles::open(volume, directory, &names)?,
+            pages,
             complete: complete.into(),
+            suspended: suspended.into(),
             open: open.into(),
             download: Mutex::default(),
             write_lock: Mutex::default(),
@@ -187,6 +211,7 @@ impl SnapshotStore {
     /// The caller must exclude other changes to complete snapshots.
     fn discard_unused_pages(&self, released: &FileSet, discard_file: DiscardFile) -> Result<()> {
         let remove_referenced = |unused: &mut BTreeSet<u32>| {
+            self.suspended.lock().values().for_each(|(files, _)| files.remove_from(unused));
             let mut entries = self.iter_entries(Bound::Unbounded);
             while !unused.is_empty()
                 && let Some((_, files)) = entries.next()
@@ -217,7 +242,9 @@ impl SnapshotStore {
         // A replaced file is closed after the lock is released, because that frees its blocks.
         let _replaced = self.open.lock().push(height, OpenSnapshot::new(reader, index));
         let replaced = self.complete.write().insert(height, (summary, FileSet::new(page_files)));
-        replaced.map_or(Ok(()), |(_, files)| self.discard_unused_pages(&files, Volume::remove_file))
+        let suspended = self.suspended.lock().remove(&height).map(|(files, _)| files);
+        let released = replaced.map(|(_, files)| files).or(suspended);
+        released.map_or(Ok(()), |files| self.discard_unused_pages(&files, Volume::remove_file))
     }
 
     /// Iterates over the complete snapshots up to `end`, newest first, without holding a lock.
@@ -299,7 +326,7 @@ impl SnapshotStore {
             }
         }
         let snapshot = if let Some(file) = RecordFile::open(&self.volume, &expected_path)?
-            && let writer = SnapshotWriter::recover(file, MAGIC)?
+            && let Some(writer) = allow_read_error(SnapshotWriter::recover(file, MAGIC))?
             && let Some(index) = SnapshotIndex::from_records(&writer.records)
             && index.summary == *summary
         {
@@ -338,7 +365,10 @@ impl SnapshotStore {
 
     /// Returns a part of the complete snapshot at `height`, unless it is missing or corrupt.
     pub fn read_part(&self, height: Height, index: u32) -> Result<Option<Vec<u8>>> {
-        let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
+        self.open_snapshot(height)?.map_or(Ok(None), |open| self.read_open_part(&open, index))
+    }
+
+    fn read_open_part(&self, snapshot: &OpenSnapshot, index: u32) -> Result<Option<Vec<u8>>> {
         let SnapshotIndex { summary, parts, .. } = &snapshot.index;
         if let Some(&extent) = parts.get(&index) {
             return snapshot.file.read_value(extent);
@@ -347,7 +377,7 @@ impl SnapshotStore {
             return Ok(None);
         }
         if snapshot.payments.get().is_none()
-            && let Some(payments) = self.open_pages(&snapshot, false)?
+            && let Some(payments) = self.open_pages(snapshot, false)?
         {
             snapshot.payments.get_or_init(|| payments);
         }
@@ -405,7 +435,42 @@ impl SnapshotStore {
         Ok(snapshot)
     }
 
-    /// Deletes the complete snapshot at `height`, if it exists.
+    /// Returns the heights of the suspended snapshots in ascending order.
+    pub fn list_suspended_heights(&self) -> Vec<Height> {
+        self.suspended.lock().keys().copied().collect()
+    }
+
+    /// Suspends the snapshot at `height` until its part `index` can be read.
+    pub(crate) fn suspend_snapshot(&self, height: Height, index: u32) {
+        let _guard = self.write_lock.lock();
+        if let Some((_, files)) = self.complete.write().remove(height) {
+            self.suspended.lock().insert(height, (files, index));
+        }
+        let _closed = self.open.lock().pop(&height);
+    }
+
+    /// Lists the suspended snapshots again that no longer have their read error.
+    pub(crate) fn resume_snapshots(&self) -> Result<()> {
+        let suspended = self.suspended.lock().clone();
+        for (height, (_, index)) in suspended {
+            let _guard = self.write_lock.lock();
+            let error_count = self.volume.get_read_error_count();
+            let path = self.build_path(height, COMPLETE_EXTENSION);
+            let result = OpenSnapshot::load_file(&self.volume, &path).and_then(|loaded| {
+                let Some((snapshot, files)) = loaded else { return Ok(None) };
+                self.read_open_part(&snapshot, index).map(|_| Some((snapshot.index.summary, files)))
+            });
+            if self.volume.get_read_error_count() == error_count
+                && let Some(entry) = result?
+                && self.suspended.lock().remove(&height).is_some()
+            {
+                self.complete.write().insert(height, entry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the complete or suspended snapshot at `height`, if it exists.
     pub fn remove(&self, height: Height) -> Result<()> {
         self.discard_snapshot(height, Volume::remove_file)
     }
@@ -418,6 +483,7 @@ impl SnapshotStore {
     fn discard_snapshot(&self, height: Height, discard_file: DiscardFile) -> Result<()> {
         let _guard = self.write_lock.lock();
         let released = self.complete.write().remove(height).map(|(_, files)| files);
+        let released = released.or(self.suspended.lock().remove(&height).map(|(files, _)| files));
         let removed = self.open.lock().pop(&height);
         discard_file(&self.volume, &self.build_path(height, COMPLETE_EXTENSION))?;
         self.volume.sync_directory(&self.directory)?;

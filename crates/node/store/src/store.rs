@@ -8,6 +8,7 @@ use basalt_types::{
 };
 use parking_lot::Mutex;
 
+use crate::error::allow_read_error;
 use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_log::SegmentLimits;
 use crate::shard_store::SHARDS_DIRECTORY;
@@ -196,7 +197,7 @@ impl Store {
 /// older version. That is safe because the checksums of all other files cover the chain id.
 fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
     if let Some(file) = volume.open_file(CHAIN_ID_PATH)?
-        && let bytes = file.read_contents()?
+        && let Some(bytes) = allow_read_error(file.read_contents())?
         && volume.check_header(CHAIN_ID_PATH, CHAIN_ID_MAGIC, &bytes)?
         && let Some(payload) = Checksummer::default().strip_checksum(&bytes[FILE_HEADER_BYTES..])
         && let Ok(actual) = decode::<Hash>(payload)

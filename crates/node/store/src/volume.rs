@@ -32,6 +32,7 @@ pub(crate) struct Volume {
     first_write_error: OnceLock<StoreError>,
     is_opening: AtomicBool,
     corrupt_record_count: AtomicU64,
+    read_error_count: AtomicU64,
     pub scratch_file: Option<Arc<ScratchFile>>,
     _lock: Option<FileSystemLock>,
 }
@@ -65,6 +66,7 @@ impl Volume {
             first_write_error: OnceLock::new(),
             is_opening: AtomicBool::new(true),
             corrupt_record_count: AtomicU64::new(0),
+            read_error_count: AtomicU64::new(0),
             scratch_file: scratch_file.map(|file| ScratchFile::new(file, path)),
             _lock: lock,
         }))
@@ -100,6 +102,11 @@ impl Volume {
 
     pub fn get_corrupt_record_count(&self) -> u64 {
         self.corrupt_record_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of errors so far for which [`StoreError::is_read_error`] holds.
+    pub fn get_read_error_count(&self) -> u64 {
+        self.read_error_count.load(Ordering::Relaxed)
     }
 
     /// Returns whether `bytes` start with an intact file header. Refuses newer format versions.
@@ -155,7 +162,11 @@ impl Volume {
         path: &str,
         result: io::Result<T>,
     ) -> Result<T> {
-        result.map_err(|error| build_io_error(operation, self.describe_path(path), &error))
+        result.map_err(|error| {
+            let error = build_io_error(operation, self.describe_path(path), &error);
+            self.read_error_count.fetch_add(error.is_read_error().into(), Ordering::Relaxed);
+            error
+        })
     }
 
     /// Fails if any earlier write has failed.

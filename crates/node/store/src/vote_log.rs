@@ -17,6 +17,7 @@ use basalt_types::encoding::{decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
+use crate::error::allow_read_error;
 use crate::format::{CHECKSUM_BYTES, Checksummer, Magic, encode_file_header};
 use crate::volume::{Volume, VolumeFile};
 use crate::{Result, SECTOR_BYTES};
@@ -206,7 +207,8 @@ pub struct VoteLog {
 impl VoteLog {
     /// Reads the file. The caller must sync the root directory.
     pub(crate) fn open(volume: &Arc<Volume>) -> Result<Self> {
-        let recovered = volume.open_file(PATH)?.map(Writer::recover).transpose()?;
+        let result = volume.open_file(PATH).and_then(|file| file.map(Writer::recover).transpose());
+        let recovered = allow_read_error(result)?.unwrap_or(Some(None));
         if matches!(recovered, Some(None)) {
             volume.report_corruption(PATH, "the last vote is unknown");
         }
@@ -215,8 +217,8 @@ impl VoteLog {
     }
 
     /// Returns the last record, which is never older than the last successful
-    /// [`Self::write_synced`]. Returns `None` if the log was missing or corrupt when the store was
-    /// opened and has not been written since.
+    /// [`Self::write_synced`]. Returns `None` if the log was missing, corrupt or unreadable when the
+    /// store was opened and has not been written since.
     pub fn load(&self) -> Result<Option<Vec<u8>>> {
         // After a failed write, either record may be on the disk.
         self.volume.check_writable()?;

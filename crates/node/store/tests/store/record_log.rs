@@ -269,3 +269,67 @@ fn compaction_frees_sparse_segments_and_survives_power_loss_at_every_operation()
         assert!(!is_written || [1, 4, 5].into_iter().all(has_record), "{case}");
     });
 }
+
+#[test]
+fn keeps_an_unreadable_segment_and_lists_it_again() {
+    for path in ["checkpoints/0000000000.log", "checkpoints/0000000001.log"] {
+        let (file_system, store) = create_store(0..7);
+        let (log, expected) = (store.checkpoints(), read_records(&store));
+        file_system.fail_reads(path, 0..usize::MAX).unwrap();
+        log.scrub_records().unwrap();
+        assert!(log.list_keys(..).len() <= 4, "{path}");
+        assert_eq!(read_records(&store).len(), log.list_keys(..).len(), "{path}");
+        log.prune(|_| true).unwrap();
+        log.compact(|_| true).unwrap();
+        file_system.fail_reads(path, 0..0).unwrap();
+        log.scrub_records().unwrap();
+        assert_eq!(read_records(&store), expected, "{path}");
+        file_system.lose_power(0);
+        assert_eq!(read_records(&open_store(&file_system)), expected, "{path}");
+    }
+}
+
+#[test]
+fn prunes_an_unreadable_segment_once_its_keys_are_replaced_or_unneeded() {
+    for is_replaced in [false, true] {
+        let (file_system, store) = create_store(0..7);
+        let (log, path) = (store.checkpoints(), "checkpoints/0000000000.log");
+        file_system.fail_reads(path, 0..usize::MAX).unwrap();
+        log.scrub_records().unwrap();
+        (0..4).filter(|_| is_replaced).for_each(|key| assert_eq!(backfill_key(&store, key), 1));
+        log.prune(|key| is_replaced || key.0 >= 4).unwrap();
+        assert!(file_system.list_files().iter().all(|file| file.0 != path));
+        assert_eq!(log.list_corrupt_keys(), []);
+    }
+}
+
+#[test]
+fn serves_a_segment_whose_index_file_is_unreadable() {
+    let (file_system, store) = create_store(0..7);
+    file_system.fail_reads("checkpoints/0000000000.index", 0..usize::MAX).unwrap();
+    let expected = Vec::from_iter((0..7).map(|key| (key, build_value(key, 16))));
+    assert_eq!(read_records(&store), expected);
+    drop(store);
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+}
+
+#[test]
+fn opens_with_any_unreadable_byte_and_loses_nothing() {
+    let (original, store) = create_store(0..7);
+    let expected = read_records(&store);
+    store.votes().write_synced(&[1]).unwrap();
+    for (path, size) in original.list_files() {
+        for offset in (0..size as usize).step_by(7) {
+            let file_system = original.deep_copy();
+            file_system.fail_reads(&path, offset..offset + 1).unwrap();
+            let store = open_store(&file_system);
+            assert_eq!(store.votes().load(), Ok((path != "votes").then(|| vec![1])));
+            store.checkpoints().scrub_records().unwrap();
+            store.checkpoints().prune(|_| true).unwrap();
+            file_system.fail_reads(&path, 0..0).unwrap();
+            store.checkpoints().prune(|_| true).unwrap();
+            store.checkpoints().scrub_records().unwrap();
+            assert_eq!(read_records(&store), expected, "{path} at {offset}");
+        }
+    }
+}

@@ -187,3 +187,50 @@ fn reports_no_corruption_when_a_snapshot_is_removed_during_a_load() {
     });
     assert_eq!(store.get_corrupt_record_count(), 0);
 }
+
+#[test]
+fn keeps_an_unreadable_snapshot_and_lists_it_again() {
+    let (history, path) = (History::new(), "shards/1/snapshots/000000000000.snapshot");
+    for is_restarted in [false, true] {
+        let (file_system, mut store) = history.create_store();
+        file_system.fail_reads(path, 0..usize::MAX).unwrap();
+        if is_restarted {
+            drop(store);
+            store = open_store(&file_system);
+        }
+        let stored = store.get_shard(SHARD).unwrap();
+        (0..4).for_each(|_| stored.scrub_records().unwrap());
+        assert_eq!(stored.snapshots().list_heights(), [Height(3)]);
+        assert_eq!(stored.snapshots().list_suspended_heights(), [Height(0)]);
+        file_system.fail_reads(path, 0..0).unwrap();
+        stored.scrub_records().unwrap();
+        assert_eq!(history.load_height(&store, 2), Some(2));
+        assert_eq!(read_files(&file_system, ".corrupt").len(), 0);
+    }
+}
+
+#[test]
+fn loads_the_state_from_an_older_snapshot_if_the_newest_is_unreadable() {
+    let history = History::new();
+    let (file_system, store) = history.create_store();
+    file_system.fail_reads("shards/1/snapshots/000000000003.snapshot", 0..usize::MAX).unwrap();
+    assert_eq!(history.load_height(&store, 6), Some(6));
+}
+
+#[test]
+fn lists_deleted_chunks_and_their_states_as_missing() {
+    let history = History::new();
+    let (_, store) = history.create_store();
+    let (stored, heights) = (store.get_shard(SHARD).unwrap(), Height(1)..=Height(6));
+    stored.snapshots().write(&history.states[5].freeze()).unwrap();
+    let find_gaps = || stored.find_chunk_gaps(heights.clone()).unwrap().unwrap();
+    assert_eq!(find_gaps(), []);
+    assert_eq!(stored.list_state_gaps(heights.clone(), &[]), []);
+
+    stored.chunks().prune(|height| height.0 > 4).unwrap();
+    assert_eq!(find_gaps(), [Height(1)..=Height(4)]);
+    let expected = [Height(1)..=Height(2), Height(4)..=Height(4)];
+    assert_eq!(stored.list_state_gaps(heights.clone(), &find_gaps()), expected);
+    stored.chunks().clear().unwrap();
+    assert_eq!(find_gaps(), std::slice::from_ref(&heights));
+}
