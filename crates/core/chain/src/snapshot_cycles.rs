@@ -155,12 +155,6 @@ impl SnapshotCycles {
         self.0.get(shard.as_index())?.running.as_ref()
     }
 
-    /// Returns the oldest cycle from which `shard` is or may become recoverable. Validators must
-    /// keep its slices, and the blocks and endorsed chunks after its start.
-    pub fn find_oldest(&self, shard: ShardId) -> Option<&Arc<SnapshotCycle>> {
-        self.find_certified(shard).or(self.find_running(shard))
-    }
-
     /// Returns whether `shard` has a certified snapshot whose successor has timed out by `head_height`.
     pub fn is_overdue(&self, shard: ShardId, head_height: Height) -> bool {
         self.find_certified(shard).zip(self.find_running(shard)).is_some_and(

@@ -12,6 +12,8 @@ pub enum NodeError {
     #[error("the [protocol] table of the configuration is invalid")]
     ProtocolConfig(#[source] Box<toml::de::Error>),
     #[error(transparent)]
+    Retention(#[from] basalt_protocol::RetentionError),
+    #[error(transparent)]
     File(#[from] basalt_files::FileError),
     #[error(transparent)]
     Config(#[from] basalt_config::ConfigError),

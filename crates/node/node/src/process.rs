@@ -112,7 +112,9 @@ impl RunningNode {
             Role::Observer { .. } => None,
         };
         let observers = setup.observers.clone();
+        let protocol_config = setup.config.clone();
         let node = Node::open(setup, &store, clock.read_time())?;
+        protocol_config.validate_retention(node.head().height())?;
         // The store may have had later epochs than the home, in which the node has another key.
         let home = &mut home.clone();
         (home.role, home.network_key, _) = home.home.resolve_role(&home.config, &spec)?;

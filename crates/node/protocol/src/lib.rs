@@ -25,7 +25,7 @@ pub use chunk::{
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_vote_height, reset_vote_record};
-pub use context::config::ProtocolConfig;
+pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use context::interface::{
     Action, Input, NodeSetup, Now, RequestId, Role, ShardView, SharedShardView,

@@ -9,7 +9,7 @@
 //! A record that cannot be read leaves the listings, so that it is fetched again. Its segment stays
 //! for as long as its key is needed, and it is listed again once a read succeeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::{marker::PhantomData, num::NonZeroUsize, sync::Arc};
 
@@ -63,6 +63,8 @@ struct Index<K> {
     segments: RunMap<K, u32>,
     /// The segment of each key whose last read has failed, and that has not been put again.
     corrupt_keys: BTreeMap<K, u32>,
+    /// The corrupt keys whose last read had an I/O error.
+    unreadable_keys: BTreeSet<K>,
     /// The segments that could not be loaded, and whether all their keys have been read since. They
     /// are groups without key bounds, and are never deleted.
     unreadable_segments: BTreeMap<u32, bool>,
@@ -78,6 +80,11 @@ impl<K: LogKey> Index<K> {
     /// Returns the group of `segment`, or `segment` itself if it is active.
     fn find_group(&self, segment: u32) -> u32 {
         self.sealed_segments.find_segments(segment).map_or(segment, |group| *group.start())
+    }
+
+    fn remove_corrupt_key(&mut self, key: K) {
+        self.corrupt_keys.remove(&key);
+        self.unreadable_keys.remove(&key);
     }
 
     /// Returns the active segment or the group of `key`, even if it is corrupt.
@@ -118,6 +125,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             index: RwLock::new(Index {
                 segments: RunMap::new(volume.scratch_file.clone().filter(|_| K::IS_HISTORY)),
                 corrupt_keys: BTreeMap::new(),
+                unreadable_keys: BTreeSet::new(),
                 unreadable_segments: BTreeMap::new(),
                 pruned_keys: None,
                 sealed_segments: SegmentGroups(BTreeMap::new()),
@@ -229,7 +237,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             .1
             .insert(key, extent);
         index.segments.insert(key, *segment);
-        index.corrupt_keys.remove(&key);
+        index.remove_corrupt_key(key);
         Ok(())
     }
 
@@ -279,6 +287,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         let Some(segment) = index.find_segment(key) else { return Ok(None) };
         let was_listed = !index.corrupt_keys.contains_key(&key);
         drop(index);
+        let error_count = self.files.volume.get_read_error_count();
         let (value, read_error) = match self.read_value(key, segment) {
             Err(error) if error.is_read_error() => (None, Some(error)),
             result => (result?.and_then(parse_value), None),
@@ -292,8 +301,11 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             drop(index);
             return self.read_record(key, parse_value);
         }
+        if self.files.volume.get_read_error_count() != error_count {
+            index.unreadable_keys.insert(key);
+        }
         if value.is_some() {
-            index.corrupt_keys.remove(&key);
+            index.remove_corrupt_key(key);
             index.segments.insert(key, segment);
         } else if index.corrupt_keys.insert(key, segment).is_none() {
             index.segments.remove(key);
@@ -395,6 +407,13 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().corrupt_keys.keys().copied().collect()
     }
 
+    /// Returns whether a read error may be hiding a record with a key in `range`.
+    pub fn has_unreadable_records(&self, range: RangeInclusive<K>) -> bool {
+        let index = self.index.read();
+        index.unreadable_keys.range(range.start()..).next().is_some_and(|key| key <= range.end())
+            || index.unreadable_segments.values().any(|is_scanned| !is_scanned)
+    }
+
     /// Returns whether `key` is listed, without reading or verifying its record.
     pub fn contains(&self, key: &K) -> bool {
         self.index.read().segments.get(*key).is_some()
@@ -485,7 +504,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         obsolete.retain(|first, group| index.sealed_segments.0.get(first) == Some(group));
         for key in Vec::from_iter(index.corrupt_keys.keys().copied()) {
             if index.find_segment(key).is_some_and(|first| obsolete.contains_key(&first)) {
-                index.corrupt_keys.remove(&key);
+                index.remove_corrupt_key(key);
             }
         }
         index.pruned_keys = (obsolete.values().filter_map(|group| group.key_bounds))

@@ -153,6 +153,14 @@ impl ShardStore {
         gaps.flat_map(|gap| subtract_ranges(gap.clone(), self.chunks.iter_gaps(gap))).collect()
     }
 
+    /// Returns whether a read error may be hiding a chunk or credit details of `heights`, or a
+    /// snapshot that leads to one of their states.
+    pub fn has_unreadable_records(&self, heights: RangeInclusive<Height>) -> bool {
+        self.snapshots.list_suspended_heights().first().is_some_and(|first| first <= heights.end())
+            || self.chunks.has_unreadable_records(heights.clone())
+            || self.credit_details.has_unreadable_records(heights)
+    }
+
     /// Scrubs the next records of each log, and the next snapshot part. A snapshot with a corrupt
     /// part is quarantined, and one with an unreadable part is suspended.
     pub fn scrub_records(&self) -> Result<()> {

@@ -8,6 +8,17 @@ use serde::{Deserialize, Serialize};
 /// Of older snapshots, one in this many stays, as a starting point for historical reads.
 const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 
+/// See [`ProtocolConfig::validate_retention`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "protocol.retention_start_height {retention_start_height} is above the stored head \
+     {head_height}, and would delete all history; remove or lower the setting"
+)]
+pub struct RetentionError {
+    retention_start_height: u64,
+    head_height: Height,
+}
+
 /// The `[protocol]` table of a node's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,6 +28,7 @@ pub struct ProtocolConfig {
     #[serde(deserialize_with = "deserialize_retention")]
     pub retention_blocks: Option<u64>,
     /// Heights below this one are neither kept nor backfilled, for history that no copy has left.
+    /// It has no effect while it is above the head.
     pub retention_start_height: u64,
     /// Number of heights between two checkpoints, and between two snapshots of a shard.
     pub snapshot_interval_blocks: NonZeroU64,
@@ -93,7 +105,18 @@ impl ProtocolConfig {
     /// Returns the first height that a node with the head `head_height` keeps.
     pub fn get_retention_start(&self, head_height: Height) -> Height {
         let window_start = head_height.saturating_sub(self.get_retention_blocks());
-        Height(self.retention_start_height).clamp(window_start, head_height)
+        let start_height = Some(Height(self.retention_start_height));
+        start_height.filter(|&height| height <= head_height).unwrap_or_default().max(window_start)
+    }
+
+    /// Refuses a `retention_start_height` that covers all history of a store with the head
+    /// `head_height`. An empty store has none.
+    pub fn validate_retention(&self, head_height: Height) -> Result<(), RetentionError> {
+        let retention_start_height = self.retention_start_height;
+        if head_height > Height(0) && Height(retention_start_height) > head_height {
+            return Err(RetentionError { retention_start_height, head_height });
+        }
+        Ok(())
     }
 
     /// Returns the length of the retention window, which is `u64::MAX` without a limit.
@@ -148,6 +171,15 @@ mod tests {
     }
 
     #[test]
+    fn refuses_a_retention_start_above_the_head_of_a_non_empty_store() {
+        let config = ProtocolConfig { retention_start_height: 500, ..ProtocolConfig::default() };
+        let expected = RetentionError { retention_start_height: 500, head_height: Height(499) };
+        assert_eq!(config.validate_retention(Height(499)), Err(expected));
+        assert_eq!(config.validate_retention(Height(500)), Ok(()));
+        assert_eq!(config.validate_retention(Height(0)), Ok(()));
+    }
+
+    #[test]
     fn keeps_all_history_until_a_retention_is_set() {
         for (retention_blocks, retention_start_height, archive, expected) in [
             (None, 0, false, 0),
@@ -155,7 +187,8 @@ mod tests {
             (Some(100), 0, true, 0),
             (None, 500, false, 500),
             (Some(100), 500, false, 999_900),
-            (None, 2_000_000, false, 1_000_000),
+            (None, 1_000_000, false, 1_000_000),
+            (None, 1_000_001, false, 0),
         ] {
             let defaults = ProtocolConfig::default();
             let retention_blocks = retention_blocks.or(defaults.retention_blocks);

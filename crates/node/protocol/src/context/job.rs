@@ -125,7 +125,7 @@ pub(crate) enum JobResult {
         comparison: HeadComparison,
     },
     ConflictWritten,
-    StorePruned(Vec<crate::HistoryCopy>),
+    StorePruned(Vec<crate::sync::departure::Inquiry>),
 }
 
 /// The result of a [`HeightJob`].

@@ -95,7 +95,10 @@ impl Node {
                     });
                 }
             }
-            (Message::History { shard, records }, _) => {
+            (Message::History { shard, records }, sender) => {
+                if let Some((from, shard)) = sender.zip(shard) {
+                    self.retention.confirmations.handle_sample(from, shard, &records);
+                }
                 self.backfill.handle_records(context, &self.replicas, peer, shard, records)
             }
             (Message::SnapshotOffer { shard, summary }, _) => {
@@ -177,7 +180,7 @@ impl Node {
                 }
             }
             (Message::HistoryKept(copy), Some(from)) => {
-                self.retention.confirmations.handle_confirmation(from, copy)
+                self.retention.confirmations.handle_confirmation(context, from, copy)
             }
             (Message::SliceShare { slice, share }, Some(from)) => {
                 self.slices.handle_share(from, slice, share)

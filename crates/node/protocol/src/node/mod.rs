@@ -86,7 +86,12 @@ pub struct Node {
 
 impl Node {
     /// Loads the node from `store`, in which it opens its shards. This blocks.
-    pub fn open(setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
+    pub fn open(mut setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
+        // The marker keeps one start without the setting from deleting the only copy of the history.
+        if setup.config.archive {
+            store.mark_archive()?;
+        }
+        setup.config.archive = store.is_archive()?;
         let stored_epoch = load_epochs(&setup.spec, store)?;
         let (head, head_block) = load_head(&setup.spec, store)?;
         let shards = match &setup.role {

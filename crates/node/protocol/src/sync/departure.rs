@@ -1,7 +1,8 @@
 //! The files of a shard that a validator no longer follows.
 //!
 //! They may hold the only copy of some history. They therefore stay until they have left the
-//! retention window, or until every current replica has confirmed that it keeps the same history.
+//! retention window, or until every current replica has confirmed that it keeps the same history,
+//! and has then served a random sample of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,8 +10,14 @@ use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::RngExt;
 
-use crate::{Message, ProtocolConfig, Request, context::Context};
+use super::backfill::read_history;
+use crate::context::Context;
+use crate::{HistoryKind, HistoryRecords, HistoryRequest, Message, ProtocolConfig, Request};
+
+/// Number of random heights in a sample. It also has the first one, which a backfill fetches last.
+const RANDOM_SAMPLE_HEIGHT_COUNT: usize = 15;
 
 /// The history of a shard that a former replica stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,8 +35,9 @@ pub struct HistoryCopy {
 impl HistoryCopy {
     /// Returns `None` if `stored` has neither a chunk nor a snapshot.
     fn find(stored: &ShardStore, retention_start: Height, config: &ProtocolConfig) -> Option<Self> {
-        let summaries = stored.snapshots().list_complete();
-        let heights = (summaries.iter().map(|summary| summary.last_chunk.height))
+        let heights = (stored.snapshots().list_heights().into_iter())
+            .chain(stored.snapshots().list_suspended_heights())
+            .chain(stored.chunks().list_corrupt_keys())
             .chain(stored.chunks().get_first_key())
             .chain(stored.chunks().get_last_key());
         Some(Self {
@@ -40,41 +48,112 @@ impl HistoryCopy {
         })
     }
 
-    /// Returns whether `store` has every chunk, credit detail and state of these heights.
+    /// Returns whether `store` durably has every chunk, credit detail and state of these heights.
     pub(crate) fn is_stored_in(self, store: &Store) -> Result<bool, StoreError> {
         let Some(stored) = store.get_shard(self.shard) else { return Ok(false) };
-        let summaries = stored.snapshots().list_complete();
-        let mut heights = summaries.iter().map(|summary| summary.last_chunk.height);
-        let Some(base_height) = heights.rfind(|&height| height <= self.first_height) else {
+        let Some(base) = stored.snapshots().find_latest(self.first_height) else {
             return Ok(false);
         };
         let first_height = self.first_height.max(Height(1));
         if first_height > self.last_height {
             return Ok(true);
         }
-        let chunk_heights = base_height.next().min(first_height)..=self.last_height;
-        Ok(stored.find_chunk_gaps(chunk_heights)?.is_some_and(|gaps| gaps.is_empty())
-            && stored.list_credit_detail_gaps(first_height..=self.last_height).is_empty())
+        let chunk_heights = base.last_chunk.height.next().min(first_height)..=self.last_height;
+        let is_stored = stored.find_chunk_gaps(chunk_heights)?.is_some_and(|gaps| gaps.is_empty())
+            && stored.list_credit_detail_gaps(first_height..=self.last_height).is_empty();
+        if is_stored {
+            stored.credit_details().sync()?;
+        }
+        Ok(is_stored)
     }
 }
 
-/// The latest question about each shard, with the replicas that have confirmed it.
+/// A question to the replicas of a shard, with their answers.
+pub(crate) struct Inquiry {
+    copy: HistoryCopy,
+    /// A request for chunks and one for credit details, each with this node's own answer.
+    samples: Vec<(HistoryRequest, HistoryRecords)>,
+    confirming_replicas: BTreeSet<ValidatorId>,
+    is_sample_requested: bool,
+    /// The replicas that have served a sample, with its index.
+    served_samples: BTreeSet<(ValidatorId, usize)>,
+}
+
+impl Inquiry {
+    /// Draws the samples of `copy`, which `stored` holds.
+    pub(super) fn new(
+        store: &Store,
+        stored: &ShardStore,
+        copy: HistoryCopy,
+        rng: &mut impl RngExt,
+    ) -> Result<Self, StoreError> {
+        let (first, last) = (copy.first_height.min(copy.last_height), copy.last_height);
+        let draw_height = |_| Height(rng.random_range(first.0..=last.0));
+        let mut starts = Vec::from_iter((0..RANDOM_SAMPLE_HEIGHT_COUNT).map(draw_height));
+        // An answer with large records has only the first heights of its request.
+        starts.insert(1, first);
+        let chunks = starts.iter().map(|&start| stored.chunks().iter_keys(start..=last).next());
+        let details =
+            starts.iter().map(|&start| stored.credit_details().iter_keys(start..=last).next());
+        let build_sample = |kind, heights: Vec<Height>| {
+            let ranges = heights.into_iter().map(|height| (height, height)).collect();
+            let request = HistoryRequest { kind, shard: Some(copy.shard), ranges };
+            read_history(store, request.clone()).map(|records| (request, records))
+        };
+        let samples = vec![
+            build_sample(HistoryKind::Chunks, chunks.flatten().collect())?,
+            build_sample(HistoryKind::CreditDetails, details.flatten().collect())?,
+        ];
+        let (confirming_replicas, is_sample_requested, served_samples) = Default::default();
+        Ok(Self { copy, samples, confirming_replicas, is_sample_requested, served_samples })
+    }
+
+    fn is_proved_by(&self, replica: ValidatorId) -> bool {
+        (0..self.samples.len()).all(|index| self.served_samples.contains(&(replica, index)))
+    }
+}
+
+/// The latest inquiry about each shard.
 #[derive(Default)]
-pub(crate) struct Confirmations(BTreeMap<ShardId, (HistoryCopy, BTreeSet<ValidatorId>)>);
+pub(crate) struct Confirmations(BTreeMap<ShardId, Inquiry>);
 
 impl Confirmations {
-    /// Asks the current replicas whether they keep each of `copies`.
-    pub fn request(context: &mut Context, copies: Vec<HistoryCopy>) -> Self {
-        for &copy in &copies {
+    /// Asks the current replicas whether they keep the copy of each of `inquiries`.
+    pub fn request(context: &mut Context, inquiries: Vec<Inquiry>) -> Self {
+        for &Inquiry { copy, .. } in &inquiries {
             let replicas = context.chain.head.placement().get_replicas(copy.shard).to_vec();
             context.send(replicas, Message::Request(Request::HistoryCopy(copy)));
         }
-        Self(copies.into_iter().map(|copy| (copy.shard, (copy, BTreeSet::new()))).collect())
+        Self(inquiries.into_iter().map(|inquiry| (inquiry.copy.shard, inquiry)).collect())
     }
 
-    pub fn handle_confirmation(&mut self, from: ValidatorId, copy: HistoryCopy) {
-        if let Some((_, replicas)) = self.0.get_mut(&copy.shard).filter(|entry| entry.0 == copy) {
-            replicas.insert(from);
+    /// Requests the samples once every replica has confirmed.
+    pub fn handle_confirmation(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        copy: HistoryCopy,
+    ) {
+        let inquiry = self.0.get_mut(&copy.shard).filter(|inquiry| inquiry.copy == copy);
+        let Some(inquiry) = inquiry else { return };
+        inquiry.confirming_replicas.insert(from);
+        let replicas = context.chain.head.placement().get_replicas(copy.shard).to_vec();
+        if replicas.iter().all(|id| inquiry.confirming_replicas.contains(id))
+            && !std::mem::replace(&mut inquiry.is_sample_requested, true)
+        {
+            for (request, _) in &inquiry.samples {
+                context.send(replicas.clone(), Message::Request(Request::History(request.clone())));
+            }
+        }
+    }
+
+    /// Takes note of `records` if they are the answer to a request for a sample.
+    pub fn handle_sample(&mut self, from: ValidatorId, shard: ShardId, records: &HistoryRecords) {
+        if let Some(inquiry) = self.0.get_mut(&shard)
+            && inquiry.confirming_replicas.contains(&from)
+            && let Some(index) = inquiry.samples.iter().position(|sample| sample.1 == *records)
+        {
+            inquiry.served_samples.insert((from, index));
         }
     }
 
@@ -82,11 +161,11 @@ impl Confirmations {
     /// is recoverable without them. One honest replica then suffices, and a liar only delays the deletion.
     fn is_redundant(&self, head: &ChainHead, copy: HistoryCopy) -> bool {
         let (shard, state) = (copy.shard, head.state());
-        let Some((confirmed, replicas)) = self.0.get(&shard) else { return false };
+        let Some(inquiry) = self.0.get(&shard) else { return false };
         let certified = state.snapshot_cycles().find_certified(shard);
-        confirmed.first_height <= copy.first_height
-            && confirmed.last_height == copy.last_height
-            && head.placement().get_replicas(shard).iter().all(|id| replicas.contains(id))
+        inquiry.copy.first_height <= copy.first_height
+            && inquiry.copy.last_height == copy.last_height
+            && head.placement().get_replicas(shard).iter().all(|&id| inquiry.is_proved_by(id))
             && state.count_missing_replicas(head.spec(), shard) == 0
             && certified.is_some_and(|cycle| cycle.snapshot_height() >= copy.last_height)
     }
@@ -115,8 +194,9 @@ pub(super) fn release_shard(
     // The chunks go last, so that a later call finishes an interrupted deletion.
     stored.subtree_roots().clear()?;
     stored.credit_details().clear()?;
-    for summary in stored.snapshots().list_complete() {
-        stored.snapshots().remove(summary.last_chunk.height)?;
+    let snapshots = stored.snapshots();
+    for height in [snapshots.list_suspended_heights(), snapshots.list_heights()].concat() {
+        snapshots.remove(height)?;
     }
     stored.chunks().clear().map(|()| None)
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use basalt_chain::{ChainHead, SnapshotCycles};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, ShardId, ValidatorId, iter_inclusion_heights};
+use rand_chacha::ChaCha8Rng;
 
-use super::departure::{Confirmations, HistoryCopy, release_shard};
+use super::departure::{Confirmations, Inquiry, release_shard};
 use crate::context::job::JobResult;
 use crate::node::shards::list_followed_shards;
 use crate::{Lane, ProtocolConfig, context::Context};
@@ -36,13 +37,15 @@ impl Retention {
         let confirmations = std::mem::take(&mut self.confirmations);
         let (head, config) = (context.chain.head.clone(), context.chain.config.clone());
         let validator = context.chain.validator_id();
+        let mut rng = context.rng.clone();
+        rng.set_stream(head.height().0);
         context.outbox.spawn_job(Lane::Maintenance, "prune_store", move |store| {
-            prune_store(store, &head, &config, validator, &confirmations)
+            prune_store(store, &head, &config, validator, &confirmations, &mut rng)
                 .map(JobResult::StorePruned)
         });
     }
 
-    pub fn finish_pruning(&mut self, context: &mut Context, departed: Vec<HistoryCopy>) {
+    pub fn finish_pruning(&mut self, context: &mut Context, departed: Vec<Inquiry>) {
         (self.is_pruning, self.confirmations) = (false, Confirmations::request(context, departed));
     }
 }
@@ -54,7 +57,8 @@ fn prune_store(
     config: &ProtocolConfig,
     validator: Option<ValidatorId>,
     confirmations: &Confirmations,
-) -> Result<Vec<HistoryCopy>, StoreError> {
+    rng: &mut ChaCha8Rng,
+) -> Result<Vec<Inquiry>, StoreError> {
     let spec = head.spec();
     let pending_chunks: BTreeSet<_> = head.ledger().iter_pending_chunks().collect();
     let durable_heights: Vec<_> =
@@ -64,7 +68,7 @@ fn prune_store(
         let last_chunk_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
         // The last chunks of a stopped shard stay for as long as it is stopped.
         let safe_height = durable_heights[shard.as_index()]
-            .min(cycles.find_oldest(shard).map_or(head.height(), |cycle| cycle.snapshot_height()))
+            .min(cycles.find_certified(shard).map_or(Height(0), |cycle| cycle.snapshot_height()))
             .min(last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS));
         // The key has the execution height, and the chunk may have become final later.
         let mut heights = iter_inclusion_heights(pointer.height);
@@ -76,11 +80,7 @@ fn prune_store(
     })?;
     store.slice_parts().compact(|&(shard, height, _)| is_slice_needed(cycles, shard, height))?;
 
-    // The marker keeps one start without the setting from deleting the only copy of the history.
-    if config.archive {
-        store.mark_archive()?;
-    }
-    let (is_archive, mut departed) = (store.is_archive()?, Vec::new());
+    let (is_archive, mut departed) = (config.archive, Vec::new());
     let retention_start =
         if is_archive { Height(0) } else { config.get_retention_start(head.height()) };
     let mut first_needed = retention_start;
@@ -90,7 +90,7 @@ fn prune_store(
             && validator.is_some_and(|id| !list_followed_shards(head, id).contains(&shard))
         {
             match release_shard(stored, head, config, retention_start, confirmations)? {
-                Some(copy) => departed.push(copy),
+                Some(copy) => departed.push(Inquiry::new(store, stored, copy, rng)?),
                 None => continue,
             }
         }
@@ -113,9 +113,13 @@ fn prune_store(
     first_needed = first_needed.min(checkpoint_heights.nth(1).unwrap_or_default());
     store.checkpoints().prune(|&height| height >= first_needed)?;
     // The recovery of a shard reads the headers of the chunks after its snapshot from the blocks.
-    let oldest_cycles = spec.iter_shards().filter_map(|shard| cycles.find_oldest(shard));
-    let first_needed = oldest_cycles.map(|cycle| cycle.start_height).fold(first_needed, Ord::min);
-    store.blocks().prune(|&height| height >= first_needed).map(|()| departed)
+    // Without a certified snapshot, it starts at the opening state.
+    let find_start = |shard| cycles.find_certified(shard).map_or(Height(0), |one| one.start_height);
+    let first_needed = spec.iter_shards().map(find_start).fold(first_needed, Ord::min);
+    // A chunk with pending credits is served with the proof in its block.
+    let pending_heights = BTreeSet::from_iter(pending_chunks.iter().map(|&(height, _)| height));
+    store.blocks().prune(|height| *height >= first_needed || pending_heights.contains(height))?;
+    Ok(departed)
 }
 
 /// Returns whether the snapshot of `shard` at `height` is certified or may become so. That includes
@@ -126,8 +130,9 @@ fn is_slice_needed(cycles: &SnapshotCycles, shard: ShardId, height: Height) -> b
     Some(height) == certified || Some(height) >= running.or(certified)
 }
 
-/// Thins out the snapshots and returns the height of the oldest one that the history needs. The one
-/// at `cycle_height` stays for the holders of its slices.
+/// Thins out the snapshots without making a state unreadable, and returns the height of the oldest
+/// one that the history needs, once that is known. The one at `cycle_height` stays for the holders of
+/// its slices.
 fn prune_snapshots(
     stored: &ShardStore,
     retention_start: Height,
@@ -136,9 +141,14 @@ fn prune_snapshots(
 ) -> Result<Option<Height>, StoreError> {
     let heights = stored.snapshots().list_heights();
     let (older, recent) = heights.split_at(heights.len().saturating_sub(RECENT_SNAPSHOT_COUNT));
+    let (Some(first), Some(&last)) = (heights.first(), heights.last()) else { return Ok(None) };
+    let Some(chunk_gaps) = stored.find_chunk_gaps(first.next()..=last)? else { return Ok(None) };
     let window_blocks = config.get_snapshot_window_blocks();
     let mut kept = older.to_vec();
-    kept.dedup_by_key(|height| height.0 / window_blocks);
+    kept.dedup_by(|higher, lower| {
+        higher.0 / window_blocks == lower.0 / window_blocks
+            && !chunk_gaps.iter().any(|gap| gap.start() <= higher && gap.end() > lower)
+    });
     let sparse_count = kept.len();
     kept.extend(recent);
     // State at `retention_start` is rebuilt from the last snapshot at or below it.
@@ -150,5 +160,14 @@ fn prune_snapshots(
     {
         stored.snapshots().remove(height)?;
     }
-    Ok(kept.first().copied())
+    // An unreadable snapshot goes only once a readable one leads to the whole retention window.
+    let mut base_height = kept[0];
+    for height in stored.snapshots().list_suspended_heights() {
+        if height < kept[0] && kept[0] <= retention_start {
+            stored.snapshots().remove(height)?;
+        } else {
+            base_height = base_height.min(height);
+        }
+    }
+    Ok(Some(base_height))
 }

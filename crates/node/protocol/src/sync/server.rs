@@ -84,7 +84,12 @@ impl Server {
         let Some((peer, request)) = self.queue.start_request() else { return };
         let spec = context.chain.spec.clone();
         context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
-            Ok(JobResult::RequestServed { peer, answer: read_answer(&spec, store, request)? })
+            let answer = match read_answer(&spec, store, request) {
+                // The scrubber reports and repairs unreadable data.
+                Err(error) if error.is_read_error() => None,
+                result => result?,
+            };
+            Ok(JobResult::RequestServed { peer, answer })
         });
     }
 
@@ -162,7 +167,7 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
         }
         Request::History(request) => {
             let shard = request.shard;
-            Ok(read_history(store, request)?.map(|records| Message::History { shard, records }))
+            Ok(Some(Message::History { shard, records: read_history(store, request)? }))
         }
         Request::SnapshotOffer { shard } => {
             let summary = store

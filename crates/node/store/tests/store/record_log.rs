@@ -279,11 +279,13 @@ fn keeps_an_unreadable_segment_and_lists_it_again() {
         log.scrub_records().unwrap();
         assert!(log.list_keys(..).len() <= 4, "{path}");
         assert_eq!(read_records(&store).len(), log.list_keys(..).len(), "{path}");
+        assert!(log.has_unreadable_records(Height(3)..=Height(4)), "{path}");
         log.prune(|_| true).unwrap();
         log.compact(|_| true).unwrap();
         file_system.fail_reads(path, 0..0).unwrap();
         log.scrub_records().unwrap();
         assert_eq!(read_records(&store), expected, "{path}");
+        assert!(!log.has_unreadable_records(Height(0)..=Height(6)), "{path}");
         file_system.lose_power(0);
         assert_eq!(read_records(&open_store(&file_system)), expected, "{path}");
     }

@@ -1,6 +1,6 @@
 //! The check that backfill and scrubbing have completed every honest node's history.
 
-use basalt_protocol::ProtocolConfig;
+use basalt_protocol::{HistoryKind, HistoryStatus, ProtocolConfig};
 use basalt_store::{MemoryFileSystem, Store};
 use basalt_types::{Height, PeerId, ShardId};
 
@@ -21,8 +21,19 @@ impl Simulation {
     pub fn is_history_reported_complete(&self, node: PeerId) -> bool {
         let process = self.machines[node.as_index()].process.as_ref();
         process.is_some_and(|process| {
-            process.status.is_some() && !process.history_gaps.values().any(|&has_gap| has_gap)
+            process.status.is_some()
+                && process.history_gaps.values().all(|status| status.gaps.is_empty())
         })
+    }
+
+    /// Returns the latest report of `node` about the records of `kind`.
+    pub fn get_history_status(
+        &self,
+        node: PeerId,
+        kind: HistoryKind,
+        shard: Option<ShardId>,
+    ) -> Option<&HistoryStatus> {
+        self.machines[node.as_index()].process.as_ref()?.history_gaps.get(&(kind.into(), shard))
     }
 
     /// Opens a copy of the store of `node`. A read of the store itself would find corrupt records

@@ -42,7 +42,7 @@ pub(super) struct Process {
     pub status: Option<NodeStatus>,
     pub halt_cause: Option<HaltCause>,
     /// Whether the last report of each kind of record and shard listed a gap.
-    pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), bool>,
+    pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), basalt_protocol::HistoryStatus>,
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
 }
@@ -338,7 +338,7 @@ impl Simulation {
             }
             Event::HistoryScanned(status) => {
                 let key = (status.kind.into(), status.shard);
-                self.get_process(node).history_gaps.insert(key, !status.gaps.is_empty());
+                self.get_process(node).history_gaps.insert(key, status);
             }
             _ if !self.is_honest(node) => {}
             Event::CreditDetailsStored { shard, height, details } => {

@@ -189,8 +189,8 @@ impl Simulation {
         // The recovery of a shard needs the blocks and endorsed chunks after its snapshot.
         let (head, cycles) = (self.head(), self.head().state().snapshot_cycles());
         let ages = head.spec().iter_shards().map(|shard| {
-            let cycle = cycles.find_oldest(shard);
-            cycle.map_or(0, |cycle| head.height().count_blocks_since(cycle.start_height))
+            let start_height = cycles.find_certified(shard).map(|cycle| cycle.start_height);
+            head.height().count_blocks_since(start_height.unwrap_or_default())
         });
         let block_limit = history_limit.max(ages.clone().max().unwrap_or(0) + PRUNING_SLACK_BLOCKS);
         let endorsed_limit =

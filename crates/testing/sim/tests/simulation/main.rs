@@ -12,6 +12,7 @@ mod epochs;
 mod flooding;
 mod history;
 mod isolation;
+mod last_copy;
 mod late_chunks;
 mod load;
 mod lying_sources;

@@ -1,8 +1,9 @@
 //! Keeps the history that a node claims complete: its retention window, or all of it on an archive.
 //!
 //! The chain and each stored shard have one task. A task alternates between a disk job, which
-//! stores the last answer, scrubs and looks for gaps, and one request to a random peer. Gaps from a
-//! snapshot, a checkpoint, a restore and corruption are all repaired in this way.
+//! stores the last answer, scrubs and looks for gaps, and one request to a peer: a random one, or the
+//! last that had enough to fill an answer. Gaps from a snapshot, a checkpoint, a restore and
+//! corruption are all repaired in this way.
 //!
 //! The current height never waits for a task: jobs run on [`Lane::Maintenance`] and write to their
 //! own segments, and answers have the lowest priority.
@@ -34,6 +35,8 @@ const MAX_FAST_ATTEMPTS: u32 = 8;
 const REQUEST_TIMEOUT_MS: u32 = 1000;
 /// Failures multiply the timeout by up to this factor, so that slow links make progress.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// One in this many requests goes to a random peer despite a known source, which may be slow.
+const SOURCE_TRIAL_INTERVAL: u32 = 8;
 /// Number of tasks that may await an answer at once, which bounds the rate of an archive.
 const MAX_PENDING_REQUESTS: usize = 8;
 
@@ -60,6 +63,11 @@ struct Task {
     /// Number of requests since the last complete answer. Only the first prefers a nearby peer, so one
     /// that serves a record at a time does not get every request.
     attempt_index: u32,
+    /// The peer of the last complete answer, until it gives another kind. It may be the only one that
+    /// has the missing history.
+    source: Option<PeerId>,
+    /// Number of requests so far.
+    request_count: u32,
     next_scan_at: Duration,
     /// Chunks without credit details are inspected from below this height, or from the newest.
     inspected_height: Option<Height>,
@@ -137,16 +145,19 @@ impl Backfill {
             });
         }
         task.inspected_height = result.inspected_height;
+        let is_trial = task.source.is_some() && task.source != result.recipient;
         if has_progressed || task.requests.is_empty() {
             task.failure_count = 0;
-        } else if result.had_request {
+        } else if result.recipient.is_some() && !is_trial {
             task.failure_count = task.failure_count.wrapping_add(1);
             task.request_index += 1;
         }
         if result.is_answer_complete || task.requests.is_empty() {
             task.attempt_index = 0;
-        } else if result.had_request {
+            task.source = result.recipient.filter(|_| result.is_answer_complete);
+        } else if result.recipient.is_some() {
             task.attempt_index = task.attempt_index.wrapping_add(1);
+            task.source.take_if(|source| Some(*source) == result.recipient);
         }
         if let Some(scan) = result.scan {
             task.requests = scan.requests;
@@ -176,6 +187,8 @@ impl Task {
             request_index: 0,
             failure_count: 0,
             attempt_index: 0,
+            source: None,
+            request_count: 0,
             next_scan_at: Duration::ZERO,
             inspected_height: None,
             reported_height: None,
@@ -198,9 +211,12 @@ impl Task {
         let attempt_index = self
             .attempt_index
             .wrapping_add(pass_count * u32::from(request_count.is_multiple_of(2)));
-        let peer = match shard {
-            Some(shard) => context.choose_shard_source(shard, attempt_index)?,
-            None => context
+        self.request_count = self.request_count.wrapping_add(1);
+        let is_trial = self.request_count.is_multiple_of(SOURCE_TRIAL_INTERVAL);
+        let peer = match (self.source.filter(|_| !is_trial), shard) {
+            (Some(source), _) => source,
+            (None, Some(shard)) => context.choose_shard_source(shard, attempt_index)?,
+            (None, None) => context
                 .choose_peer(context.chain.head.validators().iter_validators(), attempt_index)?
                 .into(),
         };

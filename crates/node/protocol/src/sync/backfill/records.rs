@@ -82,18 +82,20 @@ impl HistoryRecords {
     }
 }
 
-/// Answers `request`, unless this node does not store its shard.
+/// Answers `request`.
 pub(crate) fn read_history(
     store: &Store,
     mut request: HistoryRequest,
-) -> Result<Option<HistoryRecords>, StoreError> {
+) -> Result<HistoryRecords, StoreError> {
     request.ranges.truncate(MAX_HISTORY_RECORDS);
-    Ok(Some(match (request.kind, request.shard.and_then(|shard| store.get_shard(shard))) {
+    Ok(match (request.kind, request.shard.and_then(|shard| store.get_shard(shard))) {
         (HistoryKind::Blocks, _) => HistoryRecords::Blocks(request.read_records(store.blocks())?),
         (HistoryKind::Checkpoints, _) => {
             HistoryRecords::Checkpoints(request.read_records(store.checkpoints())?)
         }
-        (_, None) => return Ok(None),
+        (HistoryKind::Chunks, None) => HistoryRecords::Chunks(BTreeMap::new()),
+        (HistoryKind::CreditDetails, None) => HistoryRecords::CreditDetails(BTreeMap::new()),
+        (HistoryKind::Snapshots, None) => HistoryRecords::Snapshot(None),
         (HistoryKind::Chunks, Some(stored)) => {
             HistoryRecords::Chunks(request.read_records(stored.chunks())?)
         }
@@ -109,5 +111,5 @@ pub(crate) fn read_history(
             });
             HistoryRecords::Snapshot(summary.map(Box::new))
         }
-    }))
+    })
 }

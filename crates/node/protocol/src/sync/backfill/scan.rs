@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_chain::ChainHead;
-use basalt_store::{ShardStore, Store, StoreError};
+use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
 use basalt_types::{Height, ShardId};
 
 use super::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, Replicas};
@@ -151,10 +151,9 @@ impl Scope {
         else {
             return Ok(None);
         };
-        let has_base = !older.is_empty()
-            && !chunk_gaps
-                .iter()
-                .any(|gap| floor.next().max(*gap.start()) <= retention_start.min(*gap.end()));
+        let state_gaps = stored
+            .list_state_gaps(retention_start..=applied_height.max(retention_start), &chunk_gaps);
+        let has_base = state_gaps.first().is_none_or(|gap| *gap.start() > retention_start);
         let detail_gaps = self.list_detail_gaps(stored);
 
         if self.applied_height.is_some() {
@@ -167,6 +166,12 @@ impl Scope {
             gaps.extend(
                 neighbors.filter_map(|(lower, &higher)| self.find_empty_windows(lower, higher)),
             );
+            // Above a gap of chunks, a snapshot from its last height on leads to further states.
+            let interiors = chunk_gaps.iter().map(|gap| *gap.start()..=gap.end().saturating_sub(1));
+            gaps.extend(state_gaps.iter().flat_map(|gap| {
+                let heights = retention_start.next().max(*gap.start())..=*gap.end();
+                subtract_ranges(heights, interiors.clone())
+            }));
             // The last gap is served first. The base snapshot leads to every later state, so it has
             // priority once the chunks that authenticate it are stored.
             if !has_base && chunk_gaps.iter().all(|gap| *gap.start() > retention_start) {
@@ -185,12 +190,10 @@ impl Scope {
             }
             chunk_gaps.push(applied_height.next()..=last_chunk.height);
         }
-        let last_stateless_height =
-            newer.first().map_or(*heights.end(), |height| height.saturating_sub(1));
-        let state_gap = (!has_base).then_some(retention_start..=last_stateless_height);
+        let state_gaps = stored.list_state_gaps(heights.clone(), &chunk_gaps);
         scan.add_status(HistoryKind::Chunks, shard, heights.clone(), &chunk_gaps);
         scan.add_status(HistoryKind::CreditDetails, shard, heights.clone(), &detail_gaps);
-        scan.add_status(HistoryKind::Snapshots, shard, heights, state_gap.as_slice());
+        scan.add_status(HistoryKind::Snapshots, shard, heights, &state_gaps);
         Ok(Some(scan))
     }
 

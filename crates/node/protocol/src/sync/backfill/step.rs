@@ -28,7 +28,8 @@ pub(super) struct Step {
 
 #[derive(Default)]
 pub(crate) struct StepResult {
-    pub(super) had_request: bool,
+    /// The peer that was asked before this step.
+    pub(super) recipient: Option<PeerId>,
     pub(super) stored_count: usize,
     /// Whether the answer was full, and all its records were new and authentic.
     pub(super) is_answer_complete: bool,
@@ -44,8 +45,8 @@ impl Step {
     pub fn run_job(self, store: &Store) -> Result<StepResult> {
         let Self { scope, request, records, should_scan, inspected_height } = self;
         let stored = scope.shard.and_then(|shard| store.get_shard(shard));
-        let had_request = request.is_some();
-        let mut result = StepResult { had_request, inspected_height, ..StepResult::default() };
+        let recipient = request.as_ref().map(|&(peer, _)| peer);
+        let mut result = StepResult { recipient, inspected_height, ..StepResult::default() };
         if let Some((peer, request)) = &request {
             let verifier = Verifier { head: &scope.head, store, request };
             match (records, stored) {
@@ -66,6 +67,8 @@ impl Step {
                 result.inspect_chunks(&scope, stored)?;
             }
         }
+        // No acknowledgement waits for credit details, so they become durable here.
+        stored.map_or(Ok(()), |stored| stored.credit_details().sync())?;
         match stored {
             _ if result.stored_count > 0 => {}
             Some(stored) => stored.scrub_records()?,
@@ -221,9 +224,13 @@ impl Verifier<'_> {
                 [stored.shard().as_index()]
                 == *summary);
         }
-        Ok(stored
-            .chunks()
-            .get(&height)?
-            .is_some_and(|chunk| chunk.header.compute_summary() == *summary))
+        if let Some(chunk) = stored.chunks().get(&height)? {
+            return Ok(chunk.header.compute_summary() == *summary);
+        }
+        // No node may have the chunk of a snapshot from which the shard has recovered.
+        Ok(self.store.blocks().get(&height)?.is_some_and(|finalized| {
+            let included = finalized.block.body.find_chunk(stored.shard());
+            included.is_some_and(|chunk| chunk.header.compute_summary() == *summary)
+        }))
     }
 }

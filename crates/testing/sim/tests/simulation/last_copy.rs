@@ -1,0 +1,180 @@
+//! No honest node deletes or strands the last copy of some history.
+
+use std::time::Duration;
+
+use basalt_protocol::{HistoryKind, Message};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
+use basalt_types::{Height, PeerId, ShardId, ValidatorId};
+
+use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
+const POWER_LOSS: FaultKind = FaultKind::Outage(Outage::PowerLoss);
+
+fn build_scenario(validator_count: usize, shard_count: u16) -> Scenario {
+    let mut scenario = Scenario::new(get_seed(), validator_count, shard_count);
+    (scenario.config.retention_blocks, scenario.parameters.repair_after_blocks) = (None, Some(10));
+    scenario
+}
+
+fn has_chunk(simulation: &Simulation, node: PeerId, height: u64) -> bool {
+    let store = simulation.copy_store(node);
+    store.open_shard(SHARD).unwrap().chunks().contains(&Height(height))
+}
+
+fn has_state(simulation: &Simulation, node: PeerId, height: Height) -> bool {
+    let (store, spec) = (simulation.copy_store(node), simulation.head().spec());
+    let state = store.open_shard(SHARD).unwrap().load_state(spec, height).unwrap();
+    let head = &simulation.blocks()[height.0 as usize - 1].head;
+    state.is_some_and(|state| state.summary() == head.ledger().shards()[SHARD.as_index()])
+}
+
+/// Stops the replica `node` until it has departed from [`SHARD`].
+fn replace_replica(simulation: &mut Simulation, node: PeerId) -> TestResult {
+    simulation.inject_fault(POWER_LOSS, [node], 30 * SECOND);
+    simulation.run_for(31 * SECOND)?;
+    assert!(!list_replicas(simulation, SHARD).contains(&node));
+    Ok(())
+}
+
+#[test]
+fn validator_that_gets_a_deleted_shard_back_backfills_all_of_it() -> TestResult {
+    let mut scenario = build_scenario(8, 2);
+    // The joiner gets stake, and no validator is removed.
+    scenario.plan_replacement(ValidatorId(0));
+    scenario.changes[1].edits.remove(0);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.finish_changes()?;
+    let genesis_replicas = list_replicas(&simulation, SHARD);
+    // The only validator with room is the one that has departed last.
+    for &node in &genesis_replicas[..3] {
+        replace_replica(&mut simulation, node)?;
+        finalize_blocks(&mut simulation, 80)?;
+        assert!(!has_chunk(&simulation, node, 2), "node {node} keeps its files");
+        let replicas = list_replicas(&simulation, SHARD);
+        assert!(replicas.iter().all(|&node| has_chunk(&simulation, node, 2)), "{replicas:?}");
+    }
+    assert!(list_replicas(&simulation, SHARD).contains(&genesis_replicas[1]));
+    Ok(())
+}
+
+#[test]
+fn former_replica_keeps_its_files_if_every_replica_confirms_without_serving_them() -> TestResult {
+    let mut simulation = start_simulation(build_scenario(16, 4))?;
+    let former = list_replicas(&simulation, SHARD)[0];
+    simulation.set_interceptor(Some(Box::new(move |_, to, message| {
+        let is_dropped = to == former && matches!(message, Message::History { .. });
+        Vec::from_iter((!is_dropped).then(|| (Duration::ZERO, message.clone())))
+    })));
+    replace_replica(&mut simulation, former)?;
+    finalize_blocks(&mut simulation, 80)?;
+    assert!(has_chunk(&simulation, former, 2));
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 34)?;
+    assert!(!has_chunk(&simulation, former, 2));
+    Ok(())
+}
+
+#[test]
+fn older_snapshot_does_not_displace_the_one_from_which_a_shard_recovered() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 32, 8);
+    scenario.config.retention_blocks = None;
+    let mut simulation = start_simulation(scenario)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.inject_fault(FaultKind::Backup, [replicas[0]], Duration::ZERO);
+    let find_height = |state: &Simulation| {
+        let cycle = state.head().state().snapshot_cycles().find_certified(SHARD);
+        cycle.map(|cycle| cycle.snapshot_height()).filter(|&height| height > Height(8))
+    };
+    simulation.run_until(200 * SECOND, |state| find_height(state).is_some())?;
+    let height = find_height(&simulation).unwrap().next();
+    simulation.inject_fault(POWER_LOSS, replicas.clone(), SECOND);
+    simulation.run_for(SECOND / 2)?;
+    replicas.iter().for_each(|&node| simulation.erase_disk(node));
+    finalize_blocks(&mut simulation, 20)?;
+
+    simulation.inject_fault(POWER_LOSS, [replicas[0]], SECOND);
+    simulation.run_for(SECOND / 2)?;
+    simulation.restore_backup(replicas[0]);
+    finalize_blocks(&mut simulation, 50)?;
+    for node in replicas {
+        assert!(has_state(&simulation, node, Height(2)), "node {node}");
+        assert!(has_state(&simulation, node, height), "node {node}");
+        let status = simulation.get_history_status(node, HistoryKind::Snapshots, Some(SHARD));
+        let last_heights = status.unwrap().gaps.iter().map(|gap| *gap.end());
+        assert!(last_heights.eq([height.saturating_sub(2)]), "node {node}: {status:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn new_archive_fetches_the_states_that_validators_retain() -> TestResult {
+    let observer = PeerId(12);
+    let scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(get_seed(), 12, 3) };
+    let mut config = scenario.config.clone();
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 100)?;
+    (config.archive, config.retention_blocks) = (true, None);
+    simulation.set_config(config);
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [observer], SECOND);
+    let height = simulation.head().height().saturating_sub(20);
+    finalize_blocks(&mut simulation, 60)?;
+    assert!(has_state(&simulation, observer, height));
+    let status = simulation.get_history_status(observer, HistoryKind::Snapshots, Some(SHARD));
+    assert!(matches!(&status.unwrap().gaps[..], [gap] if *gap.end() < height), "{status:?}");
+    Ok(())
+}
+
+#[test]
+fn archive_keeps_its_only_copy_through_read_errors() -> TestResult {
+    let observer = PeerId(12);
+    let scenario = Scenario { observers: vec![vec![SHARD]], ..Scenario::new(get_seed(), 12, 3) };
+    let mut config = scenario.config.clone();
+    let mut simulation = start_simulation(scenario)?;
+    config.archive = true;
+    simulation.set_config(config);
+    simulation.inject_fault(POWER_LOSS, [observer], SECOND);
+    finalize_blocks(&mut simulation, 100)?;
+    assert!(!has_chunk(&simulation, list_replicas(&simulation, SHARD)[0], 2));
+    let paths = ["blocks/0000000000.log", "shards/0/chunks/0000000000.log"];
+    for (range, is_complete) in [(0..usize::MAX, false), (0..0, true)] {
+        for path in paths.into_iter().chain(["shards/0/snapshots/000000000000.snapshot"]) {
+            simulation.get_disk(observer).fail_reads(path, range.clone()).unwrap();
+        }
+        finalize_blocks(&mut simulation, 40)?;
+        assert_eq!(simulation.is_history_reported_complete(observer), is_complete);
+    }
+    assert!(has_state(&simulation, observer, Height(2)));
+    assert!(simulation.copy_store(observer).blocks().contains(&Height(1)));
+    Ok(())
+}
+
+#[test]
+fn credit_details_are_durable_before_their_segment_is_full() -> TestResult {
+    let mut simulation = start_simulation(build_scenario(12, 3))?;
+    // A segment has four records.
+    finalize_blocks(&mut simulation, 4)?;
+    for node in list_replicas(&simulation, SHARD) {
+        simulation.get_disk(node).lose_power(node.0.into());
+        let store = simulation.copy_store(node);
+        assert!(store.get_shard(SHARD).unwrap().credit_details().contains(&Height(5)), "{node}");
+    }
+    Ok(())
+}
+
+#[test]
+fn block_of_a_chunk_with_pending_credits_outlasts_the_retention() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.workload.requests_per_second = 10;
+    let mut simulation = start_simulation(scenario)?;
+    // The shard is suspended, and its last replica keeps renewing the certified snapshot.
+    let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
+    simulation.inject_lasting_fault(POWER_LOSS, stopped.clone());
+    finalize_blocks(&mut simulation, 170)?;
+    let node = simulation.scenario().iter_nodes().find(|node| !stopped.contains(node)).unwrap();
+    let store = simulation.copy_store(node);
+    let pending_chunks = Vec::from_iter(simulation.head().ledger().iter_pending_chunks());
+    assert!(pending_chunks.iter().any(|&(height, _)| height < Height(80)));
+    assert!(pending_chunks.iter().all(|(height, _)| store.blocks().contains(height)));
+    Ok(())
+}
