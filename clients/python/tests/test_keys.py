@@ -3,7 +3,7 @@
 import pytest
 
 from basalt_ledger import Client, Genesis, OpenAccount, RotateKey, SigningKey
-from basalt_ledger.keys import has_prime_order, parse_public_key
+from basalt_ledger.keys import format_public_key, has_prime_order, parse_public_key
 
 
 def test_generates_a_private_file_once(tmp_path):
@@ -20,7 +20,7 @@ def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_p
         path.write_text(seed.hex() + "\n")
         public_key = SigningKey(seed).public_key
         assert SigningKey.from_file(path).public_key == public_key
-        assert parse_public_key(f"basalt-public-key:{public_key.hex()}") == public_key
+        assert parse_public_key(format_public_key(public_key)) == public_key
         with pytest.raises(ValueError, match="no public key"):
             parse_public_key(path.read_text())
         path.write_text(public_key.hex() + "\n")
@@ -44,3 +44,16 @@ def test_does_not_quote_a_key_that_is_passed_as_a_path(prefix):
 def test_file_errors_omit_a_damaged_key_that_is_passed_as_a_path(load):
     with pytest.raises(FileNotFoundError, match=r"directory: 'SECRET-KEY-2:<redacted>'$"):
         load("SECRET-KEY-2:" + "AB" * 32)
+
+
+def test_rejects_a_public_key_with_any_changed_digit_or_without_check_digits():
+    text = format_public_key(SigningKey(bytes([7]) * 32).public_key)
+    assert text.endswith(".0871f3aa")
+    variants = {
+        text[:index] + digit + text[index + 1 :]
+        for index in range(len(text))
+        for digit in "0123456789abcdef"
+    }
+    for variant in variants - {text} | {text.partition(".")[0]}:
+        with pytest.raises(ValueError, match="no public key"):
+            parse_public_key(variant)

@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 from time import monotonic
 
+from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 SECRET_KEY_PREFIX = "basalt-secret-key-2:"
@@ -12,6 +13,7 @@ PUBLIC_KEY_PREFIX = "basalt-public-key:"
 # Fewer digits leave at least 100 bits of a key unknown. A UUID has 32.
 MIN_REDACTED_DIGITS = 40
 TRANSACTION_ID_DIGITS = 104
+CHECK_DIGIT_COUNT = 8
 MAX_CHECKED_KEYS = 65_536
 RECHECK_INTERVAL_SECONDS = 1.0
 FIELD_PRIME = (1 << 255) - 19
@@ -32,6 +34,11 @@ def redact_secret_keys(text: str) -> str:
 def has_secret_key_prefix(text: str) -> bool:
     """Return whether `text` has the prefix in any letter case, even without its first word."""
     return SECRET_KEY_PREFIX.removeprefix("basalt-") in text.lower()
+
+
+def has_unmarked_key(text: str) -> bool:
+    """Return whether `text` has as many hexadecimal digits in a row as a secret key."""
+    return any(len(run) == 64 for run in re.findall("[0-9a-fA-F]+", text))
 
 
 def quote_input(value: object) -> str:
@@ -58,11 +65,21 @@ def has_prime_order(public_key: bytes) -> bool:
         return False
 
 
+def format_public_key(public_key: bytes) -> str:
+    """Return the text of `basalt key show`, which has check digits, for a person to copy."""
+    check_digits = blake3(public_key).hexdigest()[:CHECK_DIGIT_COUNT]
+    return f"{PUBLIC_KEY_PREFIX}{public_key.hex()}.{check_digits}"
+
+
 def parse_public_key(text: str) -> bytes:
     """Parse the output of `basalt key show`. Digits alone are refused: they may be a secret key."""
-    match = re.fullmatch(f"{PUBLIC_KEY_PREFIX}([0-9a-fA-F]{{64}})", text.strip())
-    if not match or not has_prime_order(public_key := bytes.fromhex(match[1])):
-        raise ValueError(f"text is no public key, expected {PUBLIC_KEY_PREFIX} and its 64 digits")
+    match = re.fullmatch(rf"{PUBLIC_KEY_PREFIX}([0-9a-fA-F]{{64}})\.\w+", text.strip())
+    if not match:
+        expected = f"{PUBLIC_KEY_PREFIX}, 64 digits, a period and {CHECK_DIGIT_COUNT} check digits"
+        raise ValueError(f"text is no public key, expected {expected}")
+    public_key = bytes.fromhex(match[1])
+    if format_public_key(public_key) != match[0].lower() or not has_prime_order(public_key):
+        raise ValueError("text is no public key; it is mistyped, or it is a secret key")
     return public_key
 
 

@@ -144,6 +144,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     client.submit_change(&change, None).await?.map_err(super::submit::describe_refusal)?;
 
     let file = ChangeFile::new(*client.spec().chain_id(), change);
+    basalt_files::check_output_file(&output, &["chain_id", "change", "edits"])?;
     write_json(&output, &file)?;
     print_change(&file.change);
     for (id, member) in next.members.iter().enumerate().skip(validators.validator_count()) {

@@ -395,7 +395,7 @@ fn open_files(fixture: Fixture) {
     workspace.assert_failure(&creation, "treasury_key: digits without a prefix");
     let treasury_key = workspace.run_command("key show user.key");
     let (currencies, digits) =
-        (workspace.read_file("currencies.csv"), treasury_key.split_once(':').unwrap().1);
+        (workspace.read_file("currencies.csv"), treasury_key.split([':', '.']).nth(1).unwrap());
     workspace.write_file("currencies.csv", currencies.replace(digits, &treasury_key));
     workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");

@@ -49,7 +49,7 @@ pub fn format_amount(amount: Amount, currency: &Currency) -> String {
 ///
 /// Accepts `1234.50`, `1234,50`, `1,234.50`, `1.234,50` and `1 234`. Rejects `1,234` as ambiguous,
 /// and `1.234` too unless the currency has at least three decimals. The code or symbol of
-/// `currency` may precede or follow the number.
+/// `currency` may precede or follow the number. A code with digits needs a letter and a space.
 pub fn parse_amount(text: &str, currency: &Currency) -> Result<Amount, AmountError> {
     let decimals = currency.decimals;
     let (integer, fraction) = split_fraction(remove_symbol(text.trim(), &currency.code), decimals)?;
@@ -122,7 +122,15 @@ fn remove_symbol<'a>(text: &'a str, code: &str) -> &'a str {
     let symbols =
         SYMBOLS.iter().filter(|entry| entry.0 == code).flat_map(|entry| entry.1.iter().copied());
     let strip_symbol = |symbol: &str| text.strip_prefix(symbol).or(text.strip_suffix(symbol));
-    symbols.filter_map(strip_symbol).chain(strip_symbol(code)).next().map_or(text, str::trim)
+    // The digits of a code could belong to the amount, even before a space, as in `826 500`.
+    let number = if !code.contains(|character: char| character.is_ascii_digit()) {
+        strip_symbol(code)
+    } else if is_digits(code) {
+        None
+    } else {
+        text.strip_prefix(&format!("{code} ")).or(text.strip_suffix(&format!(" {code}")))
+    };
+    symbols.filter_map(strip_symbol).chain(number).next().map_or(text, str::trim)
 }
 
 fn split_fraction(text: &str, decimals: u8) -> Result<(&str, &str), AmountError> {
@@ -232,6 +240,23 @@ mod tests {
             assert_eq!(check_file(b'\t', other), Ok(()), "{other}");
         }
         assert_eq!(check_file(b';', "7"), Err((2, "the file has semicolons".to_owned())));
+    }
+
+    #[test]
+    fn never_takes_digits_of_the_amount_for_the_currency_code() {
+        for (code, text, expected) in [
+            ("826", "8265.00", Ok(Amount(826_500))),
+            ("826", "826.50", Ok(Amount(82_650))),
+            ("826", "1826", Ok(Amount(182_600))),
+            ("826", "826 500", Ok(Amount(82_650_000))),
+            ("USD1", "USD15.00", Err(AmountError::Malformed)),
+            ("1INCH", "51INCH", Err(AmountError::Malformed)),
+            ("USD1", "USD1 5.00", Ok(Amount(500))),
+            ("1INCH", "5 1INCH", Ok(Amount(500))),
+        ] {
+            let currency = Currency { code: code.into(), ..create_currency(2) };
+            assert_eq!(parse_amount(text, &currency), expected, "{text}");
+        }
     }
 
     proptest! {

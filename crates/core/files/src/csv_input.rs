@@ -29,7 +29,7 @@ pub(crate) struct CsvInput {
     opening_quote_line: u64,
     /// The first line of each malformed value that has been read.
     malformed_lines: VecDeque<u64>,
-    /// The lines that have been read and have no unquoted value.
+    /// The last line of each record that has been read and has no unquoted value.
     quoted_lines: VecDeque<u64>,
     has_unquoted_value: bool,
     pub is_at_end: bool,
@@ -88,7 +88,7 @@ impl CsvInput {
         };
         self.has_unquoted_value |= self.state == Unquoted;
         if byte == b'\n' {
-            if !std::mem::take(&mut self.has_unquoted_value) {
+            if self.state != Quoted && !std::mem::take(&mut self.has_unquoted_value) {
                 self.quoted_lines.push_back(self.line);
             }
             self.line += 1;

@@ -56,7 +56,8 @@ pub enum CsvError {
     )]
     LineBreak { line: u64 },
     #[error(
-        "line {line}: the last field contains a row with another separator; give it its own line"
+        "line {line}: a field has an account id and other digits, so it could hide a row; give that \
+         row its own line. If it is only text, put each field of the row in double quotes"
     )]
     AppendedRow { line: u64 },
     #[error(
@@ -114,6 +115,7 @@ pub struct CsvRow {
 #[derive(Debug)]
 struct Cell {
     column: &'static str,
+    is_required: bool,
     field_index: Option<usize>,
     value: String,
 }
@@ -173,6 +175,7 @@ impl CsvReader {
             let mut indexes = find_column(&reader.header, column);
             reader.row.cells.push(Cell {
                 column,
+                is_required: required.contains(&column),
                 field_index: indexes.next(),
                 value: String::new(),
             });
@@ -246,7 +249,8 @@ impl CsvReader {
             return Err(CsvError::UnclosedQuote { line }).with_path(&self.row.path);
         }
         self.row.line = line - 1;
-        self.row.is_fully_quoted = self.records.get_mut().take_quoted_line(self.row.line);
+        self.row.is_fully_quoted =
+            self.records.get_mut().take_quoted_line(self.row.line + line_feed_count as u64);
         self.check_characters().with_path(&self.row.path)?;
         Ok(true)
     }
@@ -256,7 +260,7 @@ impl CsvReader {
         let line = self.row.line;
         for field in &self.row.record {
             let text = String::from_utf8_lossy(field);
-            // `check_quotes` reports line feeds.
+            // `check_hidden_rows` decides on line feeds.
             let is_refused = |&character: &char| character != '\n' && is_refused_control(character);
             if let Some(character) = text.chars().find(is_refused) {
                 return Err(CsvError::ControlCharacter { line, code_point: character.into() });
@@ -277,11 +281,29 @@ impl CsvReader {
     }
 
     fn check_quotes(&mut self) -> Result<(), CsvError> {
-        // Two stray quotes can join rows into valid CSV, whatever those rows contain.
-        if self.row.record.as_slice().contains(&b'\n') {
-            return Err(CsvError::LineBreak { line: self.row.line });
-        }
+        self.check_hidden_rows()?;
         self.take_malformed_line().map_or(Ok(()), |line| Err(CsvError::MalformedQuote { line }))
+    }
+
+    /// Fails if a field could itself be a row. A missing line break joins a row to a field, unless
+    /// every field is quoted, and two stray quotes join whole lines into one quoted field.
+    fn check_hidden_rows(&self) -> Result<(), CsvError> {
+        let CsvRow { line, separator, is_fully_quoted, ref record, .. } = self.row;
+        for field in record {
+            let parts = field.split(|&byte| byte == separator);
+            let numbers = parts.clone().filter(|part| part.iter().any(u8::is_ascii_digit));
+            if field.contains(&b'\n')
+                && (has_payment_terms(field)
+                    || numbers.count() > 1
+                    || parts.count() >= record.len())
+            {
+                return Err(CsvError::LineBreak { line });
+            }
+            if !is_fully_quoted && has_payment_terms(field) {
+                return Err(CsvError::AppendedRow { line });
+            }
+        }
+        Ok(())
     }
 
     fn decode_record(&mut self) -> Result<(), CsvError> {
@@ -291,9 +313,6 @@ impl CsvReader {
         if field_count > column_count || !self.header.iter().skip(field_count).all(is_blank) {
             return Err(CsvError::FieldCount { line, field_count, column_count });
         }
-        if self.row.record.iter().next_back().is_some_and(|field| has_row(field, field_count)) {
-            return Err(CsvError::AppendedRow { line });
-        }
         for (index, (name, field)) in self.header.iter().zip(&self.row.record).enumerate() {
             // Data frames export their row numbers as an unnamed first column.
             let is_row_number = || index == 0 && field.iter().all(u8::is_ascii_digit);
@@ -301,7 +320,7 @@ impl CsvReader {
                 return Err(CsvError::UnnamedColumn { line, field_number: index + 1 });
             }
         }
-        for Cell { column, field_index, value } in &mut self.row.cells {
+        for Cell { column, is_required, field_index, value } in &mut self.row.cells {
             let bytes =
                 field_index.and_then(|index| self.row.record.get(index)).unwrap_or_default();
             // A decoder replaces invalid bytes instead of failing.
@@ -310,6 +329,13 @@ impl CsvReader {
                 .filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
             let text = text.ok_or(CsvError::Encoding { line, column })?;
             text.trim().clone_into(value);
+            if value.contains('\n') {
+                // A space could join two amounts into one.
+                if *is_required {
+                    return Err(CsvError::LineBreak { line });
+                }
+                *value = value.replace('\n', " ");
+            }
         }
         Ok(())
     }
@@ -322,6 +348,7 @@ impl CsvRow {
     }
 
     /// Returns the trimmed value of `column`, which is empty if the row or the header lacks it.
+    /// Only an optional column may have line breaks, which become spaces.
     pub fn get(&self, column: &str) -> &str {
         &self.get_cell(column).value
     }
@@ -424,11 +451,11 @@ fn has_account_id(text: &[u8]) -> bool {
         .any(|bytes| matches!(bytes, [b'B' | b'b', b'P' | b'p', b'0'..=b'9', b'0'..=b'9', b'-']))
 }
 
-/// Returns whether `field` has an account id and splits into `field_count` fields or more.
-fn has_row(field: &[u8], field_count: usize) -> bool {
-    let is_row =
-        |separator| memchr::memchr_iter(separator, field).count() + 1 >= field_count.max(2);
-    has_account_id(field) && SEPARATORS.into_iter().any(is_row)
+/// Returns whether `field` has the least that a payment needs: an account id, and another digit.
+fn has_payment_terms(field: &[u8]) -> bool {
+    let Some(start) = field.windows(5).position(has_account_id) else { return false };
+    let digit_count = field[start + 5..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    field[..start].iter().chain(&field[start + 5 + digit_count..]).any(u8::is_ascii_digit)
 }
 
 fn create_parser<R: Read>(separator: u8, input: R) -> csv::Reader<R> {
@@ -573,6 +600,36 @@ mod tests {
         let result = CsvReader::open_with_encoding(file.path(), &["host"], &[], Some(ISO_2022_JP));
         let kind = result.err().unwrap().kind;
         assert!(matches!(kind, FileErrorKind::Csv(CsvError::StatefulEncoding)), "{kind}");
+    }
+
+    #[test]
+    fn refuses_a_field_that_could_be_a_payment() {
+        for row in [
+            "x,a,1,janBP92-2;20.00",
+            "x,a,1,jan BP92-2 20 USD",
+            "x,a,1,2027-0120 bp92-2",
+            "BP92-2;20x,a,1,jan",
+            "x,a,1,\"janBP92-2,20\"",
+        ] {
+            let result = read_rows(format!("x,host,api_port,note\n{row}\n"));
+            assert_eq!(result, Err(CsvError::AppendedRow { line: 2 }), "{row}");
+        }
+        for row in ["x,a,1,\"jan\nBP92-2 20\"", "\"x\",\"a\",\"1\n000\",\"jan\""] {
+            let result = read_rows(format!("x,host,api_port,note\n{row}\n"));
+            assert_eq!(result, Err(CsvError::LineBreak { line: 2 }), "{row}");
+        }
+    }
+
+    #[test]
+    fn reads_text_with_an_account_id_or_a_quoted_line_break() {
+        for (row, next_line) in [
+            ("BP95-1,a,1,refund for BP92-2", 3),
+            ("\"x\",\"a\",\"1\",\"invoice 17 of BP92-2\"", 3),
+            ("\"1 Main St,\r\nTown\",a,1,\"rent\nMay 2027\"", 5),
+        ] {
+            let rows = read_rows(format!("x,host,api_port,note\n{row}\nx,b,2,\n")).unwrap();
+            assert_eq!(rows, ["2:a:1".to_owned(), format!("{next_line}:b:2")], "{row}");
+        }
     }
 
     #[test]

@@ -27,6 +27,24 @@ pub fn refuse_protected_file(path: &Path) -> Result<(), FileError> {
     Ok(())
 }
 
+/// Fails unless a command may replace `path`, which a user has named. It must be absent, empty or
+/// that command's earlier output, which is recognized by all `field_names` in its first kilobyte.
+pub fn check_output_file(path: &Path, field_names: &[&str]) -> Result<(), FileError> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Ok(metadata) if metadata.is_file() => refuse_protected_file(path)?,
+        Ok(_) => return Err(FileErrorKind::NotRegularFile).with_path(path),
+        Err(error) => return Err(error).with_path(path),
+    }
+    let prefix = File::open(path).and_then(read_prefix).with_path(path)?;
+    let words = prefix.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
+    let has_name = |name: &&str| words.clone().any(|word| word == name.as_bytes());
+    if prefix.is_empty() || field_names.iter().all(has_name) {
+        return Ok(());
+    }
+    Err(FileErrorKind::ForeignFile).with_path(path)
+}
+
 /// Returns whether `prefix` starts a wallet's journal, with a checksum of 16 digits and a header
 /// record, or an SQLite database, which is the journal of the Python example up to release 0.2.0.
 fn is_journal(prefix: &[u8]) -> bool {
@@ -167,5 +185,25 @@ mod tests {
         write_json(&path, &[3]).unwrap();
         assert_eq!(read_json::<Vec<u8>>(&path).unwrap(), [3]);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn an_output_replaces_only_an_empty_file_or_an_earlier_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, link) = (directory.path().join("results.csv"), directory.path().join("link"));
+        let check_path = |path: &Path| check_output_file(path, &["line", "credit_height"]);
+        check_path(&path).unwrap();
+        for content in [format!("{}\n# treasury key\n", "5e".repeat(32)), "line,to\n".into()] {
+            fs::write(&path, content).unwrap();
+            assert!(matches!(check_path(&path).unwrap_err().kind, FileErrorKind::ForeignFile));
+        }
+        for content in ["", "line,to,credit_height\n", "\u{feff}\"line\";\"credit_height\"\r\n"] {
+            fs::write(&path, content).unwrap();
+            check_path(&path).unwrap();
+        }
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        for path in [&link, directory.path()] {
+            assert!(matches!(check_path(path).unwrap_err().kind, FileErrorKind::NotRegularFile));
+        }
     }
 }

@@ -45,6 +45,13 @@ pub enum FileErrorKind {
     KeyExists,
     #[error("the file is a payout journal or a database, which is never overwritten")]
     JournalExists,
+    #[error(
+        "the file exists and is no earlier output of this command, so it is not overwritten; name \
+         another file, or delete this one"
+    )]
+    ForeignFile,
+    #[error("the path is a symbolic link, a device or a directory, expected a regular file")]
+    NotRegularFile,
     #[error("the argument is a key, expected the path of a secret key file")]
     KeyAsPath,
     #[error("version is {version}, expected {expected}")]

@@ -1,7 +1,8 @@
 //! Secret key files, and public keys in arguments.
 //!
 //! A key file has mode 0600 and one line: [`SECRET_KEY_PREFIX`] and 64 hexadecimal digits. A public
-//! key has [`PUBLIC_KEY_PREFIX`] instead. Releases up to 0.2.0 wrote only the digits of both.
+//! key has [`PUBLIC_KEY_PREFIX`] instead, and ends with a period and check digits. Releases up to
+//! 0.2.0 wrote only the 64 digits of both.
 
 use std::{
     fmt,
@@ -23,6 +24,8 @@ use crate::{
 
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 const PUBLIC_KEY_PREFIX: &str = "basalt-public-key:";
+const CHECK_DIGIT_COUNT: usize = 8;
+const SEED_DIGIT_COUNT: usize = 64;
 
 /// Text that is not a public key. No variant quotes the text, which may be a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,15 +38,38 @@ pub enum PublicKeyError {
          `basalt key show FILE`, or ask the key's owner for it. It starts with {PUBLIC_KEY_PREFIX}"
     )]
     Unmarked,
-    #[error("expected {PUBLIC_KEY_PREFIX} and 64 digits, as `basalt key show FILE` prints it")]
+    #[error(
+        "expected {PUBLIC_KEY_PREFIX}, 64 digits, a period and {CHECK_DIGIT_COUNT} check digits, as \
+         `basalt key show FILE` prints them from release 0.4.0 on"
+    )]
     Malformed,
+    #[error("the check digits do not match; the public key is mistyped")]
+    CheckDigits,
     #[error("this is not an Ed25519 public key; it is mistyped, or it is a secret key")]
     NotOnCurve,
 }
 
 /// Returns the text of `key` that [`parse_public_key`] accepts.
 pub fn format_public_key(key: PublicKey) -> String {
-    format!("{PUBLIC_KEY_PREFIX}{key}")
+    format!("{PUBLIC_KEY_PREFIX}{key}.{}", compute_check_digits(key))
+}
+
+fn compute_check_digits(key: PublicKey) -> String {
+    blake3::hash(&key.0).to_hex()[..CHECK_DIGIT_COUNT].to_owned()
+}
+
+/// Text that may publish a secret key without its prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the text has {SEED_DIGIT_COUNT} hexadecimal digits, so it may be a secret key; remove them, or \
+     pass --allow-hex-text if they are public, such as a hash"
+)]
+pub struct UnmarkedKeyError;
+
+/// Fails if `text`, which will be published or printed, has as many digits in a row as a secret key.
+pub fn refuse_unmarked_key(text: &str) -> Result<(), UnmarkedKeyError> {
+    let mut runs = text.split(|character: char| !character.is_ascii_hexdigit());
+    if runs.any(|run| run.len() == SEED_DIGIT_COUNT) { Err(UnmarkedKeyError) } else { Ok(()) }
 }
 
 /// Parses a public key that a person has supplied.
@@ -56,7 +82,12 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
 pub fn decode_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
     match text.trim().strip_prefix(PUBLIC_KEY_PREFIX) {
         _ if has_secret_key_prefix(text.as_bytes()) => Err(PublicKeyError::SecretKey),
-        Some(digits) => digits.parse().map_err(|_| PublicKeyError::Malformed),
+        Some(text) => {
+            let (digits, check_digits) = text.split_once('.').ok_or(PublicKeyError::Malformed)?;
+            let key = digits.parse().map_err(|_| PublicKeyError::Malformed)?;
+            let is_valid = check_digits.eq_ignore_ascii_case(&compute_check_digits(key));
+            is_valid.then_some(key).ok_or(PublicKeyError::CheckDigits)
+        }
         None if parse_seed(text.as_bytes()).is_some() => Err(PublicKeyError::Unmarked),
         None => Err(PublicKeyError::Malformed),
     }
@@ -267,5 +298,29 @@ mod tests {
         fs::write(&path, "abcd").unwrap();
         let error = KeySeed::read_file(&path).unwrap_err();
         assert!(matches!(error.kind, FileErrorKind::KeyFormat), "{error}");
+    }
+
+    #[test]
+    fn rejects_a_public_key_with_any_changed_digit_or_without_check_digits() {
+        let text = format_public_key(KeySeed([7; 32]).to_secret_key().get_public_key());
+        assert!(text.ends_with(".0871f3aa"), "{text}");
+        let (without_check_digits, _) = text.split_once('.').unwrap();
+        assert_eq!(parse_public_key(without_check_digits), Err(PublicKeyError::Malformed));
+        let digits = text.char_indices().skip(PUBLIC_KEY_PREFIX.len());
+        for (index, original) in digits.filter(|digit| digit.1 != '.') {
+            for digit in "0123456789abcdef".chars().filter(|digit| *digit != original) {
+                let changed = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
+                assert_eq!(parse_public_key(&changed), Err(PublicKeyError::CheckDigits));
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_text_with_the_digits_of_a_secret_key() {
+        for (digit_count, expected) in [(63, Ok(())), (64, Err(UnmarkedKeyError)), (104, Ok(()))] {
+            let digits = "A".repeat(digit_count);
+            assert_eq!(refuse_unmarked_key(&digits), expected);
+            assert_eq!(refuse_unmarked_key(&format!("key {digits}.")), expected);
+        }
     }
 }

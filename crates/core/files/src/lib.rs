@@ -15,14 +15,14 @@ pub use amount::{AmountError, AmountNotation, NotationError, format_amount, pars
 pub use csv_reader::{CsvError, CsvReader, CsvRow, is_refused_control};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
-    AtomicFile, check_version, create_directory, read_genesis, read_json, refuse_protected_file,
-    remove_synced, revoke_public_access, write_atomically, write_json,
+    AtomicFile, check_output_file, check_version, create_directory, read_genesis, read_json,
+    refuse_protected_file, remove_synced, revoke_public_access, write_atomically, write_json,
 };
 pub use encoding_rs::Encoding;
 pub use epochs::{load_epochs, read_spec, save_epochs};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::{
-    KeySeed, PublicKeyError, decode_public_key, format_public_key, parse_public_key,
-    redact_error_message,
+    KeySeed, PublicKeyError, UnmarkedKeyError, decode_public_key, format_public_key,
+    parse_public_key, redact_error_message, refuse_unmarked_key,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};

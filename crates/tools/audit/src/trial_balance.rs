@@ -64,6 +64,7 @@ pub async fn export_trial_balance(
     height: Option<Height>,
     path: &Path,
 ) -> Result<TrialBalance> {
+    basalt_files::check_output_file(path, &["kind", "account", "debit_height"])?;
     let (spec, mut file) = (&pool.spec, AtomicFile::create(path)?);
     file.write_all(CSV_HEADER.as_bytes()).with_path(path)?;
     let height = match height {

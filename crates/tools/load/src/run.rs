@@ -51,9 +51,8 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         duration_ms: schedule.get_duration().as_millis() as u64,
         partition_count: partition.count,
     };
-    for path in arguments.report.iter().chain(&arguments.history) {
-        basalt_files::refuse_protected_file(path)?;
-    }
+    crate::report::check_output_path(arguments.report.as_deref(), &["scheduled", "credited"])?;
+    crate::report::check_output_path(arguments.history.as_deref(), &["type", "time_us"])?;
     if let Some(path) = &arguments.report {
         // An unwritable path must fail before the run, and a failed run must leave no old report.
         File::create(path).with_path(path)?;

@@ -136,6 +136,7 @@ impl RunRecord {
     pub fn publish_report(&self, path: Option<&Path>) -> anyhow::Result<()> {
         let report = Report::new(self);
         print!("{report}");
+        check_output_path(path, &["scheduled", "credited"])?;
         if let Some(path) = path {
             fs::write(path, serde_json::to_string(&report)? + "\n")
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -215,4 +216,11 @@ impl RunRecord {
         check.compare_balances(&self.balance_changes, self.settings.partition_count);
         check
     }
+}
+
+/// Fails if `path` leads to a regular file that is no earlier output with `field_names`. Outputs are
+/// written in place, so links and devices remain.
+pub(crate) fn check_output_path(path: Option<&Path>, field_names: &[&str]) -> anyhow::Result<()> {
+    let Some(path) = path.filter(|path| path.is_file()) else { return Ok(()) };
+    Ok(basalt_files::check_output_file(&path.canonicalize()?, field_names)?)
 }
