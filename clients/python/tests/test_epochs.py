@@ -16,6 +16,7 @@ from basalt_ledger import (
 )
 from basalt_ledger.commits import BlockHeader
 from basalt_ledger.encoding import Reader
+from basalt_ledger.node_pool import apply_deadline
 
 
 @pytest.fixture
@@ -197,3 +198,16 @@ def test_follows_ranges_of_version_2_headers_from_the_nearest_trusted_hash(
         else:
             assert client.get_head_height() == 2
             assert node.paths[-1] == f"headers?from_height=3&to_height={expected - 1}"
+
+
+def test_a_deadline_does_not_shorten_the_wait_for_later_epochs(
+    epochs, start_mock_node, create_client
+):
+    routes = build_routes(epochs)
+    slow_routes = routes | {"epochs": lambda handler: time.sleep(1) or routes["epochs"](handler)}
+    forger = start_mock_node({"head": epochs["head"] | epochs["headers"][3]})
+    client = create_client(forger, start_mock_node(slow_routes), start_mock_node(slow_routes))
+    with apply_deadline(0.4), pytest.raises(UnavailableError):
+        client.wait_for_height(1)
+    client.get_head_height()
+    assert json.loads(client.export_epochs())["proofs"] == epochs["proofs"]

@@ -204,3 +204,22 @@ def test_events_continue_with_the_same_block_after_any_exception(start_mock_node
     signal.signal(signal.SIGUSR1, previous_handler)
     time.sleep(0.3)  # The interrupted read completes meanwhile.
     assert [block.height for block in islice(blocks, 2)] == [2, 3]
+
+
+def test_does_not_resolve_a_payment_id_whose_status_is_unknown(
+    vectors, late_head, start_mock_node, create_client
+):
+    client = create_client(start_mock_node({"payments/status": EMPTY_LOOKUP, "head": late_head}))
+    with pytest.raises(UnavailableError, match="no node proved whether"):
+        client.resolve_payment_id(SENDER, vectors["payments"][0]["signed"]["payment_id"])
+
+
+def test_reads_from_one_healthy_node_among_silent_ones(start_mock_node, create_client):
+    is_finished = threading.Event()
+    silent_nodes = [
+        start_mock_node({"": lambda _: is_finished.wait(60) and None}) for _ in range(7)
+    ]
+    try:
+        assert create_client(*silent_nodes, start_mock_node()).get_account(SENDER)
+    finally:
+        is_finished.set()

@@ -254,3 +254,9 @@ def test_resumed_consumer_sees_each_opening_of_a_large_batch_once(client, localn
     openings = [event for event in events if event["kind"] == "account_opened"]
     assert sorted(event["opened_account"] for event in openings) == sorted(accounts)
     assert all(event["timestamp_ms"] for event in openings)
+
+
+def test_equal_attempts_in_a_batch_give_one_new_receipt(client, derive_sender):
+    attempt = client.prepare_attempt(*derive_sender(940), Transfer(derive_sender(941)[0], "USD", 1))
+    receipts = client.submit_attempts([attempt, attempt])
+    assert [receipt.is_repeat for receipt in receipts] == [False, True]

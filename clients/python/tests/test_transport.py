@@ -51,7 +51,7 @@ def test_avoids_a_slow_node_after_one_request(start_mock_node, create_client):
     slow_node = start_mock_node({"": build_endless_reply(RESPONSE_PREFIXES[1], b" ", 0.05)})
     client = create_client(slow_node, start_mock_node(), start_mock_node())
     assert [client.get_account(ACCOUNT).height for _ in range(8)] == [4] * 8
-    assert [path.partition("?")[0] for path in slow_node.paths] == ["head", "epochs"]
+    assert [path.partition("?")[0] for path in slow_node.paths] == ["epochs"]
 
 
 def test_refuses_compressed_and_oversized_responses(start_mock_node, create_client):
@@ -65,7 +65,7 @@ def test_refuses_compressed_and_oversized_responses(start_mock_node, create_clie
         (b"<html>", "the body is malformed"),
     ]:
         with pytest.raises(UnavailableError, match=expected):
-            create_client(start_mock_node({"": reply})).get_account(ACCOUNT)
+            create_client(start_mock_node({"head": reply})).get_account(ACCOUNT)
 
 
 @pytest.mark.parametrize(

@@ -2,12 +2,14 @@
 
 import asyncio
 import math
+from dataclasses import replace
 from time import monotonic
 
 from .encoding import encode_list
 from .errors import UnavailableError
 from .node import MAX_BULK_BYTES, Node, NodeError
 from .node_pool import apply_deadline
+from .receipts import Receipt
 from .session import BARRIER_BLOCKS, Session
 from .submission import RESUBMISSION_BLOCKS, Result, Submission
 from .transactions import Attempt
@@ -40,6 +42,12 @@ async def submit_batch(
     with apply_deadline(timeout_seconds) as deadline:
         await asyncio.gather(*map(submit_group, groups))
     results = {item: result for group in groups for item, result in group.results.items()}
+    # Equal attempts are one transaction, so the ledger cannot tell which of them is the repeat.
+    seen_ids: set[str] = set()
+    for submission in submissions:
+        if isinstance(receipt := results[submission], Receipt) and not receipt.is_repeat:
+            results[submission] = replace(receipt, is_repeat=receipt.id in seen_ids)
+            seen_ids.add(receipt.id)
     return [results[submission] for submission in submissions]
 
 

@@ -50,6 +50,13 @@ MAX_CLOCK_LEAD_MS = 5000
 MAX_PAYMENT_ID_LEAD_MS = 300_000
 
 
+def _check_decided(statuses: list[PaymentStatus], payment_id: UUID) -> None:
+    """Raise `UnavailableError` for an `unknown` status, which an outage can also cause."""
+    if any(status.state == "unknown" for status in statuses):
+        message = f"no node proved whether payment id {payment_id} was used"
+        raise UnavailableError(f"{message}; repeat the call, or add an archive")
+
+
 class Client:
     """A client that trusts no single node. Threads and forked processes may share it."""
 
@@ -151,7 +158,8 @@ class Client:
         """Return the id under which to send an order whose first id was `payment_id`.
 
         That is the first of this id and its successors that is not proved to have expired. Every
-        process gets an id of the same sequence, of which at most one executes.
+        process gets an id of the same sequence, of which at most one executes. Raises
+        `UnavailableError` if no node proves the status of an id, since a successor may have paid.
         """
         candidate = parse_payment_id(payment_id, sender)
         parse_account_id(sender)
@@ -161,8 +169,9 @@ class Client:
         for _ in range(MAX_SUCCESSOR_COUNT):
             keys = [(account, candidate) for account in senders]
             statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
-            if any(status.state != "expired" for status in statuses):
+            if any(status.state not in ("expired", "unknown") for status in statuses):
                 return candidate
+            _check_decided(statuses, candidate)
             candidate = derive_successor_id(candidate, self.genesis.payment_id_window_ms)
         message = f"payment id {payment_id} has too many expired successors"
         raise OutcomeUnknownError(f"{message}; continue with {candidate}")
@@ -316,6 +325,7 @@ class Client:
         """Submit up to 65,536 `attempts` of any senders, and prove the outcome of each.
 
         Each result is what `submit_attempt` returns or raises. They may execute in any order.
+        Of several attempts at one payment, all but one have `is_repeat`.
         """
         if len(attempts) > MAX_BATCH_SIZE:
             raise ValueError(f"{len(attempts)} attempts exceed the limit of {MAX_BATCH_SIZE}")
@@ -391,7 +401,11 @@ class Client:
         registrars = map(self.genesis.get_registrar_account, range(self.genesis.shard_count))
         keys = [(account, payment_id) for account in dict.fromkeys([sender, *registrars])]
         statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
-        return next((status.receipt.sender for status in statuses if status.receipt), sender)
+        receipt = next(filter(None, (status.receipt for status in statuses)), None)
+        # Only the SDK of release 0.2.0 used an id with a registrar account that it does not select.
+        if not receipt and self.genesis.version < 3:
+            _check_decided(statuses, payment_id)
+        return receipt.sender if receipt else sender
 
     def _check_sender_key(self, sender: str, key: SigningKey) -> None:
         session, sender = self._session, sender.upper()

@@ -17,7 +17,7 @@ from .commits import BlockHeader, CommitVerifier, RetiredKeysError, UnknownEpoch
 from .encoding import Reader
 from .errors import ProofError, UnavailableError
 from .node import MAX_BULK_BYTES, Node, NodeError
-from .node_pool import MAX_COMPARED_NODES, NodePool
+from .node_pool import MAX_COMPARED_NODES, NodePool, apply_deadline
 
 T = TypeVar("T")
 
@@ -38,17 +38,30 @@ class EpochFollower:
         self._update_lock = asyncio.Lock()
         self._updated_at = -math.inf
 
-    async def verify_response(self, node: Node, verify: Callable[[], T]) -> T:
-        """Return `verify()`, after fetching the epochs and the descendants that it requires."""
-        async with self._update_lock:
+    async def renew_trust(self) -> None:
+        """Ask several nodes for later epochs, unless that was done recently."""
+        try:
+            with apply_deadline(self._timeout_seconds) as deadline:
+                async with asyncio.timeout(deadline - time.monotonic()):
+                    await self._update_lock.acquire()
+        except TimeoutError:
+            message = "too few nodes listed their epochs, and the deadline of the call passed"
+            raise UnavailableError(message) from None
+        try:
             # The monotonic clock stops while a machine is suspended.
             if not 0 <= time.time() - self._updated_at < TRUST_PERIOD_SECONDS:
-                try:
-                    await self._poll_nodes(self._fetch_epochs, MAX_COMPARED_NODES)
-                except UnavailableError as error:
-                    self._verifier.check_conflict()
-                    raise NodeError(str(error), is_temporary=error.is_temporary) from None
+                await self._poll_nodes(self._fetch_epochs, MAX_COMPARED_NODES)
                 self._updated_at = time.time()
+        finally:
+            self._update_lock.release()
+
+    async def verify_response(self, node: Node, verify: Callable[[], T]) -> T:
+        """Return `verify()`, after fetching the epochs and the descendants that it requires."""
+        try:
+            await self.renew_trust()
+        except UnavailableError as error:
+            self._verifier.check_conflict()
+            raise NodeError(str(error), is_temporary=error.is_temporary) from None
         while True:
             try:
                 return verify()
@@ -116,8 +129,7 @@ class EpochFollower:
         return (header + commit).hex()
 
     async def _poll_nodes(self, request: Callable[[Node], Awaitable[T]], response_count: int) -> T:
-        pool, timeout_seconds = self._pool.copy_pool(), self._timeout_seconds
-        return await pool.call_any(request, timeout_seconds, response_count=response_count)
+        return await self._pool.poll_nodes(request, self._timeout_seconds, response_count)
 
     async def _fetch_epochs(self, node: Node) -> None:
         after, listed_count = self._trusted_epoch, MAX_LISTED_EPOCHS

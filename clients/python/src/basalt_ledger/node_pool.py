@@ -15,7 +15,7 @@ from time import monotonic
 from typing import Generic, TypeVar
 
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
-from .node import Node, NodeError
+from .node import REQUEST_TIMEOUT_SECONDS, Node, NodeError
 
 T = TypeVar("T")
 
@@ -63,22 +63,45 @@ class NodePool:
     ) -> T:
         """Return the first success of `request`, which must verify the response.
 
-        It waits for `response_count` successes, unless the other nodes fail or are slow.
+        It waits for `response_count` successes, unless the other nodes fail or are slow. One
+        suffices after the request timeout or half of the call's time.
         """
-        call = _Call(self, request, hedge_delay_seconds, response_count)
-        with apply_deadline(timeout_seconds) as deadline, suppress(TimeoutError):
-            async with asyncio.timeout(deadline - monotonic()):
-                while (retry_time := await call.run_pass(self._rank_nodes(shard))) < deadline:
-                    await asyncio.sleep(retry_time - monotonic())
+        with apply_deadline(timeout_seconds) as deadline:
+            wait_seconds = min(REQUEST_TIMEOUT_SECONDS, (deadline - monotonic()) / 2)
+            call = _Call(self, request, hedge_delay_seconds, response_count, wait_seconds)
+            await self._run_call(call, shard, deadline)
         if not call.responses:
             raise call.build_error()
         return call.responses[0]
 
-    def copy_pool(self) -> "NodePool":
-        """Return a pool for a request within another call, which must change no node's rank."""
-        pool = NodePool(self.nodes)
+    async def poll_nodes(
+        self, request: Callable[[Node], Awaitable[T]], timeout_seconds: float, response_count: int
+    ) -> T:
+        """Like `call_any`, for a request within another call: it raises no node's rank.
+
+        A faulty node chooses how much of the caller's time is left. So the deadline never shortens
+        the wait for further nodes, and the poll fails if that wait has not ended.
+        """
+        pool, started_at = NodePool(self.nodes), monotonic()
         pool._failures = dict(self._failures)
-        return pool
+        call = _Call(pool, request, HEDGE_DELAY_SECONDS, response_count, REQUEST_TIMEOUT_SECONDS)
+        with apply_deadline(timeout_seconds) as deadline:
+            is_complete = await pool._run_call(call, None, deadline)
+        for node, (is_faulty, failed_at) in pool._failures.items():
+            if is_faulty and failed_at >= started_at:
+                self.demote_node(node, is_faulty)
+        if not call.responses or not is_complete:
+            raise call.build_error()
+        return call.responses[0]
+
+    async def _run_call(self, call: "_Call[T]", shard: int | None, deadline: float) -> bool:
+        """Return whether `call` ended before `deadline`."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(deadline - monotonic()):
+                while (retry_time := await call.run_pass(self._rank_nodes(shard))) < deadline:
+                    await asyncio.sleep(retry_time - monotonic())
+                return True
+        return False
 
     async def close_connections(self) -> None:
         for node in self.nodes:
@@ -114,8 +137,11 @@ class _Call(Generic[T]):
         request: Callable[[Node], Awaitable[T]],
         hedge_delay_seconds: float,
         response_count: int,
+        max_wait_seconds: float,
     ) -> None:
         self.responses: list[T] = []
+        # The time from the start of a pass after which one response suffices.
+        self._max_wait_seconds = max_wait_seconds
         self._pool, self._request = pool, request
         self._hedge_delay_seconds, self._response_count = hedge_delay_seconds, response_count
         self._errors: dict[Node, NodeError] = {}
@@ -126,7 +152,7 @@ class _Call(Generic[T]):
         tasks: dict[asyncio.Task[NodeError | None], tuple[Node, float]] = {}
         hedge_delay, due_count, failure_count = self._hedge_delay_seconds, self._response_count, 0
         last_start = earliest_start = monotonic()
-        retry_times = []
+        retry_times, wait_end, end_time = [], last_start + self._max_wait_seconds, math.inf
         try:
             while len(self.responses) < self._response_count and (nodes or tasks):
                 is_due = bool(due_count and nodes)
@@ -134,7 +160,12 @@ class _Call(Generic[T]):
                     node, last_start, due_count = nodes.popleft(), monotonic(), due_count - 1
                     tasks[asyncio.create_task(self._send_request(node))] = (node, last_start)
                     continue
-                delay = (earliest_start if is_due else last_start + hedge_delay) - monotonic()
+                if self.responses:
+                    end_time = min(end_time, max(wait_end, monotonic() + self._hedge_delay_seconds))
+                wake_time = earliest_start if is_due else last_start + hedge_delay
+                delay = min(wake_time, end_time) - monotonic()
+                if end_time <= monotonic():
+                    break
                 if not tasks:
                     await asyncio.sleep(delay)
                     continue
@@ -143,7 +174,9 @@ class _Call(Generic[T]):
                 if not done and not nodes and len(self.responses) >= len(tasks):
                     break
                 if not done and not is_due:
-                    due_count, hedge_delay = due_count + 1, 2 * hedge_delay
+                    # A comparison of nodes must get past many silent ones.
+                    max_count = MAX_COMPARED_NODES if self._response_count > 1 else 1
+                    due_count, hedge_delay = due_count + min(len(tasks), max_count), 2 * hedge_delay
                 for task in done:
                     del tasks[task]
                     if (error := task.result()) is None:
@@ -170,6 +203,8 @@ class _Call(Generic[T]):
 
     def build_error(self) -> UnavailableError:
         """List the distinct causes, the most specific first."""
+        if not self._errors:
+            return UnavailableError("no node gave a valid answer before the deadline of the call")
         ranked = sorted(
             {str(error): (node, error) for node, error in self._errors.items()}.values(),
             key=lambda cause: (cause[1].is_temporary, cause[1].code is None),

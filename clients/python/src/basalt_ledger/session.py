@@ -89,6 +89,8 @@ class Session:
                     await stack.enter_async_context(self._head_lock)
             uses_barrier = requires_barrier and not self._has_passed_barrier
             if uses_barrier or called_at >= self._head_expires_at:
+                # This also finds the silent nodes, which the requests for the head then avoid.
+                await self._epochs.renew_trust()
                 min_height = None if uses_barrier else self.min_height
                 barrier_seconds = uses_barrier * BARRIER_BLOCKS * self.block_interval_seconds
                 await self.pool.call_any(

@@ -59,10 +59,14 @@ async fn opens_funds_and_rotates_an_account() {
     let secret_key = fs::read_to_string(workspace.resolve_path("new.key")).unwrap();
     let opening = format!("account open --public-key {secret_key}");
     assert_failure(workspace, &opening, "argument 4 is a secret key");
-    let unmarked = format!("account open --public-key {}", public_key.split_once(':').unwrap().1);
+    let unmarked =
+        format!("account open --public-key {}", public_key.split([':', '.']).nth(1).unwrap());
     assert_failure(workspace, &unmarked, "may be a secret key");
     run_json(workspace, &format!("{rotation} new.key"));
     let transfer = format!("transfer --from {account} --to 2");
+    let digits = secret_key.trim().split_once(':').unwrap().1;
+    let publication = format!("{transfer} --amount 1 --key new.key --reference {digits}");
+    assert_failure(workspace, &publication, "may be a secret key");
     assert_failure(
         workspace,
         &format!("{transfer} --amount 1 --key old.key"),
@@ -102,6 +106,9 @@ async fn opens_funds_and_rotates_an_account() {
         &format!("{repeat} --timeout 1"),
         "no node gave a valid answer",
     );
+    // The network may have added a currency that this machine has not heard of.
+    let repeat = format!("{repeat} --currency GBP --timeout 1");
+    assert_unknown(&network.workspace, &repeat, "no node gave a valid answer");
 }
 
 /// `funding` paid 12.50 to the new `account`, which then spent 2.00.
@@ -141,6 +148,10 @@ fn check_saved_receipt(workspace: &Workspace, account: &str, funding: &Value) {
     let id = funding["id"].as_str().unwrap();
     let saved = run_json(workspace, &format!("receipt save {id} --output receipt.json"));
     assert_eq!(&saved, funding);
+    run_json(workspace, &format!("receipt save {id} --output receipt.json"));
+    for command in [&format!("receipt save {id}")[..], "trial-balance"] {
+        assert_failure(workspace, &format!("{command} --output public.key"), "not overwritten");
+    }
     let text = workspace.run_command("receipt verify receipt.json --genesis net/genesis.json");
     assert!(text.starts_with(&format!("Transfer of 12.50 USD from BP98-0 to {account}")), "{text}");
     assert!(text.contains("Z\nReference =1+1\n"), "{text}");
@@ -326,4 +337,20 @@ async fn pays_through_nginx_and_names_each_proxy_failure() {
         assert_eq!(output.status.code(), Some(expected_status), "{text}");
     }
     assert_eq!(network.ledger.get_balance_changes([2]).await, [200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_the_past_for_a_repeated_rotation() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    workspace.run_command("key generate second.key");
+    workspace.run_command("key generate third.key");
+    let rotation = "account rotate-key 1 --new-key second.key";
+    let first = run_json(workspace, rotation);
+    run_json(workspace, "account rotate-key 1 --key second.key --new-key third.key");
+    let [id, payment_id] = ["id", "payment_id"].map(|name| first[name].as_str().unwrap());
+    let repeat = format!("{rotation} --payment-id {payment_id} {NETWORK}");
+    let output = workspace.create_command(&repeat).output().unwrap();
+    assert!(output.stdout.starts_with(b"Already rotated"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(id), "{output:?}");
 }

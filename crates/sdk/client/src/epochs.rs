@@ -10,11 +10,14 @@ use std::time::{Duration, SystemTime};
 
 use basalt_api::{EpochQuery, ErrorCode, ProofError, ProofVerifier, limits::MAX_LISTED_EPOCHS};
 use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Height};
+use parking_lot::Mutex;
 use reqwest::StatusCode;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::deadline::compute_deadline;
 use crate::node_pool::MAX_COMPARED_NODES;
-use crate::{Client, ClientError, NodeClient, NodeError};
+use crate::{CallOptions, Client, ClientError, NodeClient, NodeError};
 
 /// Time for which the latest known epoch is trusted without asking several nodes again.
 const TRUST_PERIOD: Duration = Duration::from_secs(60);
@@ -100,12 +103,34 @@ impl EpochTracker {
     }
 }
 
+fn build_timeout_error() -> ClientError {
+    let cause = "too few nodes listed their epochs, and the deadline of the call passed";
+    ClientError::from_several_nodes(NodeError::Transport(cause.to_owned()))
+}
+
 impl Client {
-    /// Asks up to 12 nodes for later epochs, and returns the latest epoch of [`Self::spec`].
+    /// Asks up to 12 nodes for later epochs, and returns the latest epoch of [`Self::spec`]. It fails
+    /// if the deadline of the call ends the wait for further nodes.
     pub async fn update_epochs(&self) -> Result<u32, ClientError> {
-        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-        let request = |node| async move { self.epochs.fetch_epochs(&node).await };
-        self.pool.poll_nodes(MAX_COMPARED_NODES, options, request).await?;
+        let deadline = compute_deadline(self.options.read_timeout);
+        // A faulty node chooses how much of the caller's time is left, so that cannot limit the wait.
+        let options = CallOptions {
+            shard: None,
+            hedge_delay: HEDGE_DELAY,
+            deadline: deadline.max(Instant::now() + self.options.request_timeout * 2),
+            cancels_at_deadline: false,
+        };
+        let last_failure = Mutex::new(None);
+        let request = async |node: NodeClient| {
+            let api_url = node.api_url().to_owned();
+            self.epochs.fetch_epochs(&node).await.inspect_err(|error| {
+                let last_error = error.clone().into();
+                *last_failure.lock() = Some(ClientError::Unavailable { api_url, last_error });
+            })
+        };
+        let poll = self.pool.poll_nodes(MAX_COMPARED_NODES, options, &request);
+        (timeout_at(deadline, poll).await)
+            .map_err(|_| last_failure.lock().take().unwrap_or_else(build_timeout_error))??;
         self.epochs.check_conflict().map_err(ClientError::from_several_nodes)?;
         Ok(self.spec.get_latest_validators().epoch())
     }
@@ -122,7 +147,10 @@ impl Client {
         node: &NodeClient,
         verify: impl Fn() -> Result<T, ProofError>,
     ) -> Result<T, NodeError> {
-        self.renew_trust().await?;
+        self.renew_trust().await.map_err(|error| match error {
+            ClientError::Unavailable { last_error, .. } => *last_error,
+            error => NodeError::from_invalid_response(error),
+        })?;
         loop {
             self.epochs.check_conflict()?;
             match verify() {
@@ -142,14 +170,14 @@ impl Client {
         }
     }
 
-    pub(crate) async fn renew_trust(&self) -> Result<(), NodeError> {
-        let mut updated_at = self.epochs_updated_at.lock().await;
+    pub(crate) async fn renew_trust(&self) -> Result<(), ClientError> {
+        let deadline = compute_deadline(self.options.read_timeout);
+        let Ok(mut updated_at) = timeout_at(deadline, self.epochs_updated_at.lock()).await else {
+            return Err(build_timeout_error());
+        };
         // The monotonic clock stops while a machine is suspended.
         if !updated_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < TRUST_PERIOD)) {
-            self.update_epochs().await.map_err(|error| match error {
-                ClientError::Unavailable { last_error, .. } => *last_error,
-                error => NodeError::from_invalid_response(error),
-            })?;
+            self.update_epochs().await?;
             *updated_at = Some(SystemTime::now());
         }
         Ok(())

@@ -15,6 +15,7 @@ use tokio::{
 use crate::{
     Client, ClientError, NodeClient, NodeError,
     client::{HEDGE_DELAY, build_call_options},
+    deadline::apply_deadline,
     verification::check_min_height,
 };
 
@@ -70,6 +71,8 @@ impl Client {
         let uses_barrier = requires_barrier && !has_passed_barrier.load(Ordering::SeqCst);
         let is_fresh = |time: Instant| called_at < time + self.options.max_staleness;
         if uses_barrier || !refreshed_at.as_ref().is_some_and(|time| time.is_some_and(is_fresh)) {
+            // This also finds the silent nodes, which the requests for the head then avoid.
+            apply_deadline(options.deadline - Instant::now(), self.renew_trust()).await?;
             let min_height = (!uses_barrier).then(|| self.verifier.get_min_height());
             options.hedge_delay += if uses_barrier {
                 self.get_block_interval() * BARRIER_BLOCKS

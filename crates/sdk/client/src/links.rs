@@ -40,7 +40,7 @@ impl Client {
 
     /// Proves the hash of the final block at `height` by links, and adds it to [`Self::spec`].
     pub async fn add_trusted_hash(&self, height: Height) -> Result<(), ClientError> {
-        self.renew_trust().await.map_err(ClientError::from_several_nodes)?;
+        self.renew_trust().await?;
         let hash = self.link_height(&ProofVerifier::new(self.spec.clone()), height).await?;
         self.epochs.check_conflict().map_err(ClientError::from_several_nodes)?;
         if !self.spec.add_trusted_hash(height, hash) {

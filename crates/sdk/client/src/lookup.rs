@@ -62,7 +62,8 @@ impl Client {
 
     /// Returns the id under which to send an order whose first id was `payment_id`: the first of
     /// that id and its [successors](derive_successor_id) that is not proved to have expired. Every
-    /// process gets an id of the same sequence, of which at most one executes.
+    /// process gets an id of the same sequence, of which at most one executes. It fails if no node
+    /// proves the status of an id, because a successor may then have executed.
     pub async fn resolve_payment_id(
         &self,
         from: AccountId,
@@ -81,9 +82,13 @@ impl Client {
                 self.get_head_height().await?;
                 self.fetch_payment_group(&keys).await
             });
-            if statuses.await?.iter().any(|status| *status != PaymentStatus::Expired) {
+            let statuses = statuses.await?;
+            if statuses.iter().any(|status| {
+                matches!(status, PaymentStatus::Executed(_) | PaymentStatus::Pending { .. })
+            }) {
                 return Ok(candidate);
             }
+            check_decided(&statuses, candidate)?;
             candidate = derive_successor_id(&self.spec, candidate);
         }
         Err(ClientError::TooManySuccessors { payment_id, next_id: candidate })
@@ -240,6 +245,19 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Fails if one of the `statuses` of `payment_id` is `Unknown`, which an outage can also cause.
+pub(crate) fn check_decided(
+    statuses: &[PaymentStatus],
+    payment_id: PaymentId,
+) -> Result<(), ClientError> {
+    if !statuses.contains(&PaymentStatus::Unknown) {
+        return Ok(());
+    }
+    Err(ClientError::from_several_nodes(NodeError::Transport(format!(
+        "no node proved whether payment id {payment_id} was used; repeat the call, or add an archive"
+    ))))
 }
 
 fn list_unknown_indexes(statuses: &[PaymentStatus]) -> Vec<usize> {

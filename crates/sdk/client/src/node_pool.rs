@@ -72,6 +72,7 @@ struct Failure {
 /// The nodes of one network, none of which is trusted.
 pub struct NodePool {
     nodes: Vec<(NodeClient, Vec<ShardId>)>,
+    request_timeout: Duration,
     /// For each node, its last failure since its last success.
     failures: Mutex<Vec<Option<Failure>>>,
 }
@@ -93,7 +94,7 @@ impl NodePool {
             let client = NodeClient::new(http_client.clone(), &api_url);
             nodes.push((client.with_timeout(request_timeout), shards));
         }
-        Ok(Self { failures: Mutex::new(vec![None; nodes.len()]), nodes })
+        Ok(Self { failures: Mutex::new(vec![None; nodes.len()]), nodes, request_timeout })
     }
 
     /// Returns the node that a call for `shard` would ask first.
@@ -112,7 +113,8 @@ impl NodePool {
 
     /// Returns the successes of `request` on `response_count` different nodes. It returns fewer,
     /// but at least one, if all other nodes fail or exceed the hedge delay. It ignores no more slow
-    /// nodes than have answered, so that one fast node cannot outrun all the others.
+    /// nodes than have answered, so that one fast node cannot outrun all the others, until the
+    /// request timeout or half of the call's time has passed.
     pub async fn call_several<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         response_count: usize,
@@ -127,6 +129,7 @@ impl NodePool {
             failures: NodeFailures::default(),
             start_times: BTreeMap::new(),
             backoff: MIN_BACKOFF,
+            max_wait: self.request_timeout.min((options.deadline - Instant::now()) / 2),
         };
         let passes = async {
             while let Some(retry_time) = call.run_pass(&request).await
@@ -143,7 +146,7 @@ impl NodePool {
         call.finish_call()
     }
 
-    /// Like [`Self::call_several`], for a request within another call: it changes no node's rank.
+    /// Like [`Self::call_several`], for a request within another call: it raises no node's rank.
     pub(crate) async fn poll_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         response_count: usize,
@@ -151,8 +154,15 @@ impl NodePool {
         request: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>, NodeFailures> {
         let failures = Mutex::new(self.failures.lock().clone());
-        let pool = Self { nodes: self.nodes.clone(), failures };
-        pool.call_several(response_count, options, |node| request(node.clone())).await
+        let pool = Self { nodes: self.nodes.clone(), failures, ..*self };
+        let started_at = Instant::now();
+        let result = pool.call_several(response_count, options, |node| request(node.clone())).await;
+        for (index, failure) in pool.failures.into_inner().into_iter().enumerate() {
+            if failure.is_some_and(|failure| failure.is_faulty && failure.time >= started_at) {
+                self.record_failure(index, true);
+            }
+        }
+        result
     }
 
     /// Returns a pool for each known replica of `shard`, or for each node if none is known.
@@ -161,7 +171,11 @@ impl NodePool {
         (self.rank_nodes(Some(shard)).into_iter().map(|index| &self.nodes[index]))
             .filter(|(_, shards)| !has_replica || shards.contains(&shard))
             .take(MAX_COMPARED_NODES)
-            .map(|node| Self { nodes: vec![node.clone()], failures: Mutex::new(vec![None]) })
+            .map(|node| Self {
+                nodes: vec![node.clone()],
+                failures: Mutex::new(vec![None]),
+                ..*self
+            })
             .collect()
     }
 
@@ -208,6 +222,8 @@ struct Call<'a, T> {
     /// The start time of each unanswered request, by node index.
     start_times: BTreeMap<usize, Instant>,
     backoff: Duration,
+    /// Time from the start of a pass after which one response suffices.
+    max_wait: Duration,
 }
 
 impl<'a, T> Call<'a, T> {
@@ -222,6 +238,7 @@ impl<'a, T> Call<'a, T> {
         let (mut hedge_delay, mut failure_count) = (self.options.hedge_delay, 0);
         let (mut last_start, mut earliest_start) = (Instant::now(), Instant::now());
         let (mut due_count, mut retry_time) = (self.response_count, None::<Instant>);
+        let (wait_end, mut end_time) = (Instant::now() + self.max_wait, None::<Instant>);
         while self.responses.len() < self.response_count && indexes.len() + requests.len() > 0 {
             let is_due = due_count > 0 && indexes.len() > 0;
             if is_due && earliest_start <= Instant::now() {
@@ -235,12 +252,18 @@ impl<'a, T> Call<'a, T> {
             let (index, result) = tokio::select! {
                 biased;
                 Some(completion) = requests.next() => completion,
-                () = sleep_until(wake_time) => {
-                    if indexes.len() == 0 && self.responses.len() >= requests.len() {
+                () = sleep_until(wake_time.min(end_time.unwrap_or(wake_time))) => {
+                    if end_time.is_some_and(|time| time <= Instant::now())
+                        || (indexes.len() == 0 && self.responses.len() >= requests.len())
+                    {
                         break;
                     }
                     if !is_due {
-                        (due_count, hedge_delay) = (due_count + 1, hedge_delay * 2);
+                        // A comparison of nodes must get past many silent ones.
+                        let is_comparison = self.response_count > 1;
+                        let max_count = if is_comparison { MAX_COMPARED_NODES } else { 1 };
+                        due_count += requests.len().clamp(1, max_count);
+                        hedge_delay *= 2;
                     }
                     continue;
                 }
@@ -250,6 +273,7 @@ impl<'a, T> Call<'a, T> {
                 Ok(response) => {
                     pool.failures.lock()[index] = None;
                     self.responses.push(response);
+                    end_time.get_or_insert(wait_end.max(Instant::now() + self.options.hedge_delay));
                     continue;
                 }
                 Err(error) => error,

@@ -7,7 +7,8 @@ use basalt_api::{
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Height, Operation, PaymentId, ReplayKey, SecretKey, ShardId, Transaction,
+    AccountId, Height, Operation, PaymentId, ProtocolVersion, ReplayKey, SecretKey, ShardId,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     Client, ClientError, PaymentStatus, Rejection, client::HEDGE_DELAY, deadline::apply_deadline,
+    lookup::check_decided,
 };
 
 /// A generated id's creation time is at most this far after the latest verified block.
@@ -153,7 +155,12 @@ impl Client {
         let mut keys = Vec::from_iter(registrars.map(|from| PaymentKey { from, payment_id }));
         keys.sort_by_key(|key| key.from != from);
         let statuses = self.fetch_payment_group(&keys).await?;
-        Ok(find_executed(&statuses).map(|index| keys[index].from))
+        let index = find_executed(&statuses);
+        // Only the SDK of release 0.2.0 used an id with a registrar account that it does not select.
+        if index.is_none() && self.spec.genesis().version < ProtocolVersion::V3 {
+            check_decided(&statuses, payment_id)?;
+        }
+        Ok(index.map(|index| keys[index].from))
     }
 
     /// Refuses an id that selects a registrar account other than `from`, or that another has used.
@@ -182,6 +189,10 @@ impl Client {
                     "registrar account {registrar} has used id {id}; execute_payment returns its \
                      outcome"
                 ));
+            }
+            if self.spec.genesis().version < ProtocolVersion::V3 {
+                let mut pairs = statuses.chunks(1).zip(payment_ids);
+                pairs.try_for_each(|(status, &id)| check_decided(status, id))?;
             }
         }
         Ok(())

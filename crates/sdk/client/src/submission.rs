@@ -44,7 +44,7 @@ impl Client {
     }
 
     /// Executes `operation` under `payment_id` or a new id, and passes each attempt to
-    /// `before_submit` first.
+    /// `before_submit` first. If a new id expires unused, the call continues with its successors.
     pub async fn execute_with_callback(
         &self,
         sender: &Sender,
@@ -53,20 +53,37 @@ impl Client {
         mut before_submit: impl FnMut(&Attempt),
     ) -> Result<Receipt, ClientError> {
         apply_deadline(self.options.transaction_timeout, async {
-            let (mut attempt_count, mut usable_id) = (0, None);
+            let (mut attempt_count, mut generated_id) = (0, None);
             loop {
-                let attempt = match payment_id.or(usable_id) {
-                    Some(id) => self.prepare_payment(sender, id, operation.clone()).await?,
-                    None => self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0),
+                let result = match (payment_id, generated_id) {
+                    (Some(id), _) => self.prepare_payment(sender, id, operation.clone()).await,
+                    // The caller may have stored the first id, which leads only to its successors.
+                    (None, Some(mut id)) => {
+                        if self.check_creation_time(id).is_err() {
+                            id = self.resolve_payment_id(sender.account(), id).await?;
+                        }
+                        self.prepare_payment(sender, id, operation.clone()).await
+                    }
+                    (None, None) => {
+                        Ok(self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0))
+                    }
+                };
+                attempt_count += 1;
+                let can_retry = attempt_count < MAX_ATTEMPT_COUNT;
+                let attempt = match result {
+                    Err(ClientError::Rejected(Rejection::PaymentIdExpired { .. }))
+                        if payment_id.is_none() && can_retry =>
+                    {
+                        continue;
+                    }
+                    result => result?,
                 };
                 before_submit(&attempt);
-                attempt_count += 1;
                 match self.submit_attempt(sender, &attempt).await {
-                    Err(ClientError::NotAccepted { .. }) if attempt_count < MAX_ATTEMPT_COUNT => {}
+                    Err(ClientError::NotAccepted { .. }) if can_retry => {}
                     result => return result,
                 }
-                usable_id =
-                    get_payment_id(&attempt).filter(|&id| self.check_creation_time(id).is_ok());
+                generated_id = get_payment_id(&attempt);
             }
         })
         .await

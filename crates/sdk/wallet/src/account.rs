@@ -113,11 +113,17 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let receipt = wallet
         .execute_operation(&sender, &arguments.payment, Operation::RotateKey { public_key })
         .await?;
-    Ok(build_receipt_output(
-        wallet.spec(),
-        format!("Account {account} now has the key {}", format_public_key(public_key)),
-        &receipt,
-    ))
+    let key_text = format_public_key(public_key);
+    let text = if receipt.is_repeat {
+        format!(
+            "Already rotated: account {account} got the key {key_text} at height {}. A later \
+             rotation may have replaced it; `basalt balance --json` shows the current key",
+            receipt.status.debit_height.unwrap_or_default()
+        )
+    } else {
+        format!("Account {account} now has the key {key_text}")
+    };
+    Ok(build_receipt_output(wallet.spec(), text, &receipt))
 }
 
 pub async fn show_balance(arguments: BalanceArguments) -> anyhow::Result<Output> {

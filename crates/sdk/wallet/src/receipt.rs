@@ -7,7 +7,7 @@ use basalt_api::{
     PaymentIdText, PaymentKey, TransactionIdText, TransactionResponse, TransactionState,
 };
 use basalt_client::{SavedReceipt, verify_receipt};
-use basalt_files::{WithPath, read_spec, write_json};
+use basalt_files::{WithPath, check_output_file, read_spec, write_json};
 use clap::{Args, Subcommand};
 
 use crate::{
@@ -49,6 +49,7 @@ enum ReceiptCommand {
 pub async fn run_receipt_command(arguments: ReceiptArguments) -> anyhow::Result<Output> {
     let (spec, path) = match arguments.command {
         ReceiptCommand::Save { id, output, network } => {
+            check_output_file(&output, &["id", "debit_height", "proof"])?;
             let wallet = Wallet::open(&network)?;
             let saved = wallet.client.export_receipt(fetch_receipt(&wallet, id).await?).await?;
             write_json(&output, &saved)?;

@@ -65,7 +65,11 @@ pub fn describe_status(id: TransactionId, status: &TransactionStatus) -> String 
         TransactionState::Declined => {
             format!("declined at height {height}: {}", format_variant(status.decline_reason))
         }
-        TransactionState::Expired => "expired; it has not executed and never will".to_owned(),
+        TransactionState::Expired => {
+            "expired; it has not executed and never will. Another transaction \
+            may have made the payment, so look up its payment id"
+                .to_owned()
+        }
         _ => format!("pending; it may execute through height {}", id.expiry_height),
     }
 }

@@ -29,6 +29,9 @@ pub struct TransferArguments {
     /// Text of at most 64 bytes for both statements
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
+    /// Accept a reference of 64 hexadecimal digits, which is public and no secret key
+    #[arg(long)]
+    allow_hex_text: bool,
     /// The sender's key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -39,11 +42,18 @@ pub struct TransferArguments {
 }
 
 pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Output> {
+    let reference = arguments.reference.unwrap_or_default();
+    if !arguments.allow_hex_text {
+        basalt_files::refuse_unmarked_key(reference.as_str()).context("--reference")?;
+    }
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let to = wallet.parse_account_argument("--to", &arguments.to)?;
     let currency = match &arguments.currency {
-        Some(code) => wallet.parse_with_current_currencies(|| wallet.parse_currency(code)).await?,
+        Some(code) => wallet
+            .apply_timeout(wallet.parse_with_current_currencies(|| wallet.parse_currency(code)))
+            .await
+            .map_err(|error| arguments.payment.classify_error(error))?,
         None if wallet.is_test_network() => CurrencyId(0),
         None => bail!("--currency is required"),
     };
@@ -63,7 +73,6 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
         .apply_timeout(recipient_check)
         .await
         .map_err(|error| arguments.payment.classify_error(error))?;
-    let reference = arguments.reference.unwrap_or_default();
     let operation = Operation::Transfer { to, currency, amount, reference };
     let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
     let (money, status) =

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::{
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -83,14 +84,9 @@ pub struct Wallet {
     deadline: Instant,
 }
 
-/// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.
 impl Drop for Wallet {
     fn drop(&mut self) {
-        if !self.client.has_conflicting_epochs()
-            && let Err(error) = save_epochs(&self.genesis_path, self.spec())
-        {
-            print_progress(format_args!("warning: cannot save the validator sets: {error}"));
-        }
+        self.save_epochs();
     }
 }
 
@@ -124,6 +120,15 @@ impl Wallet {
         let client =
             Client::new(spec.into(), endpoints, options)?.with_validator_urls(validator_urls);
         Ok(Self { client, test_accounts, genesis_path, deadline: Instant::now() + timeout })
+    }
+
+    /// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.
+    fn save_epochs(&self) {
+        if !self.client.has_conflicting_epochs()
+            && let Err(error) = save_epochs(&self.genesis_path, self.spec())
+        {
+            print_progress(format_args!("warning: cannot save the validator sets: {error}"));
+        }
     }
 
     /// Ends the client calls in `call` once the command has run for `--timeout`.
@@ -163,15 +168,17 @@ impl Wallet {
     }
 
     /// Calls `parse`, and again if it fails and the network has a currency that the saved epochs lack.
+    /// If no node can tell, the error is [`ClientError::Unavailable`].
     pub async fn parse_with_current_currencies<T>(
         &self,
         parse: impl Fn() -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let (known_count, result) = (self.spec().iter_currencies().count(), parse());
-        let has_new_currency = result.is_err()
-            && self.client.update_epochs().await.is_ok()
-            && self.spec().iter_currencies().count() > known_count;
-        if has_new_currency { parse() } else { result }
+        let Err(error) = result else { return result };
+        // A lagging node lacks the latest epoch, which the head after a read barrier has.
+        (self.client.get_head_height().await)
+            .with_context(|| format!("{error:#}; cannot look for added currencies"))?;
+        if self.spec().iter_currencies().count() > known_count { parse() } else { Err(error) }
     }
 
     /// Parses a positive amount in major units.
@@ -225,12 +232,16 @@ impl Wallet {
         payment: &PaymentArguments,
         operation: Operation,
     ) -> anyhow::Result<Receipt> {
+        let printed_id = OnceLock::new();
         let print_ids = |Attempt { transaction, .. }: &Attempt| {
+            // An interrupted command does not drop the wallet.
+            self.save_epochs();
             if let Some(key) = PaymentKey::from_transaction(transaction) {
                 print_progress(format_args!("Payment id {}", PaymentIdText::from_key(key)));
             }
             let id = transaction.compute_id(self.spec().chain_id());
             print_progress(format_args!("Submitting transaction {id}"));
+            printed_id.get_or_init(|| id);
         };
         let key = payment.verify_key(sender.account())?;
         let execution = async {
@@ -257,7 +268,12 @@ impl Wallet {
                 }
             }
         };
-        self.apply_timeout(execution).await.map_err(|error| payment.classify_error(error.into()))
+        let result = self.apply_timeout(execution).await;
+        let receipt = result.map_err(|error| payment.classify_error(error.into()))?;
+        if printed_id.get() != Some(&receipt.id) {
+            print_progress(format_args!("Executed as transaction {}", receipt.id));
+        }
+        Ok(receipt)
     }
 }
 

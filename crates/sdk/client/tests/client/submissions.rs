@@ -272,3 +272,30 @@ async fn follows_each_attempt_with_a_nonce_to_its_part_of_a_divided_batch() {
     let heights = Vec::from_iter(outcomes.iter().map(|outcome| outcome.status.credit_height));
     assert_eq!(heights, [Some(Height(3)), Some(Height(4))]);
 }
+
+#[tokio::test]
+async fn does_not_resolve_a_payment_id_whose_status_is_unknown() {
+    let network = MockNetwork::new();
+    network.chain.lock().pass_payment_window();
+    let client = network.create_client(&[LacksPayments]).await;
+    let result = client.resolve_payment_id(SENDER, network.create_payment_id(1)).await;
+    assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn continues_with_the_successor_of_a_generated_id_that_expires() {
+    let (network, mut payment_ids) = (MockNetwork::new(), Vec::new());
+    let client = network.create_client(&[Honest]).await;
+    let record_attempt = |attempt: &basalt_client::Attempt| {
+        if payment_ids.is_empty() {
+            let mut chain = network.chain.lock();
+            chain.finalize_blocks(5);
+            chain.pass_payment_window();
+        }
+        payment_ids.extend(attempt.transaction.replay_key.get_payment_id());
+    };
+    let (sender, transfer) = (create_sender(), build_transfer(RECIPIENT, 7));
+    let receipt = client.execute_with_callback(&sender, None, transfer, record_attempt).await;
+    assert_eq!(payment_ids, [payment_ids[0], derive_successor_id(client.spec(), payment_ids[0])]);
+    assert_eq!(receipt.unwrap().payment_id, Some(payment_ids[1]));
+}

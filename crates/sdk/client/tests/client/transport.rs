@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use axum::{Router, http::StatusCode};
-use basalt_api::{ErrorCode, Problem};
+use axum::{Router, http::StatusCode, routing::get};
+use basalt_api::{ErrorCode, Problem, routes};
 use basalt_client::*;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -93,6 +93,7 @@ async fn errors_name_the_cause_and_no_password() {
         (StatusCode::OK, 3 << 20, oversized),
     ] {
         let router = Router::new().fallback(async move || (status, " ".repeat(byte_count)));
+        let router = router.route(routes::EPOCHS, get(async || r#"{"epochs": []}"#));
         let public_url = start_server(router).await;
         let endpoint = Endpoint::from(&public_url.replace("//", "//alice:secret@")[..]);
         let options = ClientOptions { read_timeout: Duration::from_secs(3), ..Default::default() };
@@ -112,4 +113,13 @@ fn malformed_urls_reveal_no_password() {
         assert_eq!(error.to_string(), "the node at index 0 has no valid http or https URL");
     }
     assert_eq!(redact_url("https://alice:12/secret@host/api?token=secret"), "https://host/api");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_healthy_node_among_paused_ones_leaves_half_of_the_time() {
+    for healthy_index in [0, 5, 15] {
+        let mut names = ["paused"; 16];
+        names[healthy_index] = "healthy";
+        assert_eq!(measure_call(&create_pool(&names), 2).await, (1, TIMEOUT / 2));
+    }
 }
